@@ -24,6 +24,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // testCredential is the result of holdfast credentials create. The zero value is anonymous.
@@ -47,10 +48,10 @@ func startGalleryCluster(t *testing.T) *s3Cluster {
 }
 
 func (c *s3Cluster) createCredential(arguments ...string) (credential testCredential) {
-	c.t.Helper()
-	c.runOperatorCommand(cliutil.ExitSuccess, &credential, append([]string{"credentials", "create"}, arguments...)...)
+	c.T.Helper()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, append([]string{"credentials", "create"}, arguments...)...)
 	for index := range c.access.Endpoints {
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			if status, _, body := c.sendAs(credential, index, "GET /v1/limits", ""); status != http.StatusOK {
 				return fmt.Errorf("gateway %d answers %d %s", index, status, body)
 			}
@@ -62,13 +63,13 @@ func (c *s3Cluster) createCredential(arguments ...string) (credential testCreden
 
 // sendAs sends "METHOD PATH" to a gateway's HTTP API or S3 endpoint, as the path requires. Each field is "Name: value".
 func (c *s3Cluster) sendAs(credential testCredential, gatewayIndex int, line, body string, fields ...string) (int, http.Header, string) {
-	c.t.Helper()
+	c.T.Helper()
 	method, path, _ := strings.Cut(line, " ")
 	endpoint, isNative := c.access.Endpoints[gatewayIndex], regexp.MustCompile(`^/(v1|metrics|dashboard)`).MatchString(path)
 	if isNative {
 		endpoint = c.Manifest().Gateways[gatewayIndex]
 	}
-	request := mustSucceed(http.NewRequestWithContext(c.t.Context(), method, endpoint+path, strings.NewReader(body)))(c.t)
+	request := mustSucceed(http.NewRequestWithContext(c.T.Context(), method, endpoint+path, strings.NewReader(body)))(c.T)
 	for _, field := range fields {
 		name, value, _ := strings.Cut(field, ": ")
 		request.Header.Add(name, value)
@@ -77,37 +78,37 @@ func (c *s3Cluster) sendAs(credential testCredential, gatewayIndex int, line, bo
 		request.Header.Set("Authorization", "Bearer "+credential.Token)
 	} else if credential.Token != "" {
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
-		c.require(v4.NewSigner().SignHTTP(c.t.Context(), aws.Credentials{AccessKeyID: credential.AccessKey, SecretAccessKey: credential.SecretKey},
-			request, "UNSIGNED-PAYLOAD", "s3", s3Region, time.Now()))
+		c.Require(v4.NewSigner().SignHTTP(c.T.Context(), aws.Credentials{AccessKeyID: credential.AccessKey, SecretAccessKey: credential.SecretKey},
+			request, "UNSIGNED-PAYLOAD", "s3", clustertest.S3Region, time.Now()))
 	}
-	response := mustSucceed(http.DefaultClient.Do(request))(c.t)
+	response := mustSucceed(http.DefaultClient.Do(request))(c.T)
 	defer response.Body.Close()
-	return response.StatusCode, response.Header, string(mustSucceed(io.ReadAll(response.Body))(c.t))
+	return response.StatusCode, response.Header, string(mustSucceed(io.ReadAll(response.Body))(c.T))
 }
 
 // expectStatuses sends each "STATUS METHOD PATH", which may be followed by " | " and a header field, to every gateway.
 // No response may have the content of archive/letter.
 func (c *s3Cluster) expectStatuses(credential testCredential, cases ...string) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, testCase := range cases {
 		parts := strings.Split(testCase[4:], " | ")
 		for index := range c.access.Endpoints {
 			if status, _, body := c.sendAs(credential, index, parts[0], "", parts[1:]...); fmt.Sprint(status) != testCase[:3] || strings.Contains(body, "confidential") {
-				c.t.Errorf("gateway %d answered %d %.300s; expected %s", index, status, body, testCase)
+				c.T.Errorf("gateway %d answered %d %.300s; expected %s", index, status, body, testCase)
 			}
 		}
 	}
 }
 
 func (c *s3Cluster) newS3ClientAs(credential testCredential) *s3.Client {
-	return newS3Client(localcluster.S3Access{Endpoints: c.access.Endpoints, AccessKey: credential.AccessKey, SecretKey: credential.SecretKey}, 0)
+	return clustertest.NewS3Client(localcluster.S3Access{Endpoints: c.access.Endpoints, AccessKey: credential.AccessKey, SecretKey: credential.SecretKey}, 0)
 }
 
 // uploadMultipart stores one part under a key of the bucket gallery, and returns the completion's error code.
 func (c *s3Cluster) uploadMultipart(credential testCredential, key string) string {
-	sdk, ctx, bucket := c.newS3ClientAs(credential), c.t.Context(), new("gallery")
-	uploadID := mustSucceed(sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key}))(c.t).UploadId
-	part := mustSucceed(sdk.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: &key, UploadId: uploadID, PartNumber: new(int32(1)), Body: strings.NewReader("part")}))(c.t)
+	sdk, ctx, bucket := c.newS3ClientAs(credential), c.T.Context(), new("gallery")
+	uploadID := mustSucceed(sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key}))(c.T).UploadId
+	part := mustSucceed(sdk.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: &key, UploadId: uploadID, PartNumber: new(int32(1)), Body: strings.NewReader("part")}))(c.T)
 	return getS3ErrorCode(sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: bucket, Key: &key, UploadId: uploadID,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
@@ -120,11 +121,11 @@ func TestLimitedCredentials(t *testing.T) {
 		"Buckets": (*s3Cluster).checkBucketLimit, "AppendOnly": (*s3Cluster).checkAppendOnly,
 		"AuditLog": (*s3Cluster).checkAuditLog, "DryRun": (*s3Cluster).checkDryRun,
 	} {
-		t.Run(name, func(subtest *testing.T) { c.t = subtest; check(c, subtest) })
-		c.t = t
+		t.Run(name, func(subtest *testing.T) { c.T = subtest; check(c, subtest) })
+		c.T = t
 	}
 	for _, flags := range [][]string{{"--bucket="}, {"--bucket=gallery/1998"}, {"--read-only", "--append-only"}} {
-		c.runOperatorCommand(cliutil.ExitUsage, nil, append([]string{"credentials", "create", "invalid"}, flags...)...)
+		c.RequireOperatorCommand(cliutil.ExitUsage, nil, append([]string{"credentials", "create", "invalid"}, flags...)...)
 	}
 }
 
@@ -171,7 +172,7 @@ func (c *s3Cluster) checkBucketLimit(t *testing.T) {
 	expectS3Value(t, "the status of a link to another bucket", status, http.StatusForbidden)
 	c.expectStatuses(c.createCredential("viewer", "--bucket=gallery", "--read-only"), "200 GET /gallery/photo", "403 PUT /gallery/new", "403 GET /archive/letter")
 
-	files, token, output := map[string]string{"a b%é": "confidential", "empty": "", "large": string(makeContent(5 << 20))}, "--token="+curator.Token, t.TempDir()
+	files, token, output := map[string]string{"a b%é": "confidential", "empty": "", "large": string(clustertest.MakeContent(5 << 20))}, "--token="+curator.Token, t.TempDir()
 	directory := c.writeTree(files)
 	c.expectSummary(cliutil.ExitSuccess, [4]int{3, 0, 0, 0}, "put", directory, "gallery/tree", token)
 	c.expectSummary(cliutil.ExitSuccess, [4]int{0, 3, 0, 0}, "put", directory, "gallery/tree", token)
@@ -221,7 +222,7 @@ func (c *s3Cluster) checkAuditLog(t *testing.T) {
 	editor := c.createCredential("editor")
 	for _, line := range []string{
 		"PUT /gallery/a", "PUT /gallery/a", "PUT /v1/buckets/gallery/objects/b?move_from=gallery/a", "DELETE /gallery/b", "DELETE /gallery/absent",
-		"PUT /temporary", "DELETE /v1/buckets/temporary", "DELETE /v1/files/" + c.upload([]byte("unnamed")).hash, "DELETE /v1/files/" + formatHash("photo"),
+		"PUT /temporary", "DELETE /v1/buckets/temporary", "DELETE /v1/files/" + c.UploadOnce([]byte("unnamed")).Hash, "DELETE /v1/files/" + formatHash("photo"),
 	} {
 		c.sendAs(editor, 0, line, "")
 	}
@@ -242,11 +243,11 @@ func (c *s3Cluster) checkDryRun(t *testing.T) {
 	c.expectSummary(cliutil.ExitSuccess, [4]int{2, 0, 0, 0}, "put", "--dry-run", directory, "drafts")
 	c.runClient(cliutil.ExitNotFound, "ls", "drafts")
 	c.runClient(cliutil.ExitSuccess, "put", directory, "drafts")
-	listing, hash, newPath := c.runClient(cliutil.ExitSuccess, "ls", "--json", "drafts"), c.upload([]byte("kept")).hash, filepath.Join(directory, "new")
-	c.require(os.WriteFile(filepath.Join(directory, "changed"), []byte("changed"), 0o600))
-	c.require(os.WriteFile(newPath, []byte("new"), 0o600))
+	listing, hash, newPath := c.runClient(cliutil.ExitSuccess, "ls", "--json", "drafts"), c.UploadOnce([]byte("kept")).Hash, filepath.Join(directory, "new")
+	c.Require(os.WriteFile(filepath.Join(directory, "changed"), []byte("changed"), 0o600))
+	c.Require(os.WriteFile(newPath, []byte("new"), 0o600))
 	c.expectSummary(cliutil.ExitConflict, [4]int{1, 1, 0, 1}, "put", "--dry-run", directory, "drafts")
-	c.require(os.Chtimes(filepath.Join(directory, "same"), time.Time{}, time.Unix(1e9, 0)))
+	c.Require(os.Chtimes(filepath.Join(directory, "same"), time.Time{}, time.Unix(1e9, 0)))
 	c.expectSummary(cliutil.ExitSuccess, [4]int{3, 0, 0, 0}, "put", "--dry-run", "--overwrite", directory, "drafts")
 	c.expectSummary(cliutil.ExitSuccess, [4]int{2, 0, 0, 0}, "rm", "--dry-run", "-r", "drafts")
 	for expected, arguments := range map[string][]string{

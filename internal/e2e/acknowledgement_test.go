@@ -25,6 +25,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
@@ -35,37 +36,37 @@ func configureThreeHolders(options *localcluster.Options) {
 
 // erasePacks deletes the pack files of running peers.
 func (c *testCluster) erasePacks(peers ...string) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, name := range peers {
-		paths := mustSucceed(filepath.Glob(filepath.Join(c.getDataDirectory(name), "*", "*.pack")))(c.t)
+		paths := mustSucceed(filepath.Glob(filepath.Join(c.GetNode(name).DataDirectory, "*", "*.pack")))(c.T)
 		if len(paths) == 0 {
-			c.t.Fatalf("%s has no pack to erase", name)
+			c.T.Fatalf("%s has no pack to erase", name)
 		}
-		c.forNodes(os.Remove, paths...)
+		c.ApplyToNodes(os.Remove, paths...)
 	}
 }
 
-func (c *testCluster) describeContent(content []byte) testFile {
-	hash := mustSucceed(client.ComputeHash(c.t.Context(), bytes.NewReader(content), int64(len(content))))(c.t)
-	return testFile{content, hash, mustSucceed(c.client.ListCopies(c.t.Context(), hash))(c.t).FileID}
+func (c *testCluster) describeContent(content []byte) clustertest.File {
+	hash := mustSucceed(client.ComputeHash(c.T.Context(), bytes.NewReader(content), int64(len(content))))(c.T)
+	return clustertest.File{Content: content, Hash: hash, FileID: mustSucceed(c.API.ListCopies(c.T.Context(), hash))(c.T).FileID}
 }
 
 func TestS3CompletionNeedsThreeGroups(t *testing.T) {
 	c := startS3Cluster(t, configureThreeHolders)
-	content, peers := makeContent(100_000), c.listNodes(localcluster.RolePeer)
+	content, peers := clustertest.MakeContent(100_000), c.ListNodes(localcluster.RolePeer)
 	completed := c.uploadParts("completed", content)
 	for _, label := range []string{"completion", "repetition"} {
 		c.erasePacks(peers[1:]...)
 		mustSucceed(c.clients[0].CompleteMultipartUpload(t.Context(), completed))(t)
-		expectS3Value(t, "the copy count after the "+label, len(c.listDiskCopies(c.describeContent(content))), 3)
+		expectS3Value(t, "the copy count after the "+label, len(c.ListDiskCopies(c.describeContent(content))), 3)
 	}
 
-	incomplete := c.uploadParts("incomplete", makeContent(100))
-	c.require(c.KillNode(peers[0]))
+	incomplete := c.uploadParts("incomplete", clustertest.MakeContent(100))
+	c.Require(c.KillNode(peers[0]))
 	for _, input := range []*s3.CompleteMultipartUploadInput{completed, incomplete} {
 		expectS3Value(t, "the result for "+*input.Key, getS3ErrorCode(c.clients[0].CompleteMultipartUpload(t.Context(), input)), "ServiceUnavailable")
 	}
-	_, err := c.client.StatObject(t.Context(), client.Name{Bucket: *s3Bucket, Key: "incomplete"})
+	_, err := c.API.StatObject(t.Context(), client.Name{Bucket: *s3Bucket, Key: "incomplete"})
 	c.expectError(err, client.ErrNotFound)
 	// A copy is no upload.
 	mustSucceed(c.clients[0].CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: s3Bucket, Key: new("copy"), CopySource: new("archive/completed")}))(t)
@@ -73,12 +74,12 @@ func TestS3CompletionNeedsThreeGroups(t *testing.T) {
 
 func TestS3DuplicateCompletionReplacesLostCopies(t *testing.T) {
 	c := startS3Cluster(t, configureThreeHolders)
-	content, peers := makeContent(100_000), c.listNodes(localcluster.RolePeer)
+	content, peers := clustertest.MakeContent(100_000), c.ListNodes(localcluster.RolePeer)
 	input, setKey := c.uploadParts("completed", content), s3.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", "completion"))
 	for _, label := range []string{"completion", "duplicate"} {
 		c.erasePacks(peers[1:]...)
 		mustSucceed(c.clients[0].CompleteMultipartUpload(t.Context(), input, setKey))(t)
-		expectS3Value(t, "the copy count after the "+label, len(c.listDiskCopies(c.describeContent(content))), 3)
+		expectS3Value(t, "the copy count after the "+label, len(c.ListDiskCopies(c.describeContent(content))), 3)
 	}
 }
 
@@ -110,9 +111,9 @@ func TestS3BucketDeletionAbortsEveryUpload(t *testing.T) {
 			return err
 		})
 	}
-	c.require(creations.Wait())
+	c.Require(creations.Wait())
 	mustSucceed(c.clients[0].DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: s3Bucket}))(t)
-	c.require(c.client.CreateBucket(t.Context(), *s3Bucket))
+	c.Require(c.API.CreateBucket(t.Context(), *s3Bucket))
 	listing := mustSucceed(c.clients[0].ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: s3Bucket}))(t)
 	expectS3Value(t, "the upload count of the new bucket", len(listing.Uploads), 0)
 }
@@ -121,7 +122,7 @@ func TestPutChangesOnlyRequestedMetadata(t *testing.T) {
 	c := startS3Cluster(t, configureThreeHolders)
 	name, modTime := client.Name{Bucket: *s3Bucket, Key: "tape.MTS"}, time.Date(1998, 1, 2, 3, 4, 5, 6000, time.UTC)
 	path := filepath.Join(c.writeTree(map[string]string{name.Key: "content"}), name.Key)
-	c.require(os.Chtimes(path, modTime, modTime))
+	c.Require(os.Chtimes(path, modTime, modTime))
 	mustSucceed(c.clients[0].PutObject(t.Context(), &s3.PutObjectInput{
 		Bucket: s3Bucket, Key: &name.Key, Body: strings.NewReader("content"), ContentType: new("video/x-custom"), CacheControl: new("private, max-age=5"),
 		Metadata: map[string]string{"donor": "x"}, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32,
@@ -137,11 +138,11 @@ func TestPutChangesOnlyRequestedMetadata(t *testing.T) {
 	}
 
 	modTime = modTime.Add(time.Hour)
-	c.require(os.Chtimes(path, modTime, modTime))
+	c.Require(os.Chtimes(path, modTime, modTime))
 	c.expectSummary(cliutil.ExitSuccess, [4]int{0, 1, 0, 0}, "put", filepath.Dir(path), name.Bucket)
 	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "put", "--overwrite", filepath.Dir(path), name.Bucket)
 	c.expectSummary(cliutil.ExitSuccess, [4]int{0, 1, 0, 0}, "put", "--overwrite", filepath.Dir(path), name.Bucket)
-	object := mustSucceed(c.client.StatObject(t.Context(), name))(t)
+	object := mustSucceed(c.API.StatObject(t.Context(), name))(t)
 	expectS3Value(t, "the content type", object.ContentType, "video/mp2t")
 	expectS3Value(t, "the modification time", object.ModTime.UnixNano(), modTime.UnixNano())
 	expectS3Value(t, "the donor", getMetadata().Metadata["donor"], "x")
@@ -149,13 +150,13 @@ func TestPutChangesOnlyRequestedMetadata(t *testing.T) {
 
 func TestPutAndStatDetectErasedPacks(t *testing.T) {
 	c := startCluster(t, configureThreeHolders)
-	files := map[string]string{"empty": "", "note": "text", "video": string(makeContent(9 << 20))}
-	source, peers := c.writeTree(files), c.listNodes(localcluster.RolePeer)
+	files := map[string]string{"empty": "", "note": "text", "video": string(clustertest.MakeContent(9 << 20))}
+	source, peers := c.writeTree(files), c.ListNodes(localcluster.RolePeer)
 	expectStored := func() {
 		t.Helper()
 		c.expectSummary(cliutil.ExitSuccess, [4]int{len(files), 0, 0, 0}, "put", source, "family")
 		for key, content := range files {
-			expectS3Value(t, "the copy count of "+key, len(c.listDiskCopies(c.describeContent([]byte(content)))), 3)
+			expectS3Value(t, "the copy count of "+key, len(c.ListDiskCopies(c.describeContent([]byte(content)))), 3)
 		}
 	}
 	expectStored()
@@ -163,7 +164,7 @@ func TestPutAndStatDetectErasedPacks(t *testing.T) {
 	expectStored()
 	c.erasePacks(peers...)
 	var description client.CopyList
-	c.require(json.Unmarshal([]byte(c.runClient(cliutil.ExitUnavailable, "stat", "family/video", "--json")), &description))
+	c.Require(json.Unmarshal([]byte(c.runClient(cliutil.ExitUnavailable, "stat", "family/video", "--json")), &description))
 	expectS3Value(t, "the number of copies that stat lists", len(description.Copies), 0)
 	expectStored()
 	c.expectSummary(cliutil.ExitSuccess, [4]int{len(files), 0, 0, 0}, "get", "family", t.TempDir())
@@ -186,7 +187,7 @@ func TestPutOfChangingFileStoresNothing(t *testing.T) {
 	}))
 	defer proxy.Close()
 	for _, arguments := range [][]string{{path}, {path, "family/"}, {directory, "family"}} {
-		c.require(os.Truncate(path, size))
+		c.Require(os.Truncate(path, size))
 		output := c.runClient(cliutil.ExitFailure, append([]string{"put", "--json", "--gateway", proxy.URL}, arguments...)...)
 		if !strings.Contains(output, "modified while it was read") {
 			t.Errorf("put %q printed %q; expected it to name the modification", arguments, output)
@@ -194,8 +195,8 @@ func TestPutOfChangingFileStoresNothing(t *testing.T) {
 	}
 	file := mustSucceed(os.Open(path))(t)
 	defer file.Close()
-	_, err := c.client.Stat(t.Context(), mustSucceed(client.ComputeHash(t.Context(), file, size))(t))
+	_, err := c.API.Stat(t.Context(), mustSucceed(client.ComputeHash(t.Context(), file, size))(t))
 	c.expectError(err, client.ErrNotFound)
-	_, err = c.client.StatObject(t.Context(), client.Name{Bucket: "family", Key: "tape"})
+	_, err = c.API.StatObject(t.Context(), client.Name{Bucket: "family", Key: "tape"})
 	c.expectError(err, client.ErrNotFound)
 }

@@ -12,24 +12,25 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestAlertsNameExportedMetrics(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
-	c.waitForPeersOnline(3)
+	c.WaitForPeersOnline(3)
 	manifest := c.Manifest()
 	// Some series appear only after a refusal, or after an hour of growth.
 	clock := &wire.Clock{RealMs: time.Now().UnixMilli(), PolicyMs: time.Now().UnixMilli(), Scale: 3600}
 	_, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{Clock: clock})
-	c.require(err)
+	c.Require(err)
 	waitForDashboard(c, "repair", func(chart dashboard.RepairChart) bool { return len(chart.RepairBytes) > 0 })
-	c.waitForPeersOnline(3)
-	c.upload(makeContent(1000))
-	c.forNodes(c.KillNode, c.listNodes(localcluster.RolePeer)...)
-	c.waitForPeersOnline(0)
-	if _, err := c.client.PutBytes(t.Context(), makeContent(1000)); err == nil {
+	c.WaitForPeersOnline(3)
+	c.UploadOnce(clustertest.MakeContent(1000))
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)...)
+	c.WaitForPeersOnline(0)
+	if _, err := c.API.PutBytes(t.Context(), clustertest.MakeContent(1000)); err == nil {
 		t.Fatal("an upload without peers was acknowledged")
 	}
 	// The S3 series appear after the first request.
@@ -45,12 +46,12 @@ func TestAlertsNameExportedMetrics(t *testing.T) {
 		}
 	}
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
-	c.require(err)
+	c.Require(err)
 	names := regexp.MustCompile(`holdfast_\w+[a-z]\b`).FindAllString(string(rules), -1)
 	if len(names) == 0 {
 		t.Fatal("alerts.yml names no metric")
 	}
-	c.waitUntil(func() error {
+	c.WaitUntil(func() error {
 		var exported []byte
 		for _, url := range urls {
 			body, err := c.fetchPage(url+"/metrics", manifest.Token)

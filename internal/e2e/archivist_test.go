@@ -13,7 +13,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,55 +25,47 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func configureSmallCluster(options *localcluster.Options) {
 	options.Peers, options.GatewayCount, options.Settings.Target = localcluster.GeneratePeers(4), 2, 3
 }
 
-func (c *testCluster) newClientCommand(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(c.t.Context(), executable, arguments...)
-	command.Env = append(os.Environ(), "HOLDFAST_GATEWAY="+strings.Join(c.Manifest().Gateways, ","), "HOLDFAST_TOKEN="+c.Manifest().Token)
-	return command
-}
-
 // runClient returns a client command's standard output. No command may print an escape character.
 func (c *testCluster) runClient(expected cliutil.ExitCode, arguments ...string) string {
-	c.t.Helper()
-	command := c.newClientCommand(arguments...)
-	var log strings.Builder
-	command.Stderr = &log
-	output, err := command.Output()
-	if command.ProcessState.ExitCode() != int(expected) || strings.ContainsAny(string(output)+log.String(), "\x1b\u009b") {
-		c.t.Fatalf("holdfast %q: %v; expected exit code %d and no control characters\n%q\n%s", arguments, err, expected, output, &log)
+	c.T.Helper()
+	result := c.RunCommand(arguments...)
+	if result.ExitCode != expected || strings.ContainsAny(string(result.Output)+result.Log, "\x1b\u009b") {
+		c.T.Fatalf("holdfast %q has exit code %d; expected %d and no control characters\n%q\n%s", arguments, result.ExitCode, expected, result.Output, result.Log)
 	}
-	return string(output)
+	return string(result.Output)
 }
 
 // expectSummary runs a batch. counts are those of done, unchanged, ignored and failed files.
 func (c *testCluster) expectSummary(expected cliutil.ExitCode, counts [4]int, arguments ...string) {
-	c.t.Helper()
+	c.T.Helper()
 	var summary transfer.Summary
-	c.require(json.Unmarshal([]byte(c.runClient(expected, append(arguments, "--json")...)), &summary))
+	c.Require(json.Unmarshal([]byte(c.runClient(expected, append(arguments, "--json")...)), &summary))
 	if [4]int{summary.DoneCount, summary.UnchangedCount, len(summary.Ignored), len(summary.Failed)} != counts {
-		c.t.Fatalf("holdfast %q: summary is %+v; expected the counts %v", arguments, summary, counts)
+		c.T.Fatalf("holdfast %q: summary is %+v; expected the counts %v", arguments, summary, counts)
 	}
 }
 
 func (c *testCluster) writeTree(files map[string]string) (directory string) {
-	directory = c.t.TempDir()
+	directory = c.T.TempDir()
 	for path, content := range files {
-		c.require(os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
-		c.require(os.WriteFile(filepath.Join(directory, path), []byte(content), 0o600))
+		c.Require(os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
+		c.Require(os.WriteFile(filepath.Join(directory, path), []byte(content), 0o600))
 	}
 	return directory
 }
 
 // expectTree compares every regular file under directory.
 func (c *testCluster) expectTree(directory string, expected map[string]string) {
-	c.t.Helper()
+	c.T.Helper()
 	actual := map[string]string{}
-	c.require(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	c.Require(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var content []byte
 			content, err = os.ReadFile(path)
@@ -83,31 +74,31 @@ func (c *testCluster) expectTree(directory string, expected map[string]string) {
 		return err
 	}))
 	if !maps.Equal(actual, expected) {
-		c.t.Fatalf("the content of %q differs from that of the expected %q", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
+		c.T.Fatalf("the content of %q differs from that of the expected %q", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
 	}
 }
 
 func TestDirectoryRoundTrip(t *testing.T) {
 	c := startCluster(t, configureSmallCluster)
 	files := map[string]string{
-		"empty": "", "a/b/video.mp4": string(makeContent(9<<20 + 1)), "日本語/Ünï 👩‍👧.txt": "1", `back\slash %2F?#+&`: "2", "esc\x1b[2J\u009b\n": "3", "-r": "4",
+		"empty": "", "a/b/video.mp4": string(clustertest.MakeContent(9<<20 + 1)), "日本語/Ünï 👩‍👧.txt": "1", `back\slash %2F?#+&`: "2", "esc\x1b[2J\u009b\n": "3", "-r": "4",
 	}
 	source, output, modTime := c.writeTree(files), t.TempDir(), time.Date(1965, 3, 4, 5, 6, 7, 250e6, time.UTC)
-	c.require(os.Mkdir(filepath.Join(source, "nothing"), 0o700))
-	c.require(os.Symlink("empty", filepath.Join(source, "link")))
-	c.require(syscall.Mkfifo(filepath.Join(source, "pipe"), 0o600))
-	c.require(os.Chtimes(filepath.Join(source, "-r"), modTime, modTime))
+	c.Require(os.Mkdir(filepath.Join(source, "nothing"), 0o700))
+	c.Require(os.Symlink("empty", filepath.Join(source, "link")))
+	c.Require(syscall.Mkfifo(filepath.Join(source, "pipe"), 0o600))
+	c.Require(os.Chtimes(filepath.Join(source, "-r"), modTime, modTime))
 	c.expectSummary(cliutil.ExitSuccess, [4]int{7, 0, 2, 0}, "put", source, "family/1998")
 
 	// The remaining gateway serves everything from here on.
-	c.require(c.KillNode(c.listNodes(localcluster.RoleGateway)[0]))
+	c.Require(c.KillNode(c.ListNodes(localcluster.RoleGateway)[0]))
 	c.expectSummary(cliutil.ExitSuccess, [4]int{0, 7, 2, 0}, "put", source, "family/1998")
 	c.expectSummary(cliutil.ExitSuccess, [4]int{6, 0, 0, 0}, "get", "family/1998", output)
 	c.expectTree(output, files)
 	if info, err := os.Stat(filepath.Join(output, "-r")); err != nil || !info.ModTime().Equal(modTime) {
 		t.Errorf("the fetched file is %v, %v; expected the time %v", info, err, modTime)
 	}
-	c.require(os.Remove(filepath.Join(output, "nothing")))
+	c.Require(os.Remove(filepath.Join(output, "nothing")))
 	if listing := c.runClient(cliutil.ExitSuccess, "ls", "-r", "family"); strings.Count(listing, "\n") != 7 || !strings.Contains(listing, "Ünï 👩‍👧") {
 		t.Errorf("ls printed %q; expected 7 lines", listing)
 	}
@@ -119,7 +110,7 @@ func TestDirectoryRoundTrip(t *testing.T) {
 	}
 
 	// Different content of the same size is a conflict in both directions.
-	c.require(os.WriteFile(filepath.Join(source, "-r"), []byte("5"), 0o600))
+	c.Require(os.WriteFile(filepath.Join(source, "-r"), []byte("5"), 0o600))
 	c.expectSummary(cliutil.ExitConflict, [4]int{0, 6, 2, 1}, "put", source, "family/1998")
 	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 6, 2, 0}, "put", source, "family/1998", "--overwrite")
 	c.expectSummary(cliutil.ExitConflict, [4]int{0, 5, 0, 1}, "get", "family/1998", output)
@@ -162,8 +153,8 @@ func TestPutOfSingleFiles(t *testing.T) {
 	c.runClient(cliutil.ExitConflict, "rm", hash)
 
 	// Hashing this sparse file would outlast the timeout, whose exit code differs.
-	c.require(os.Truncate(filepath.Join(directory, "huge"), 1<<40))
-	if output := c.runClient(cliutil.ExitFailure, "put", filepath.Join(directory, "huge"), "notes", "--json", "--timeout", waitTimeout.String()); !strings.Contains(output, "too large") {
+	c.Require(os.Truncate(filepath.Join(directory, "huge"), 1<<40))
+	if output := c.runClient(cliutil.ExitFailure, "put", filepath.Join(directory, "huge"), "notes", "--json", "--timeout", clustertest.WaitTimeout.String()); !strings.Contains(output, "too large") {
 		t.Errorf("put of 1 TiB printed %q; expected a refusal of its size", output)
 	}
 	output := t.TempDir()
@@ -173,19 +164,19 @@ func TestPutOfSingleFiles(t *testing.T) {
 
 func TestKeysStayInOutputDirectory(t *testing.T) {
 	c := startCluster(t, configureSmallCluster)
-	c.require(c.client.CreateBucket(t.Context(), "hostile"))
+	c.Require(c.API.CreateBucket(t.Context(), "hostile"))
 	parent := c.writeTree(map[string]string{"outside/kept": "kept", "output/inside/kept": "kept"})
 	output := filepath.Join(parent, "output")
 	for link, target := range map[string]string{"escape": "../outside", "escape-file": "../outside/kept", "alias": "inside", "dangling": "../created"} {
-		c.require(os.Symlink(target, filepath.Join(output, link)))
+		c.Require(os.Symlink(target, filepath.Join(output, link)))
 	}
 	refusedKeys := []string{
 		"../outside/kept", "..", ".", "a/../../created", parent + "/outside/kept", "a//b", "./valid", "data/", "clash",
 		"escape/kept", "escape-file", "alias/kept", "dangling", ".holdfast-1.partial", strings.Repeat("n", 300),
 	}
 	for _, key := range append([]string{"valid", "clash/file"}, refusedKeys...) {
-		_, err := c.client.PutObject(t.Context(), client.Name{Bucket: "hostile", Key: key}, strings.NewReader(key), int64(len(key)), client.PutOptions{})
-		c.require(err)
+		_, err := c.API.PutObject(t.Context(), client.Name{Bucket: "hostile", Key: key}, strings.NewReader(key), int64(len(key)), client.PutOptions{})
+		c.Require(err)
 	}
 	c.expectSummary(cliutil.ExitFailure, [4]int{2, 0, 0, len(refusedKeys)}, "get", "hostile", output, "--overwrite")
 	c.expectSummary(cliutil.ExitFailure, [4]int{0, 0, 0, 1}, "get", "hostile/..", output)
@@ -198,10 +189,10 @@ func TestKeysStayInOutputDirectory(t *testing.T) {
 func TestKilledDownloadResumes(t *testing.T) {
 	c := startCluster(t, configureSmallCluster)
 	const stallOffset = 8 << 20
-	content := makeContent(stallOffset + 5<<20)
+	content := clustertest.MakeContent(stallOffset + 5<<20)
 	c.runClient(cliutil.ExitSuccess, "put", filepath.Join(c.writeTree(map[string]string{"tape": string(content)}), "tape"), "videos")
 	gatewayURL, err := url.Parse(c.Manifest().Gateways[0])
-	c.require(err)
+	c.Require(err)
 	var isStalling atomic.Bool
 	var earlyRangeCount atomic.Int64
 	forwarder := httputil.NewSingleHostReverseProxy(gatewayURL)
@@ -221,10 +212,10 @@ func TestKilledDownloadResumes(t *testing.T) {
 		output := t.TempDir()
 		arguments := []string{"get", "videos", output, "--gateway", proxy.URL}
 		isStalling.Store(true)
-		command := c.newClientCommand(arguments...)
-		c.require(command.Start())
+		command := c.NewCommand(arguments...)
+		c.Require(command.Start())
 		var partialPaths []string
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			if partialPaths, _ = filepath.Glob(filepath.Join(output, "*")); len(partialPaths) == 1 {
 				if partial, _ := os.ReadFile(partialPaths[0]); bytes.Equal(partial, content[:stallOffset]) {
 					return nil
@@ -232,12 +223,12 @@ func TestKilledDownloadResumes(t *testing.T) {
 			}
 			return fmt.Errorf("the output is %q; expected one file of %d bytes", partialPaths, stallOffset)
 		})
-		c.require(command.Process.Kill())
+		c.Require(command.Process.Kill())
 		if command.Wait() == nil || filepath.Base(partialPaths[0]) == "tape" {
 			t.Fatalf("the killed download succeeded, or left %s", partialPaths[0])
 		}
 		if isDamaged {
-			c.require(os.WriteFile(partialPaths[0], make([]byte, stallOffset), 0o600))
+			c.Require(os.WriteFile(partialPaths[0], make([]byte, stallOffset), 0o600))
 		}
 		isStalling.Store(false)
 		earlyRangeCount.Store(0)
@@ -255,7 +246,7 @@ func TestMistakenArgumentsChangeNothing(t *testing.T) {
 	directory := c.writeTree(files)
 	expectExitCode := func(expected cliutil.ExitCode, line string) {
 		t.Helper()
-		command := c.newClientCommand(strings.Fields(line)...)
+		command := c.NewCommand(strings.Fields(line)...)
 		command.Dir = directory
 		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != int(expected) {
 			t.Errorf("holdfast %s: %v; expected exit code %d\n%s", line, err, expected, output)
@@ -268,7 +259,7 @@ func TestMistakenArgumentsChangeNothing(t *testing.T) {
 	} {
 		expectExitCode(cliutil.ExitUsage, line)
 	}
-	if buckets := mustSucceed(c.client.ListBuckets(t.Context()))(t); len(buckets) != 1 {
+	if buckets := mustSucceed(c.API.ListBuckets(t.Context()))(t); len(buckets) != 1 {
 		t.Errorf("the buckets are %v; expected only family", buckets)
 	}
 	output := t.TempDir()
@@ -281,12 +272,12 @@ func TestMistakenArgumentsChangeNothing(t *testing.T) {
 func TestPutWithResendRestoresLostCopies(t *testing.T) {
 	c := startCluster(t, configureSmallCluster)
 	files := map[string]string{"note": "text"}
-	source, peers := c.writeTree(files), c.listNodes(localcluster.RolePeer)
+	source, peers := c.writeTree(files), c.ListNodes(localcluster.RolePeer)
 	c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "put", source, "family")
 	for _, arguments := range [][]string{{"put", source, "family"}, {"put", "--resend", filepath.Join(source, "note"), "family/"}} {
-		c.forNodes(c.WipeNode, peers...)
-		c.forNodes(c.StartNode, peers...)
-		c.waitUntil(func() error { return c.newClientCommand(arguments...).Run() })
+		c.ApplyToNodes(c.WipeNode, peers...)
+		c.ApplyToNodes(c.StartNode, peers...)
+		c.WaitUntil(func() error { return c.NewCommand(arguments...).Run() })
 		output := t.TempDir()
 		c.expectSummary(cliutil.ExitSuccess, [4]int{1, 0, 0, 0}, "get", "family", output)
 		c.expectTree(output, files)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -59,7 +60,7 @@ func TestDashboardAtScale(t *testing.T) {
 		t.Skip("set HOLDFAST_MEASURE=1 to measure the dashboard with 30,000 peers on record")
 	}
 	c := startCluster(t, func(options *localcluster.Options) { options.BeforePeers = importGeneratedHistory })
-	c.waitForPeersOnline(12)
+	c.WaitForPeersOnline(12)
 	waitForDashboard(c, "overview", func(overview dashboard.Overview) bool { return overview.PeerCount == scalePeerCount+12 })
 	manifest := c.Manifest()
 	paths := []string{"overview", "online?range=8w", "online?range=7d&group=time_zone", "peers?search=isp-29&sort=availability&limit=10", "peers/7"}
@@ -91,7 +92,7 @@ func TestDashboardAtScale(t *testing.T) {
 		var latencies []time.Duration
 		for time.Now().Before(deadline) {
 			start := time.Now()
-			c.upload(makeContent(1000))
+			c.UploadOnce(clustertest.MakeContent(1000))
 			latencies = append(latencies, time.Since(start))
 		}
 		viewers.Wait()

@@ -26,8 +26,8 @@ import (
 
 // fetchPage returns the body of a URL, or an error that starts with a status other than 200.
 func (c *testCluster) fetchPage(url, token string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil)
-	c.require(err)
+	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, url, nil)
+	c.Require(err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -43,9 +43,9 @@ func (c *testCluster) fetchPage(url, token string) ([]byte, error) {
 
 // waitForDashboard waits until the last gateway's answer to path passes check.
 func waitForDashboard[Body any](c *testCluster, path string, check func(Body) bool) {
-	c.t.Helper()
+	c.T.Helper()
 	manifest := c.Manifest()
-	c.waitUntil(func() error {
+	c.WaitUntil(func() error {
 		var body Body
 		data, err := c.fetchPage(manifest.Gateways[len(manifest.Gateways)-1]+"/dashboard/api/"+path, manifest.Token)
 		if err == nil && (json.Unmarshal(data, &body) != nil || !check(body)) {
@@ -63,13 +63,13 @@ func TestDashboardReportsLoadAndRisk(t *testing.T) {
 	if _, err := c.fetchPage(c.Manifest().Gateways[0]+"/dashboard/api/peers", ""); err == nil || !strings.HasPrefix(err.Error(), "401") {
 		t.Fatalf("a request without a token under --public-read returned %v; expected 401", err)
 	}
-	c.waitForPeersOnline(4)
-	file := c.upload(makeContent(10_000))
-	holders := c.waitForHolders(file, "online", 4)
+	c.WaitForPeersOnline(4)
+	file := c.UploadOnce(clustertest.MakeContent(10_000))
+	holders := c.WaitForHolders(file, "online", 4)
 	// The read goes through the first gateway, and the second one reports it.
-	c.client.Close()
-	c.client = c.connect(c.Manifest().Gateways[0])
-	c.require(c.checkRead(file))
+	c.API.Close()
+	c.API = c.Connect(c.Manifest().Gateways[0])
+	c.Require(c.CheckRead(file))
 	waitForDashboard(c, "reads", func(reads dashboard.Reads) bool {
 		return reads.ReadCount >= 1 && reads.FailedCount == 0 && reads.FetchedBytesPerSecond > 0 && len(reads.Gateways) == 2
 	})
@@ -85,15 +85,15 @@ func TestDashboardReportsLoadAndRisk(t *testing.T) {
 	waitForDashboard(c, fmt.Sprintf("peers/%016x", c.GetPeerID(holders[0])), func(uptime dashboard.Uptime) bool {
 		return len(uptime.Online) > 0 && slices.Max(uptime.Online) > 0
 	})
-	c.forNodes(c.KillNode, holders[:2]...)
+	c.ApplyToNodes(c.KillNode, holders[:2]...)
 	waitForDashboard(c, "overview", func(overview dashboard.Overview) bool {
 		return overview.FilesAtRisk == 1 && overview.PeersByState["departed"] == 2 && !overview.AcceptingUploads &&
 			len(overview.VolumesAtRisk) == 1 && overview.VolumesAtRisk[0].ReachableCopies == 2 && len(overview.VolumesAtRisk[0].Holders) == 4
 	})
 	var departedBytes int64
-	for shard := range c.options.Settings.ShardCount {
+	for shard := range c.Options.Settings.ShardCount {
 		usage, err := wire.GetShardUsage.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ShardUsageRequest{Shard: shard})
-		c.require(err)
+		c.Require(err)
 		departedBytes += usage.DepartedBytes
 	}
 	if departedBytes < 2*copyBytes || departedBytes%copyBytes != 0 {
@@ -106,15 +106,15 @@ var startBrowser = clustertest.StartBrowser
 // startNamedPeer starts a peer outside the launcher, which accepts only plain names.
 func (c *testCluster) startNamedPeer(name, network string) {
 	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
-	c.require(err)
+	c.Require(err)
 	invitation, _ := identity.NewAuthority(clusterFile.Key).NewInvitation(identity.InvitationOptions{GatewayAddresses: c.Client().GetDirectory().GatewayAddresses})
-	directory := c.t.TempDir()
+	directory := c.T.TempDir()
 	invitationPath := filepath.Join(directory, "invitation")
-	c.require(os.WriteFile(invitationPath, []byte(invitation), 0o600))
-	peer := exec.CommandContext(c.t.Context(), executable, "peer", "--data-directory="+filepath.Join(directory, "data"),
+	c.Require(os.WriteFile(invitationPath, []byte(invitation), 0o600))
+	peer := exec.CommandContext(c.T.Context(), clustertest.Executable, "peer", "--data-directory="+filepath.Join(directory, "data"),
 		"--invitation-file="+invitationPath, "--quota=1000000000", "--name="+name, "--isp="+network)
-	c.require(peer.Start())
-	c.t.Cleanup(func() { _ = peer.Wait() }) // The end of the test kills it.
+	c.Require(peer.Start())
+	c.T.Cleanup(func() { _ = peer.Wait() }) // The end of the test kills it.
 }
 
 func TestDashboardInBrowser(t *testing.T) {
@@ -122,16 +122,16 @@ func TestDashboardInBrowser(t *testing.T) {
 	browser := startBrowser(t)
 	c := startCluster(t, func(options *localcluster.Options) { options.Peers = options.Peers[1:] })
 	c.startNamedPeer(markupName, "<i>isp</i>")
-	browser, cancel := context.WithTimeout(browser, 4*waitTimeout)
+	browser, cancel := context.WithTimeout(browser, 4*clustertest.WaitTimeout)
 	defer cancel()
 	console := chromedp.Console(browser)
 	run := func(actions ...chromedp.Action[chromedp.Void]) {
 		t.Helper()
-		c.require(chromedp.Do(browser, actions...))
+		c.Require(chromedp.Do(browser, actions...))
 	}
 	waitForScript := func(expression string) {
 		t.Helper()
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			text, err := chromedp.Run(browser, chromedp.Evaluate[string]("("+expression+") ? '' : 'page: ' + document.body.innerText"))
 			if text != "" {
 				err = fmt.Errorf("%s is false; %s", expression, text)
@@ -143,14 +143,14 @@ func TestDashboardInBrowser(t *testing.T) {
 		t.Helper()
 		waitForScript(fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text))
 	}
-	c.waitForPeersOnline(12)
+	c.WaitForPeersOnline(12)
 	url := c.Manifest().Gateways[0] + "/dashboard"
 	run(chromedp.Navigate(url), chromedp.SendKeys(chromedp.CSS("#token"), "wrong\r"))
 	waitForText("login-error", "invalid")
 	run(chromedp.Navigate(url), chromedp.SendKeys(chromedp.CSS("#token"), c.Manifest().Token+"\r"))
 	waitForText("copies", "No files are stored yet")
 	waitForText("page", "1–10 of 12")
-	c.upload(makeContent(1000))
+	c.UploadOnce(clustertest.MakeContent(1000))
 	run(chromedp.Click(chromedp.CSS("#next")))
 	waitForText("page", "11–12 of 12")
 	run(chromedp.SendKeys(chromedp.CSS("#search"), "<IMG"))
@@ -165,7 +165,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	run(chromedp.Reload())
 	waitForText("gateways", "serving")
 
-	c.forNodes(c.KillNode, c.listNodes(localcluster.RoleCoordinator)...)
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
 	waitForText("health", "not available")
 	waitForText("copies", "no coordinator")
 	run(chromedp.Click(chromedp.CSS("#sign-out")))
@@ -173,7 +173,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	const endMarker = "end of test"
 	waitForScript(fmt.Sprintf("!console.log(%q)", endMarker))
 	for message, err := range console {
-		c.require(err)
+		c.Require(err)
 		if message.Text == endMarker {
 			break
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -27,16 +28,16 @@ func startFloorCluster(t *testing.T, departureTimeout time.Duration) *testCluste
 
 func TestServerOutageStartsNoRepair(t *testing.T) {
 	cluster := startFloorCluster(t, observationTime/2)
-	file := cluster.upload(makeContent(100_000))
-	cluster.waitForHolders(file, "online", 3)
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	cluster.WaitForHolders(file, "online", 3)
 	for _, role := range []string{localcluster.RoleGateway, localcluster.RoleCoordinator} {
-		cluster.forNodes(cluster.KillNode, cluster.listNodes(role)...)
+		cluster.ApplyToNodes(cluster.KillNode, cluster.ListNodes(role)...)
 		time.Sleep(observationTime)
-		cluster.forNodes(cluster.StartNode, cluster.listNodes(role)...)
-		cluster.waitForPeersOnline(6)
+		cluster.ApplyToNodes(cluster.StartNode, cluster.ListNodes(role)...)
+		cluster.WaitForPeersOnline(6)
 		time.Sleep(observationTime / 2)
-		cluster.require(cluster.checkRead(file))
-		if status, copies := cluster.getStatus(), cluster.listDiskCopies(file); status.RepairBytesTotal != 0 || len(copies) != 3 {
+		cluster.Require(cluster.CheckRead(file))
+		if status, copies := cluster.GetStatus(), cluster.ListDiskCopies(file); status.RepairBytesTotal != 0 || len(copies) != 3 {
 			t.Fatalf("after the outage of the %s, copies are on %v and status is %+v", role, copies, status)
 		}
 	}
@@ -44,30 +45,30 @@ func TestServerOutageStartsNoRepair(t *testing.T) {
 
 func TestRevokedPeerIsDisconnectedAndReplaced(t *testing.T) {
 	cluster := startFloorCluster(t, time.Hour)
-	file := cluster.upload(makeContent(100_000))
-	revoked := cluster.waitForHolders(file, "online", 3)[0]
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	revoked := cluster.WaitForHolders(file, "online", 3)[0]
 	_, err := wire.UpdateDirectory.Call(t.Context(), cluster.Client().GetLeader(wire.RootGroup),
 		&wire.UpdateDirectoryRequest{RevokePeerId: cluster.GetPeerID(revoked)})
-	cluster.require(err)
-	cluster.waitForPeersOnline(5)
-	if online := cluster.waitForHolders(file, "online", 3); slices.Contains(online, revoked) {
+	cluster.Require(err)
+	cluster.WaitForPeersOnline(5)
+	if online := cluster.WaitForHolders(file, "online", 3); slices.Contains(online, revoked) {
 		t.Fatalf("online holders are %v; %s was revoked", online, revoked)
 	}
-	cluster.require(cluster.checkRead(file))
+	cluster.Require(cluster.CheckRead(file))
 }
 
 // damageLargestFile overwrites bytes in the middle of the largest file in a peer's data directory, which is a pack.
 func (c *testCluster) damageLargestFile(name string) error {
 	var largestPath string
 	var largestSize int64
-	c.require(filepath.Walk(c.getDataDirectory(name), func(path string, info fs.FileInfo, err error) error {
+	c.Require(filepath.Walk(c.GetNode(name).DataDirectory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Size() > largestSize {
 			largestPath, largestSize = path, info.Size()
 		}
 		return nil
 	}))
 	file, err := os.OpenFile(largestPath, os.O_WRONLY, 0)
-	c.require(err)
+	c.Require(err)
 	defer file.Close()
 	_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, 16), largestSize/2)
 	return err
@@ -75,14 +76,14 @@ func (c *testCluster) damageLargestFile(name string) error {
 
 func TestBitRotIsFoundWithoutReadsAndRepaired(t *testing.T) {
 	cluster := startFloorCluster(t, time.Hour)
-	file := cluster.upload(makeContent(500_000))
-	cluster.forNodes(cluster.damageLargestFile, cluster.waitForHolders(file, "online", 3)[0])
-	cluster.waitUntil(func() error {
-		if status := cluster.getStatus(); status.RepairBytesTotal == 0 {
+	file := cluster.UploadOnce(clustertest.MakeContent(500_000))
+	cluster.ApplyToNodes(cluster.damageLargestFile, cluster.WaitForHolders(file, "online", 3)[0])
+	cluster.WaitUntil(func() error {
+		if status := cluster.GetStatus(); status.RepairBytesTotal == 0 {
 			return fmt.Errorf("nothing was repaired: %+v", status)
 		}
 		return nil
 	})
-	cluster.waitForDiskCopies(file, 3)
-	cluster.require(cluster.checkRead(file))
+	cluster.WaitForDiskCopies(file, 3)
+	cluster.Require(cluster.CheckRead(file))
 }

@@ -12,125 +12,126 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestFilesSurviveRestart(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.CoordinatorCount = 3, 3 })
-	var files []testFile
+	var files []clustertest.File
 	for _, size := range []int{0, 1, 65535, 65536, 65537, 1 << 20, 1<<20 + 1, 40 << 20} {
-		files = append(files, cluster.upload(makeContent(size)))
+		files = append(files, cluster.UploadOnce(clustertest.MakeContent(size)))
 	}
 	cluster.Stop()
-	cluster.open()
+	cluster.Open()
 	for _, file := range files {
-		cluster.require(cluster.checkRead(file))
-		if size := int64(len(file.content)); size > 2 {
+		cluster.Require(cluster.CheckRead(file))
+		if size := int64(len(file.Content)); size > 2 {
 			var body bytes.Buffer
-			_, err := cluster.client.GetRange(t.Context(), file.hash, size/3, size/2, &body)
-			if err != nil || !bytes.Equal(body.Bytes(), file.content[size/3:size/3+size/2]) {
+			_, err := cluster.API.GetRange(t.Context(), file.Hash, size/3, size/2, &body)
+			if err != nil || !bytes.Equal(body.Bytes(), file.Content[size/3:size/3+size/2]) {
 				t.Fatalf("range of the %d-byte file has wrong bytes (%v)", size, err)
 			}
 		}
 	}
-	if status := cluster.getStatus(); status.FileCount != int64(len(files)) || status.RepairBytesTotal != 0 {
+	if status := cluster.GetStatus(); status.FileCount != int64(len(files)) || status.RepairBytesTotal != 0 {
 		t.Fatalf("status is %+v, expected %d files and no repair", status, len(files))
 	}
 }
 
 func TestConcurrentEqualUploadsEndAsOneFile(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.GatewayCount = 2 })
-	content := makeContent(300_000)
+	content := clustertest.MakeContent(300_000)
 	var group errgroup.Group
 	for range 16 {
 		group.Go(func() error {
-			_, err := cluster.client.PutBytes(t.Context(), content)
+			_, err := cluster.API.PutBytes(t.Context(), content)
 			return err
 		})
 	}
-	cluster.require(group.Wait())
-	file := cluster.upload(content)
-	cluster.waitForHolders(file, "online", 8)
-	cluster.waitForDiskCopies(file, 8)
-	if status := cluster.getStatus(); status.FileCount != 1 || status.StoredBytes != int64(len(content)) {
+	cluster.Require(group.Wait())
+	file := cluster.UploadOnce(content)
+	cluster.WaitForHolders(file, "online", 8)
+	cluster.WaitForDiskCopies(file, 8)
+	if status := cluster.GetStatus(); status.FileCount != 1 || status.StoredBytes != int64(len(content)) {
 		t.Fatalf("status is %+v, expected one file of %d bytes", status, len(content))
 	}
 }
 
 func TestUploadIsRefusedWithoutThreeGroups(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
-	known := cluster.upload(makeContent(1000))
-	cluster.forNodes(cluster.KillNode, "peer-0")
-	cluster.waitForPeersOnline(2)
-	fresh := makeContent(1000)
-	for _, content := range [][]byte{fresh, known.content} {
-		_, err := cluster.client.PutBytes(t.Context(), content)
+	known := cluster.UploadOnce(clustertest.MakeContent(1000))
+	cluster.ApplyToNodes(cluster.KillNode, "peer-0")
+	cluster.WaitForPeersOnline(2)
+	fresh := clustertest.MakeContent(1000)
+	for _, content := range [][]byte{fresh, known.Content} {
+		_, err := cluster.API.PutBytes(t.Context(), content)
 		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "group") {
 			t.Fatalf("upload with two groups returned %v, expected a refusal that names churn groups", err)
 		}
 	}
-	cluster.require(cluster.checkRead(known))
-	cluster.forNodes(cluster.StartNode, "peer-0")
-	cluster.waitForPeersOnline(3)
-	cluster.require(cluster.checkRead(cluster.upload(fresh)))
+	cluster.Require(cluster.CheckRead(known))
+	cluster.ApplyToNodes(cluster.StartNode, "peer-0")
+	cluster.WaitForPeersOnline(3)
+	cluster.Require(cluster.CheckRead(cluster.UploadOnce(fresh)))
 }
 
 func TestUploadReplacesPausedHolder(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target, options.Settings.ShardCount = 3, 1 })
-	holders := cluster.waitForHolders(cluster.upload(makeContent(1000)), "online", 3)
-	cluster.forNodes(cluster.PauseNode, holders[0])
-	file := cluster.upload(makeContent(1000))
-	if copies := cluster.listDiskCopies(file); len(copies) < 3 {
+	holders := cluster.WaitForHolders(cluster.UploadOnce(clustertest.MakeContent(1000)), "online", 3)
+	cluster.ApplyToNodes(cluster.PauseNode, holders[0])
+	file := cluster.UploadOnce(clustertest.MakeContent(1000))
+	if copies := cluster.ListDiskCopies(file); len(copies) < 3 {
 		t.Fatalf("an acknowledged file is on the disks of %v", copies)
 	}
 }
 
 func TestDeleteReachesCachesAndOfflineHolders(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.GatewayCacheBytes = 2, 64<<20 })
-	file, other := cluster.upload(makeContent(200_000)), cluster.upload(makeContent(1000))
-	offline := cluster.waitForHolders(file, "online", 8)[0]
-	cluster.forNodes(cluster.KillNode, offline)
+	file, other := cluster.UploadOnce(clustertest.MakeContent(200_000)), cluster.UploadOnce(clustertest.MakeContent(1000))
+	offline := cluster.WaitForHolders(file, "online", 8)[0]
+	cluster.ApplyToNodes(cluster.KillNode, offline)
 	for range 4 {
-		cluster.require(cluster.checkRead(file))
+		cluster.Require(cluster.CheckRead(file))
 	}
-	cluster.require(cluster.client.Delete(t.Context(), file.hash))
+	cluster.Require(cluster.API.Delete(t.Context(), file.Hash))
 	for range 4 {
-		if err := cluster.checkRead(file); !errors.Is(err, client.ErrNotFound) {
+		if err := cluster.CheckRead(file); !errors.Is(err, client.ErrNotFound) {
 			t.Fatalf("read after delete returned %v", err)
 		}
 	}
-	cluster.waitForDiskCopies(file, 1)
+	cluster.WaitForDiskCopies(file, 1)
 
 	// The old generation's removal, which the offline holder has yet to receive, must not touch the new one.
-	cluster.upload(file.content)
-	cluster.forNodes(cluster.StartNode, offline)
-	cluster.waitForHolders(file, "online", 8)
-	cluster.waitForDiskCopies(file, 8)
-	cluster.require(cluster.checkRead(file))
-	cluster.require(cluster.client.Delete(t.Context(), file.hash))
-	cluster.waitForDiskCopies(file, 0)
-	cluster.require(cluster.checkRead(other))
+	cluster.UploadOnce(file.Content)
+	cluster.ApplyToNodes(cluster.StartNode, offline)
+	cluster.WaitForHolders(file, "online", 8)
+	cluster.WaitForDiskCopies(file, 8)
+	cluster.Require(cluster.CheckRead(file))
+	cluster.Require(cluster.API.Delete(t.Context(), file.Hash))
+	cluster.WaitForDiskCopies(file, 0)
+	cluster.Require(cluster.CheckRead(other))
 }
 
 func TestReadsContinueWithoutCoordinators(t *testing.T) {
 	// The second gateway keeps running, and confirms the directory of the first after its restart.
 	cluster := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount, options.GatewayCount = 3, 2 })
-	cluster.client = cluster.connect(cluster.Manifest().Gateways[0])
-	file := cluster.upload(makeContent(100_000))
-	coordinators := cluster.listNodes(localcluster.RoleCoordinator)
+	cluster.API = cluster.Connect(cluster.Manifest().Gateways[0])
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	coordinators := cluster.ListNodes(localcluster.RoleCoordinator)
 	for _, name := range coordinators {
-		cluster.forNodes(cluster.KillNode, name)
-		cluster.require(cluster.checkRead(file))
+		cluster.ApplyToNodes(cluster.KillNode, name)
+		cluster.Require(cluster.CheckRead(file))
 	}
-	if _, err := cluster.client.Stat(t.Context(), strings.Repeat("0", 64)); !errors.Is(err, client.ErrUnavailable) {
+	if _, err := cluster.API.Stat(t.Context(), strings.Repeat("0", 64)); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("an unknown file without coordinators returned %v, expected unavailable", err)
 	}
-	cluster.forNodes(cluster.KillNode, "gateway-0")
-	cluster.forNodes(cluster.StartNode, "gateway-0")
-	cluster.waitUntil(func() error { return cluster.checkRead(file) })
-	cluster.forNodes(cluster.StartNode, coordinators...)
-	cluster.waitForPeersOnline(12)
-	cluster.require(cluster.checkRead(cluster.upload(makeContent(1000))))
-	if status := cluster.getStatus(); status.RepairBytesTotal != 0 {
+	cluster.ApplyToNodes(cluster.KillNode, "gateway-0")
+	cluster.ApplyToNodes(cluster.StartNode, "gateway-0")
+	cluster.WaitUntil(func() error { return cluster.CheckRead(file) })
+	cluster.ApplyToNodes(cluster.StartNode, coordinators...)
+	cluster.WaitForPeersOnline(12)
+	cluster.Require(cluster.CheckRead(cluster.UploadOnce(clustertest.MakeContent(1000))))
+	if status := cluster.GetStatus(); status.RepairBytesTotal != 0 {
 		t.Fatalf("the outage caused %d bytes of repair", status.RepairBytesTotal)
 	}
 }

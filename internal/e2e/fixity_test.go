@@ -29,7 +29,7 @@ func TestFsckChecksPrefixAndSampleAndWritesFixityReport(t *testing.T) {
 	var report operator.CheckReport
 	for _, flag := range []string{"--verify", "--prefix=photos"} {
 		// A sample of none or all has probability 2^-39.
-		if c.runOperatorCommand(cliutil.ExitSuccess, &report, "fsck", "--sample=0.5", flag); report.FileCount == 0 || report.FileCount >= 40 {
+		if c.RequireOperatorCommand(cliutil.ExitSuccess, &report, "fsck", "--sample=0.5", flag); report.FileCount == 0 || report.FileCount >= 40 {
 			t.Errorf("--sample=0.5 %s checked %d of 40 files", flag, report.FileCount)
 		}
 	}
@@ -37,12 +37,12 @@ func TestFsckChecksPrefixAndSampleAndWritesFixityReport(t *testing.T) {
 		"--sample=0": cliutil.ExitUsage, "--sample=NaN": cliutil.ExitUsage, "--prefix=": cliutil.ExitUsage,
 		"--prefix=photo": cliutil.ExitNotFound, "--report=" + c.Manifest().ClusterFile: cliutil.ExitConflict,
 	} {
-		c.runOperatorCommand(expected, nil, "fsck", flag)
+		c.RequireOperatorCommand(expected, nil, "fsck", flag)
 	}
 	path := filepath.Join(t.TempDir(), "fixity.csv")
 	requireRow := func(code cliutil.ExitCode, expected ...string) {
 		t.Helper()
-		c.runOperatorCommand(code, &report, "fsck", "--prefix=photos/1970/", "--report="+path)
+		c.RequireOperatorCommand(code, &report, "fsck", "--prefix=photos/1970/", "--report="+path)
 		rows := mustSucceed(csv.NewReader(bytes.NewReader(mustSucceed(os.ReadFile(path))(t))).ReadAll())(t)
 		object := []string{"photos/1970/a,b.txt", fmt.Sprintf("%x", sha256.Sum256([]byte("first"))), "5"}
 		if len(rows) != 2 || !slices.Equal(rows[1][:3], object) || !slices.Equal(rows[1][4:4+len(expected)], expected) {
@@ -51,9 +51,9 @@ func TestFsckChecksPrefixAndSampleAndWritesFixityReport(t *testing.T) {
 	}
 	requireRow(cliutil.ExitSuccess, "pass", "3", "0", "0", "")
 
-	peers := c.listNodes(localcluster.RolePeer)
-	c.forNodes(c.KillNode, peers...)
-	c.waitForPeersOnline(0)
+	peers := c.ListNodes(localcluster.RolePeer)
+	c.ApplyToNodes(c.KillNode, peers...)
+	c.WaitForPeersOnline(0)
 	requireRow(cliutil.ExitUnreadable, "unverified", "0", "0", "3", "unreachable")
 	if holders := report.Findings[0].AbsentHolders; len(holders) != 3 || !slices.Contains(peers, holders[0].Name) {
 		t.Errorf("the absent holders are %v; expected %v", holders, peers)
@@ -64,7 +64,7 @@ func TestFsckChecksPrefixAndSampleAndWritesFixityReport(t *testing.T) {
 	})
 
 	c.erasePacks(peers...)
-	c.forNodes(c.StartNode, peers...)
-	c.waitForPeersOnline(3)
+	c.ApplyToNodes(c.StartNode, peers...)
+	c.WaitForPeersOnline(3)
 	requireRow(cliutil.ExitUnreadable, "fail", "0")
 }

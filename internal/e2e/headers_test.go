@@ -19,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // expectResponse sends a request with the cluster's token if its path is the HTTP API's, and otherwise with a signature.
@@ -35,7 +36,7 @@ func (c *s3Cluster) expectResponse(t *testing.T, status int, method, target, bod
 	} else {
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		credential := aws.Credentials{AccessKeyID: c.access.AccessKey, SecretAccessKey: c.access.SecretKey}
-		c.require(v4.NewSigner().SignHTTP(t.Context(), credential, request, "UNSIGNED-PAYLOAD", "s3", s3Region, time.Now()))
+		c.Require(v4.NewSigner().SignHTTP(t.Context(), credential, request, "UNSIGNED-PAYLOAD", "s3", clustertest.S3Region, time.Now()))
 	}
 	response := mustSucceed(http.DefaultClient.Do(request))(t)
 	defer response.Body.Close()
@@ -57,8 +58,8 @@ func TestRequestHeaders(t *testing.T) {
 		"ResponseHeaders": (*s3Cluster).checkResponseHeaders, "Links": (*s3Cluster).checkLinks,
 		"CacheControl": (*s3Cluster).checkCacheControl, "CachingProxy": (*s3Cluster).checkCachingProxy,
 	} {
-		t.Run(name, func(subtest *testing.T) { c.t = subtest; check(c, subtest) })
-		c.t = t
+		t.Run(name, func(subtest *testing.T) { c.T = subtest; check(c, subtest) })
+		c.T = t
 	}
 }
 
@@ -169,7 +170,7 @@ func (c *s3Cluster) checkResponseHeaders(t *testing.T) {
 
 func (c *s3Cluster) checkLinks(t *testing.T) {
 	c.putObject("linked", "text/plain", []byte("linked"))
-	link := mustSucceed(c.client.CreateLink(t.Context(), client.Name{Bucket: *s3Bucket, Key: "linked"}, client.LinkOptions{}))(t).URL
+	link := mustSucceed(c.API.CreateLink(t.Context(), client.Name{Bucket: *s3Bucket, Key: "linked"}, client.LinkOptions{}))(t).URL
 	_, body := c.sendRequest("GET", link+"&utm_source=newsletter&fbclid=a")
 	expectS3Value(t, "the body of a link with tracking parameters", body, "linked")
 	for accept, expected := range map[string]string{"text/html,*/*;q=0.8": "<h1>This link is not valid", "*/*": "<Code>SignatureDoesNotMatch"} {

@@ -16,6 +16,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -36,32 +37,32 @@ func (h *logHook) Write(line []byte) (int, error) {
 }
 
 func (c *testCluster) openSession(hook *logHook) *operator.Session {
-	clusterFile := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.t)
-	session := operator.NewSession(clusterFile, waitTimeout, slog.New(slog.NewTextHandler(hook, nil)))
-	c.t.Cleanup(session.Close)
+	clusterFile := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.T)
+	session := operator.NewSession(clusterFile, clustertest.WaitTimeout, slog.New(slog.NewTextHandler(hook, nil)))
+	c.T.Cleanup(session.Close)
 	return session
 }
 
 // startBackedUpCluster returns a cluster of two shards with one file, and the path of its backup.
-func startBackedUpCluster(t *testing.T, coordinatorCount int) (*testCluster, testFile, string) {
+func startBackedUpCluster(t *testing.T, coordinatorCount int) (*testCluster, clustertest.File, string) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target, options.CoordinatorCount = localcluster.GeneratePeers(3), 3, coordinatorCount
 	})
-	file, path := cluster.uploadToAll(makeContent(1000)), filepath.Join(t.TempDir(), "catalog.backup")
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	file, path := cluster.uploadToAll(clustertest.MakeContent(1000)), filepath.Join(t.TempDir(), "catalog.backup")
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
 	return cluster, file, path
 }
 
 func TestRestoreDryRunVerifiesAndChangesNothing(t *testing.T) {
 	cluster, file, path := startBackedUpCluster(t, 1)
 	clusterFile := mustSucceed(os.ReadFile(cluster.Manifest().ClusterFile))(t)
-	cluster.forNodes(cluster.WipeNode, cluster.listNodes(localcluster.RoleCoordinator)...)
+	cluster.ApplyToNodes(cluster.WipeNode, cluster.ListNodes(localcluster.RoleCoordinator)...)
 	otherAddress := strings.TrimPrefix(cluster.Manifest().Gateways[0], "http://")
 	var result struct {
 		Backup   operator.BackupSummary
 		Restored *bool
 	}
-	cluster.runOperatorCommand(cliutil.ExitSuccess, &result, "restore", "--dry-run", path, "--coordinators", otherAddress)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &result, "restore", "--dry-run", path, "--coordinators", otherAddress)
 	if result.Restored == nil || *result.Restored || result.Backup.ShardCount != 2 {
 		t.Errorf("the result is %+v; expected 2 shards that were not restored", result)
 	}
@@ -69,27 +70,27 @@ func TestRestoreDryRunVerifiesAndChangesNothing(t *testing.T) {
 		t.Error("the dry run changed the cluster file")
 	}
 	content := mustSucceed(os.ReadFile(path))(t)
-	cluster.require(os.WriteFile(path+".truncated", content[:len(content)-1], 0o600))
-	cluster.runOperatorCommand(cliutil.ExitCorrupt, nil, "restore", "--dry-run", path+".truncated")
+	cluster.Require(os.WriteFile(path+".truncated", content[:len(content)-1], 0o600))
+	cluster.RequireOperatorCommand(cliutil.ExitCorrupt, nil, "restore", "--dry-run", path+".truncated")
 
 	// A restore is refused unless the coordinators are still empty.
 	cluster.destroyCoordinators()
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--dry-run", path)
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--dry-run", path)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
 	cluster.waitUntilReadable(file)
 }
 
 func TestInterruptedBackupKeepsEarlierBackup(t *testing.T) {
 	cluster, _, path := startBackedUpCluster(t, 1)
-	earlier, coordinators := mustSucceed(os.ReadFile(path))(t), cluster.listNodes(localcluster.RoleCoordinator)
-	cluster.uploadToAll(makeContent(1000))
+	earlier, coordinators := mustSucceed(os.ReadFile(path))(t), cluster.ListNodes(localcluster.RoleCoordinator)
+	cluster.uploadToAll(clustertest.MakeContent(1000))
 	for _, fault := range []string{"cancellation", "coordinator restart"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		hook := &logHook{"group saved", cancel}
 		if fault == "coordinator restart" {
 			hook.action = func() {
-				cluster.forNodes(cluster.KillNode, coordinators...)
-				cluster.forNodes(cluster.StartNode, coordinators...)
+				cluster.ApplyToNodes(cluster.KillNode, coordinators...)
+				cluster.ApplyToNodes(cluster.StartNode, coordinators...)
 			}
 		}
 		_, err := cluster.openSession(hook).Backup(ctx, path)
@@ -101,7 +102,7 @@ func TestInterruptedBackupKeepsEarlierBackup(t *testing.T) {
 			t.Fatalf("after a %s, the directory has %v; expected only the unchanged earlier backup", fault, entries)
 		}
 	}
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
 }
 
 // Each case follows the advice of its error.
@@ -121,9 +122,9 @@ func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 			cluster.destroyCoordinators()
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			hook, crashed := &logHook{test.logText, cancel}, cluster.listNodes(localcluster.RoleCoordinator)[0]
+			hook, crashed := &logHook{test.logText, cancel}, cluster.ListNodes(localcluster.RoleCoordinator)[0]
 			if !test.isCancelled {
-				hook.action = func() { cluster.forNodes(cluster.KillNode, crashed) }
+				hook.action = func() { cluster.ApplyToNodes(cluster.KillNode, crashed) }
 			}
 			session := cluster.openSession(hook)
 			backup := mustSucceed(operator.OpenBackup(path, session.ClusterFile.Key))(t)
@@ -133,26 +134,26 @@ func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 				t.Fatalf("Restore returned %v; expected the advice %q", err, test.advice)
 			}
 			if !test.isCancelled {
-				cluster.forNodes(cluster.StartNode, crashed)
+				cluster.ApplyToNodes(cluster.StartNode, crashed)
 			}
 			if test.advice == emptyAdvice {
-				cluster.runOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
+				cluster.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
 				cluster.destroyCoordinators()
 			}
-			cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-			cluster.waitForPeersOnline(3)
-			cluster.waitForHolders(file, "online", 3)
-			cluster.waitUntilReadable(file, cluster.uploadToAll(makeContent(1000)))
+			cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+			cluster.WaitForPeersOnline(3)
+			cluster.WaitForHolders(file, "online", 3)
+			cluster.waitUntilReadable(file, cluster.uploadToAll(clustertest.MakeContent(1000)))
 		})
 	}
 }
 
 func TestInterruptedChangeOfCoordinatorsFinishesWhenRepeated(t *testing.T) {
 	d, original := startDeployment(t, 1)
-	files, added := []testFile{d.upload(makeContent(1000))}, d.startCoordinator(d.selectAddress())
-	d.waitUntil(func() error {
+	files, added := []clustertest.File{d.UploadOnce(clustertest.MakeContent(1000))}, d.startCoordinator(d.selectAddress())
+	d.WaitUntil(func() error {
 		// The command is refused until the new coordinator answers.
-		err := tryOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, nil, "coordinators", "replace", original[0], added, "--wait=1ns")
+		err := clustertest.RunOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, nil, "coordinators", "replace", original[0], added, "--wait=1ns")
 		if err == nil {
 			t.Fatal("the change finished within --wait")
 		} else if strings.Contains(err.Error(), "the change continues") {
@@ -168,30 +169,30 @@ func TestInterruptedChangeOfCoordinatorsFinishesWhenRepeated(t *testing.T) {
 
 func TestRecoverReportsWhatItCannotRecord(t *testing.T) {
 	cluster, _, path := startBackedUpCluster(t, 1)
-	later := cluster.uploadToAll(makeContent(2 << 20))
+	later := cluster.uploadToAll(clustertest.MakeContent(2 << 20))
 	cluster.destroyCoordinators()
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-	cluster.waitForPeersOnline(3)
-	cluster.uploadToAll(later.content)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.WaitForPeersOnline(3)
+	cluster.uploadToAll(later.Content)
 	if report := cluster.requireRecovery(cliutil.ExitSuccess, 0, 0); report.MergedFiles != 1 {
 		t.Errorf("recover reported %+v; expected 1 merged file", report)
 	}
 
 	// With one shard instead of two, the files of the second shard's volumes have no shard.
 	for isInSecondShard := false; !isInSecondShard; {
-		isInSecondShard = wire.GetFileShard([32]byte(cluster.decodeFileID(cluster.uploadToAll(makeContent(1000)))), 2) == 1
+		isInSecondShard = wire.GetFileShard([32]byte(cluster.decodeFileID(cluster.uploadToAll(clustertest.MakeContent(1000)))), 2) == 1
 	}
 	cluster.destroyCoordinators()
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards=1", "--target=3", "--heartbeat-interval=1s")
-	peerName := cluster.listNodes(localcluster.RolePeer)[0]
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards=1", "--target=3", "--heartbeat-interval=1s")
+	peerName := cluster.ListNodes(localcluster.RolePeer)[0]
 	conn := cluster.replacePeer(peerName, newUnlistingMux())
-	cluster.waitUntil(func() error {
+	cluster.WaitUntil(func() error {
 		// The gateway closes its connections when it learns the new shard count, which can be after the mock has connected.
 		if conn.Err() != nil {
 			conn = cluster.replacePeer(peerName, newUnlistingMux())
 		}
 		var report operator.RecoveryReport
-		err := tryOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, cliutil.ExitDegraded, &report, "recover")
+		err := clustertest.RunOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, cliutil.ExitDegraded, &report, "recover")
 		if err == nil && (report.WrongShardFiles == 0 || report.PeersFailed != 1) {
 			return fmt.Errorf("recover reported %+v; expected files of a wrong shard and 1 failed peer", report)
 		}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -43,7 +44,7 @@ func (p *lyingPeer) newMux() *link.Mux {
 		if choice == len(lengths) {
 			return nil, nil, link.Errorf(link.CodeNotFound, "no such file")
 		}
-		return &wire.ReadResponse{QueuedBytes: math.MinInt64}, makeContent(int(lengths[choice])), nil
+		return &wire.ReadResponse{QueuedBytes: math.MinInt64}, clustertest.MakeContent(int(lengths[choice])), nil
 	})
 	wire.Append.HandleWithPayload(mux, func(context.Context, *wire.AppendRequest, []byte) (*wire.AppendResponse, []byte, error) {
 		return &wire.AppendResponse{Complete: true}, nil, nil
@@ -75,39 +76,39 @@ func (p *lyingPeer) newMux() *link.Mux {
 
 // replacePeer kills one of the test's peers, and connects a mock with its identity to the test's gateway.
 func (c *testCluster) replacePeer(name string, handler link.Caller) *link.Conn {
-	c.t.Helper()
-	c.forNodes(c.KillNode, name)
-	data, err := os.ReadFile(filepath.Join(c.getDataDirectory(name), "identity.json"))
-	c.require(err)
+	c.T.Helper()
+	c.ApplyToNodes(c.KillNode, name)
+	data, err := os.ReadFile(filepath.Join(c.GetNode(name).DataDirectory, "identity.json"))
+	c.Require(err)
 	var stored struct {
 		CAPublicKey      []byte   `json:"ca_public_key"`
 		KeySeed          []byte   `json:"key_seed"`
 		Certificate      []byte   `json:"certificate"`
 		GatewayAddresses []string `json:"gateway_addresses"`
 	}
-	c.require(json.Unmarshal(data, &stored))
+	c.Require(json.Unmarshal(data, &stored))
 	config := identity.NewPeerTLS(stored.CAPublicKey, ed25519.NewKeyFromSeed(stored.KeySeed), stored.Certificate)
-	spec := c.options.Peers[slices.IndexFunc(c.options.Peers, func(peer localcluster.PeerOptions) bool { return peer.Spec.Name == name })].Spec
+	spec := c.Options.Peers[slices.IndexFunc(c.Options.Peers, func(peer localcluster.PeerOptions) bool { return peer.Spec.Name == name })].Spec
 	var conn *link.Conn
-	c.waitUntil(func() error {
-		if conn, err = link.Dial(c.t.Context(), stored.GatewayAddresses[0], config, link.Options{Handler: handler}); err != nil {
+	c.WaitUntil(func() error {
+		if conn, err = link.Dial(c.T.Context(), stored.GatewayAddresses[0], config, link.Options{Handler: handler}); err != nil {
 			return err
 		}
 		// The mock claims to have run for a year.
 		hello := &wire.HelloRequest{BootId: 1, RunningMs: 365 * 24 * 3600_000, Spec: spec, Health: &wire.PeerHealth{Serving: true, Accepting: true}}
-		if _, err = wire.Hello.Call(c.t.Context(), conn, hello); err != nil {
+		if _, err = wire.Hello.Call(c.T.Context(), conn, hello); err != nil {
 			conn.Close()
 		}
 		return err
 	})
-	c.t.Cleanup(func() { conn.Close() })
+	c.T.Cleanup(func() { conn.Close() })
 	return conn
 }
 
 // listVolumeIDs returns the first 64 volume IDs of the term that stored a file in a cluster of one shard.
-func (c *testCluster) listVolumeIDs(file testFile) (volumeIDs []uint64) {
-	location, err := wire.Lookup.Call(c.t.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), &wire.LookupRequest{FileId: c.decodeFileID(file)})
-	c.require(err)
+func (c *testCluster) listVolumeIDs(file clustertest.File) (volumeIDs []uint64) {
+	location, err := wire.Lookup.Call(c.T.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), &wire.LookupRequest{FileId: c.decodeFileID(file)})
+	c.Require(err)
 	for counter := range uint64(64) {
 		volumeIDs = append(volumeIDs, wire.MakeVolumeID(0, wire.GetVolumeTag(location.VolumeId), counter+1))
 	}
@@ -119,25 +120,25 @@ func TestLyingPeerCausesNoWrongBytesAndStopsCounting(t *testing.T) {
 		options.Peers = localcluster.GeneratePeers(6)
 		options.Settings.ShardCount, options.Settings.Target, options.Settings.MaxVolumeBytes = 1, 3, 4096
 	})
-	var files []testFile
+	var files []clustertest.File
 	var holders [][]string
 	for range 8 {
-		file := cluster.upload(makeContent(70_000))
-		files, holders = append(files, file), append(holders, cluster.waitForHolders(file, "online", 3))
+		file := cluster.UploadOnce(clustertest.MakeContent(70_000))
+		files, holders = append(files, file), append(holders, cluster.WaitForHolders(file, "online", 3))
 	}
 	name, mock := holders[0][0], &lyingPeer{volumeIDs: cluster.listVolumeIDs(files[0])}
 	cluster.replacePeer(name, mock.newMux())
-	cluster.waitForPeersOnline(6)
+	cluster.WaitForPeersOnline(6)
 	for range 4 {
-		files = append(files, cluster.upload(makeContent(70_000)))
+		files = append(files, cluster.UploadOnce(clustertest.MakeContent(70_000)))
 	}
 
-	cluster.waitUntil(func() (failure error) {
+	cluster.WaitUntil(func() (failure error) {
 		for index, file := range files {
-			cluster.require(cluster.checkRead(file))
-			listed, err := cluster.listHolders(file, "online")
-			cluster.require(err)
-			honest := slices.DeleteFunc(cluster.listDiskCopies(file), func(other string) bool { return other == name })
+			cluster.Require(cluster.CheckRead(file))
+			listed, err := cluster.ListHolders(file, "online")
+			cluster.Require(err)
+			honest := slices.DeleteFunc(cluster.ListDiskCopies(file), func(other string) bool { return other == name })
 			if index < len(holders) && slices.ContainsFunc(holders[index], func(other string) bool { return other != name && !slices.Contains(honest, other) }) {
 				t.Fatalf("copies were on %v and are on %v", holders[index], honest)
 			}
@@ -153,5 +154,5 @@ func TestLyingPeerCausesNoWrongBytesAndStopsCounting(t *testing.T) {
 
 	// The connection stays open, but uptime is measured by answers.
 	mock.isSilent.Store(true)
-	cluster.waitForPeersOnline(5)
+	cluster.WaitForPeersOnline(5)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // deployment is a cluster that the test builds with init and the role commands. Its testCluster has no launcher.
@@ -34,28 +35,28 @@ type deployment struct {
 func (d *deployment) selectAddress() string {
 	for {
 		port := 2049 + 2*rand.IntN(2048)
-		reservation, err := new(net.ListenConfig).Listen(d.t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port-1))
+		reservation, err := new(net.ListenConfig).Listen(d.T.Context(), "tcp", fmt.Sprint("127.0.0.1:", port-1))
 		if err != nil {
 			continue
 		}
-		d.t.Cleanup(func() { _ = reservation.Close() })
+		d.T.Cleanup(func() { _ = reservation.Close() })
 		// A child that is forked while a probe listens would keep the port busy, so the probe connects instead.
 		address := fmt.Sprint("127.0.0.1:", port)
-		connection, err := new(net.Dialer).DialContext(d.t.Context(), "tcp", address)
+		connection, err := new(net.Dialer).DialContext(d.T.Context(), "tcp", address)
 		if err != nil {
 			return address
 		}
-		d.require(connection.Close())
+		d.Require(connection.Close())
 	}
 }
 
 func (d *deployment) startProcess(name, role string, flags ...string) {
 	log, err := os.OpenFile(filepath.Join(d.directory, name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	d.require(err)
+	d.Require(err)
 	defer log.Close()
-	command := exec.CommandContext(d.t.Context(), executable, append([]string{role, "--data-directory", filepath.Join(d.directory, name)}, flags...)...)
+	command := exec.CommandContext(d.T.Context(), clustertest.Executable, append([]string{role, "--data-directory", filepath.Join(d.directory, name)}, flags...)...)
 	command.Stderr = log
-	d.require(command.Start())
+	d.Require(command.Start())
 	d.processes[name] = command
 }
 
@@ -76,14 +77,14 @@ func (d *deployment) startGateway() {
 }
 
 func (d *deployment) runCommand(expected cliutil.ExitCode, result any, arguments ...string) {
-	d.t.Helper()
-	d.require(tryOperatorCommand(d.t.Context(), d.clusterFile, expected, result, arguments...))
+	d.T.Helper()
+	d.Require(clustertest.RunOperatorCommand(d.T.Context(), d.clusterFile, expected, result, arguments...))
 }
 
 // startDeployment follows the documented steps, and returns the coordinators' addresses.
 func startDeployment(t *testing.T, coordinatorCount int) (*deployment, []string) {
 	t.Parallel()
-	d := &deployment{testCluster: &testCluster{t: t}, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
+	d := &deployment{testCluster: &testCluster{&clustertest.Cluster{T: t}}, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
 	d.clusterFile, d.gatewayAddress, d.httpAddress = filepath.Join(d.directory, "cluster-file.json"), d.selectAddress(), d.selectAddress()
 	t.Cleanup(func() {
 		for name := range d.processes {
@@ -100,64 +101,64 @@ func startDeployment(t *testing.T, coordinatorCount int) (*deployment, []string)
 	var credential struct{ Token string }
 	initialized := make(chan error, 1)
 	go func() {
-		initialized <- tryOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, &credential,
+		initialized <- clustertest.RunOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, &credential,
 			"init", "--coordinators", strings.Join(addresses, ","), "--shards=3", "--target=4", "--heartbeat-interval=1s")
 	}()
-	d.waitUntil(func() error { _, err := os.Stat(d.clusterFile); return err })
+	d.WaitUntil(func() error { _, err := os.Stat(d.clusterFile); return err })
 	for _, address := range addresses {
 		d.startCoordinator(address)
 	}
-	d.require(<-initialized)
+	d.Require(<-initialized)
 	d.startGateway()
 	var invitation struct{ Invitation string }
 	d.runCommand(cliutil.ExitSuccess, &invitation, "invite", "--gateway-addresses", d.gatewayAddress)
 	invitationPath := filepath.Join(d.directory, "invitation.txt")
-	d.require(os.WriteFile(invitationPath, []byte(invitation.Invitation), 0o600))
+	d.Require(os.WriteFile(invitationPath, []byte(invitation.Invitation), 0o600))
 	for index := range 4 {
 		name := fmt.Sprintf("peer-%d", index)
 		d.startProcess(name, "peer", "--invitation-file", invitationPath, "--name", name, "--quota=1GB", "--isp", name, fmt.Sprintf("--time-zone=+%02d:00", 3*index))
 	}
 	var err error
-	d.client, err = client.New(client.Options{Gateways: []string{"http://" + d.httpAddress}, Token: credential.Token, MaxAttempts: 1})
-	d.require(err)
-	t.Cleanup(d.client.Close)
-	d.waitForPeersOnline(4)
+	d.API, err = client.New(client.Options{Gateways: []string{"http://" + d.httpAddress}, Token: credential.Token, MaxAttempts: 1})
+	d.Require(err)
+	t.Cleanup(d.API.Close)
+	d.WaitForPeersOnline(4)
 	return d, addresses
 }
 
 // startLoad uploads and reads back files until stop is called, which returns the acknowledged ones.
-func (d *deployment) startLoad() (stop func() []testFile) {
-	ctx, cancel := context.WithCancel(d.t.Context())
-	var files []testFile
+func (d *deployment) startLoad() (stop func() []clustertest.File) {
+	ctx, cancel := context.WithCancel(d.T.Context())
+	var files []clustertest.File
 	var worker sync.WaitGroup
 	worker.Go(func() {
 		refusedCount := 0
 		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			file := testFile{content: makeContent(2000)}
-			result, err := d.client.PutBytes(ctx, file.content)
+			file := clustertest.File{Content: clustertest.MakeContent(2000)}
+			result, err := d.API.PutBytes(ctx, file.Content)
 			if err == nil {
-				file.hash = result.SHA256
+				file.Hash = result.SHA256
 				files = append(files, file)
-				_, err = d.client.Stat(ctx, files[rand.IntN(len(files))].hash)
+				_, err = d.API.Stat(ctx, files[rand.IntN(len(files))].Hash)
 			}
 			if errors.Is(err, client.ErrUnavailable) {
 				refusedCount++
 			} else if err != nil && ctx.Err() == nil {
-				d.t.Errorf("request under load: %v", err)
+				d.T.Errorf("request under load: %v", err)
 			}
 		}
-		d.t.Logf("%d uploads were acknowledged and %d requests refused", len(files), refusedCount)
+		d.T.Logf("%d uploads were acknowledged and %d requests refused", len(files), refusedCount)
 	})
-	stop = func() []testFile { cancel(); worker.Wait(); return files }
-	d.t.Cleanup(func() { stop() })
+	stop = func() []clustertest.File { cancel(); worker.Wait(); return files }
+	d.T.Cleanup(func() { stop() })
 	return stop
 }
 
 func (c *testCluster) waitForCoordinators(clusterFile string, count int) {
-	c.t.Helper()
-	c.waitUntil(func() error {
+	c.T.Helper()
+	c.WaitUntil(func() error {
 		var list struct{ Coordinators []struct{ State string } }
-		err := tryOperatorCommand(c.t.Context(), clusterFile, cliutil.ExitSuccess, &list, "coordinators", "list")
+		err := clustertest.RunOperatorCommand(c.T.Context(), clusterFile, cliutil.ExitSuccess, &list, "coordinators", "list")
 		if states := fmt.Sprint(list.Coordinators); err == nil && (len(list.Coordinators) != count || strings.Count(states, "current") != count) {
 			return fmt.Errorf("coordinators are %s, expected %d current ones", states, count)
 		}
@@ -165,13 +166,13 @@ func (c *testCluster) waitForCoordinators(clusterFile string, count int) {
 	})
 }
 
-func (d *deployment) requireServing(files []testFile) {
-	d.t.Helper()
+func (d *deployment) requireServing(files []clustertest.File) {
+	d.T.Helper()
 	if len(files) == 0 {
-		d.t.Fatal("no upload was acknowledged")
+		d.T.Fatal("no upload was acknowledged")
 	}
 	d.waitUntilReadable(files...)
-	d.upload(makeContent(1000))
+	d.UploadOnce(clustertest.MakeContent(1000))
 }
 
 func TestCoordinatorsChangeUnderLoad(t *testing.T) {
@@ -187,16 +188,16 @@ func TestCoordinatorsChangeUnderLoad(t *testing.T) {
 	// A coordinator restarts with an old disk, and then with an empty one.
 	dataDirectory, oldDisk := filepath.Join(d.directory, original[1]), filepath.Join(d.directory, "old-disk")
 	d.killProcess(original[1])
-	d.require(os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
+	d.Require(os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
 	d.startCoordinator(original[1])
 	d.waitForCoordinators(d.clusterFile, 4)
 	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "remove", original[0])
 	d.killProcess(original[0])
 	for _, hasOldDisk := range []bool{true, false} {
 		d.killProcess(original[1])
-		d.require(os.RemoveAll(dataDirectory))
+		d.Require(os.RemoveAll(dataDirectory))
 		if hasOldDisk {
-			d.require(os.Rename(oldDisk, dataDirectory))
+			d.Require(os.Rename(oldDisk, dataDirectory))
 		}
 		d.startCoordinator(original[1])
 		d.waitForCoordinators(d.clusterFile, 3)
@@ -219,7 +220,7 @@ func TestSoleCoordinatorIsReplacedThenRestoredAtNewAddresses(t *testing.T) {
 	d.killProcess(original[0])
 	path := filepath.Join(d.directory, "catalog.backup")
 	d.runCommand(cliutil.ExitSuccess, nil, "backup", path)
-	later := d.upload(makeContent(1000))
+	later := d.UploadOnce(clustertest.MakeContent(1000))
 	d.killProcess(replacement)
 	files := append(stopLoad(), later)
 
@@ -227,7 +228,7 @@ func TestSoleCoordinatorIsReplacedThenRestoredAtNewAddresses(t *testing.T) {
 	d.runCommand(cliutil.ExitSuccess, nil, "restore", path, "--coordinators", strings.Join(addresses, ","), "--replicas=3")
 	d.killProcess("gateway")
 	d.startGateway()
-	d.waitForPeersOnline(4)
+	d.WaitForPeersOnline(4)
 	// An upload that the failure interrupted can leave one copy, which recover reports as unconfirmed.
 	d.runCommand(cliutil.ExitSuccess, nil, "recover", "--min-copies=1")
 	d.requireServing(files)
@@ -235,52 +236,52 @@ func TestSoleCoordinatorIsReplacedThenRestoredAtNewAddresses(t *testing.T) {
 
 func TestCredentialsGatewaysAndRevocations(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.GatewayCount = 2 })
-	file, manifest := cluster.upload(makeContent(1000)), cluster.Manifest()
+	file, manifest := cluster.UploadOnce(clustertest.MakeContent(1000)), cluster.Manifest()
 	var created struct {
 		Token     string `json:"token"`
 		AccessKey string `json:"access_key"`
 		SecretKey string `json:"secret_key"`
 	}
-	cluster.runOperatorCommand(cliutil.ExitSuccess, &created, "credentials", "create", "mirror", "--read-only")
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &created, "credentials", "create", "mirror", "--read-only")
 	reader, err := client.New(client.Options{Gateways: manifest.Gateways[:1], Token: created.Token, MaxAttempts: 1})
-	cluster.require(err)
+	cluster.Require(err)
 	defer reader.Close()
-	cluster.waitUntil(func() error { _, err := reader.Stat(t.Context(), file.hash); return err })
-	if err := reader.Delete(t.Context(), file.hash); !errors.Is(err, client.ErrDenied) || created.SecretKey == "" {
+	cluster.WaitUntil(func() error { _, err := reader.Stat(t.Context(), file.Hash); return err })
+	if err := reader.Delete(t.Context(), file.Hash); !errors.Is(err, client.ErrDenied) || created.SecretKey == "" {
 		t.Fatalf("delete with the read-only credential %+v returned %v", created, err)
 	}
-	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "credentials", "revoke", manifest.S3.AccessKey)
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", created.AccessKey)
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", created.AccessKey)
-	cluster.runOperatorCommand(cliutil.ExitNotFound, nil, "credentials", "revoke", "HFUNKNOWN")
-	cluster.waitUntil(func() error {
-		if _, err := reader.Stat(t.Context(), file.hash); !errors.Is(err, client.ErrDenied) {
+	cluster.RequireOperatorCommand(cliutil.ExitConflict, nil, "credentials", "revoke", manifest.S3.AccessKey)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", created.AccessKey)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", created.AccessKey)
+	cluster.RequireOperatorCommand(cliutil.ExitNotFound, nil, "credentials", "revoke", "HFUNKNOWN")
+	cluster.WaitUntil(func() error {
+		if _, err := reader.Stat(t.Context(), file.Hash); !errors.Is(err, client.ErrDenied) {
 			return errors.Join(errors.New("the revoked credential is not denied"), err)
 		}
 		return nil
 	})
 
-	peers := cluster.listNodes(localcluster.RolePeer)
-	cluster.runOperatorCommand(cliutil.ExitNotFound, nil, "revoke", "peer", "nobody")
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "peer", strings.ToUpper(peers[0]))
-	invitation, err := os.ReadFile(filepath.Join(cluster.options.Directory, "invitations", peers[1]+".txt"))
-	cluster.require(err)
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
-	cluster.waitForPeersOnline(10)
+	peers := cluster.ListNodes(localcluster.RolePeer)
+	cluster.RequireOperatorCommand(cliutil.ExitNotFound, nil, "revoke", "peer", "nobody")
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "peer", strings.ToUpper(peers[0]))
+	invitation, err := os.ReadFile(filepath.Join(cluster.Options.Directory, "invitations", peers[1]+".txt"))
+	cluster.Require(err)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "invitation", string(invitation), "--expel-peers", "--confirm")
+	cluster.WaitForPeersOnline(10)
 
 	var list struct {
 		Gateways []struct{ Address, State string }
 	}
-	cluster.runOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
-	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "gateways", "remove", list.Gateways[0].Address)
-	cluster.forNodes(cluster.KillNode, cluster.listNodes(localcluster.RoleGateway)[1])
-	cluster.runOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
+	cluster.RequireOperatorCommand(cliutil.ExitConflict, nil, "gateways", "remove", list.Gateways[0].Address)
+	cluster.ApplyToNodes(cluster.KillNode, cluster.ListNodes(localcluster.RoleGateway)[1])
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
 	for _, gateway := range list.Gateways {
 		if gateway.State == "down" {
-			cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", gateway.Address)
+			cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", gateway.Address)
 		}
 	}
-	if cluster.runOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list"); len(list.Gateways) != 1 || list.Gateways[0].State != "running" {
+	if cluster.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list"); len(list.Gateways) != 1 || list.Gateways[0].State != "running" {
 		t.Fatalf("gateways are %v, expected only the running one", list.Gateways)
 	}
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
@@ -144,7 +145,7 @@ func TestNamesAreLinearizableUnderFaults(t *testing.T) {
 	}
 	waitForAnswers := func() {
 		expectedCount := answerCount.Load() + 100
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			if count := answerCount.Load(); count < expectedCount {
 				return fmt.Errorf("%d operations were answered; expected %d", count, expectedCount)
 			}
@@ -155,18 +156,18 @@ func TestNamesAreLinearizableUnderFaults(t *testing.T) {
 	for index := range *nameFaultCount {
 		coordinator, gateway := fmt.Sprint("coordinator-", index%3), fmt.Sprint("gateway-", index%2)
 		waitForAnswers()
-		c.require(c.KillNode(coordinator))
+		c.Require(c.KillNode(coordinator))
 		waitForAnswers()
-		c.require(c.PauseNode(gateway))
-		c.require(c.StartNode(coordinator))
+		c.Require(c.PauseNode(gateway))
+		c.Require(c.StartNode(coordinator))
 		time.Sleep(time.Second)
-		c.require(c.ResumeNode(gateway))
+		c.Require(c.ResumeNode(gateway))
 		waitForAnswers()
 	}
 	stop()
 	workers.Wait()
 	t.Logf("%d operations, %d of them without an answer", len(history), len(history)-int(answerCount.Load()))
-	if result := porcupine.CheckOperationsTimeout(nameModel, history, waitTimeout); result != porcupine.Ok {
+	if result := porcupine.CheckOperationsTimeout(nameModel, history, clustertest.WaitTimeout); result != porcupine.Ok {
 		t.Fatalf("the history is %s", result)
 	}
 	for index := range 3 {
@@ -200,12 +201,12 @@ func TestNamesBucketDeletionExcludesConcurrentPuts(t *testing.T) {
 }
 
 func (c *s3Cluster) applyName(shard uint32, command *wire.NameCommand) (*wire.NameResult, error) {
-	return wire.ApplyName.Call(c.t.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ApplyNameRequest{Shard: shard, Command: command})
+	return wire.ApplyName.Call(c.T.Context(), c.Client().GetLeader(wire.GetShardGroup(shard)), &wire.ApplyNameRequest{Shard: shard, Command: command})
 }
 
 func (c *s3Cluster) computeNameShard(key string) uint32 {
 	hash := sha256.Sum256([]byte(*s3Bucket + "/" + key))
-	return binary.BigEndian.Uint32(hash[:]) % c.options.Settings.ShardCount
+	return binary.BigEndian.Uint32(hash[:]) % c.Options.Settings.ShardCount
 }
 
 func (c *s3Cluster) commitName(key string, object *wire.ObjectRecord) (*wire.NameResult, error) {
@@ -228,13 +229,13 @@ func TestNamesSweepFencesStalledGatewayAndExpiresUploads(t *testing.T) {
 	// A gateway copies the source, and stalls between the reference and the name.
 	fileID := key.ComputeFileID(sha256.Sum256([]byte("leaked")))
 	object := &wire.ObjectRecord{FileId: fileID[:], Reference: wire.NewReference(c.computeNameShard("copy"), time.Now().Add(-time.Second))}
-	mustSucceed(c.applyName(wire.GetFileShard(fileID, c.options.Settings.ShardCount), &wire.NameCommand{
+	mustSucceed(c.applyName(wire.GetFileShard(fileID, c.Options.Settings.ShardCount), &wire.NameCommand{
 		Command: &wire.NameCommand_AddReference{AddReference: &wire.FileReference{FileId: fileID[:], Reference: object.Reference}},
 	}))(t)
-	c.require(store.Delete(ctx, names.Name{Bucket: *s3Bucket, Key: "source"}, nil))
-	c.require(store.Sweep(ctx, time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
+	c.Require(store.Delete(ctx, names.Name{Bucket: *s3Bucket, Key: "source"}, nil))
+	c.Require(store.Sweep(ctx, time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
 	c.waitForFileCount(3)
-	c.require(store.Sweep(ctx, time.Now(), time.Now()))
+	c.Require(store.Sweep(ctx, time.Now(), time.Now()))
 	c.waitForFileCount(1)
 	expectS3Value(t, "status of the late commit", mustSucceed(c.commitName("copy", object))(t).Status, wire.NameResult_STATUS_EXPIRED)
 	c.expectObject("kept", []byte("kept"))
@@ -251,14 +252,14 @@ func TestNamesListingPagesThroughManyKeys(t *testing.T) {
 	group.SetLimit(1024)
 	for index := range *listKeyCount {
 		group.Go(func() error {
-			key, hash := formatKey(index), makeContent(32)
+			key, hash := formatKey(index), clustertest.MakeContent(32)
 			_, err := c.commitName(key, &wire.ObjectRecord{
-				Sha256: hash, FileId: makeContent(32), EntityTag: fmt.Sprintf("%x", hash[:16]), Reference: wire.NewReference(c.computeNameShard(key), time.Now()),
+				Sha256: hash, FileId: clustertest.MakeContent(32), EntityTag: fmt.Sprintf("%x", hash[:16]), Reference: wire.NewReference(c.computeNameShard(key), time.Now()),
 			})
 			return err
 		})
 	}
-	c.require(group.Wait())
+	c.Require(group.Wait())
 	for _, delimiter := range []string{"", "/"} {
 		keyCount, prefixCount := 0, 0
 		var durations []time.Duration
@@ -289,13 +290,13 @@ func TestNamesReadRacingWithOverwriteRetries(t *testing.T) {
 	store := c.openNameStore()
 	c.putObject("key", "text/plain", []byte("first"))
 	var visitedHashes []string
-	c.require(store.Visit(t.Context(), names.Name{Bucket: *s3Bucket, Key: "key"}, func(object *names.Object) error {
+	c.Require(store.Visit(t.Context(), names.Name{Bucket: *s3Bucket, Key: "key"}, func(object *names.Object) error {
 		if visitedHashes = append(visitedHashes, fmt.Sprintf("%x", object.Sha256)); len(visitedHashes) > 1 {
-			return c.checkRead(testFile{content: []byte("second"), hash: visitedHashes[1]})
+			return c.CheckRead(clustertest.File{Content: []byte("second"), Hash: visitedHashes[1]})
 		}
 		c.putObject("key", "text/plain", []byte("second"))
-		c.waitUntil(func() error {
-			if err := c.checkRead(testFile{content: []byte("first"), hash: visitedHashes[0]}); !errors.Is(err, client.ErrNotFound) {
+		c.WaitUntil(func() error {
+			if err := c.CheckRead(clustertest.File{Content: []byte("first"), Hash: visitedHashes[0]}); !errors.Is(err, client.ErrNotFound) {
 				return fmt.Errorf("reading the overwritten file gives %v; expected it to be deleted", err)
 			}
 			return nil
@@ -306,8 +307,8 @@ func TestNamesReadRacingWithOverwriteRetries(t *testing.T) {
 }
 
 func (c *s3Cluster) openNameStore() *names.Store {
-	store := names.New(names.Config{Key: mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.t).Key, Cluster: c.Client()})
-	c.t.Cleanup(store.Close)
+	store := names.New(names.Config{Key: mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.T).Key, Cluster: c.Client()})
+	c.T.Cleanup(store.Close)
 	return store
 }
 
@@ -326,7 +327,7 @@ func TestNamesConditionalCopyOntoSourceKeepsConcurrentOverwrite(t *testing.T) {
 	c := startS3Cluster(t, nil)
 	store, name := c.openNameStore(), names.Name{Bucket: *s3Bucket, Key: "key"}
 	// The hash reference keeps the first version's file after the overwrite.
-	c.upload([]byte("first"))
+	c.UploadOnce([]byte("first"))
 	c.putObject("key", "text/plain", []byte("first"))
 	editCount := 0
 	mustSucceed(store.Copy(t.Context(), name, name, &names.Condition{EntityTag: "*"}, func(*names.Object) error {

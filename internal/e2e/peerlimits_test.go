@@ -9,22 +9,23 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 )
 
 func TestQuietHoursAndReserveKeepCopies(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(4) })
-	file := cluster.upload(makeContent(1 << 20))
-	directory := cluster.getDataDirectory(cluster.waitForHolders(file, "online", 4)[0])
+	file := cluster.UploadOnce(clustertest.MakeContent(1 << 20))
+	directory := cluster.GetNode(cluster.WaitForHolders(file, "online", 4)[0]).DataDirectory
 	period := time.Now().Add(-2*time.Hour).Format("15:04-") + time.Now().Add(2*time.Hour).Format("15:04")
 	cluster.runPeerCommand(directory, "set", "--quiet-hours", period)
-	cluster.waitForPeersOnline(3)
+	cluster.WaitForPeersOnline(3)
 	cluster.requireRedundant(file)
 	cluster.runPeerCommand(directory, "set", "--quiet-hours", "none")
-	cluster.waitForHolders(file, "online", 4)
+	cluster.WaitForHolders(file, "online", 4)
 
 	_, diskBytes, err := fsutil.GetDiskSpace(directory)
-	cluster.require(err)
+	cluster.Require(err)
 	cluster.runPeerCommand(directory, "set", "--free-space-reserve", fmt.Sprint(diskBytes-1))
 	cluster.waitForPeerStatus(directory, func(s peer.Status) bool { return s.Serving && !s.Accepting && s.FileCount == 1 })
 	cluster.runPeerCommand(directory, "set", "--free-space-reserve", "0")

@@ -17,11 +17,13 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func (c *s3Cluster) createPlayerLink(endpoint, key string) string {
-	return strings.TrimSpace(string(runProgram(c.t, nil, executable, "link", "--player", "--s3-endpoint", endpoint,
+	return strings.TrimSpace(string(runProgram(c.T, nil, clustertest.Executable, "link", "--player", "--s3-endpoint", endpoint,
 		"--gateway", c.Manifest().Gateways[0], "--token", c.Manifest().Token, *s3Bucket+"/"+key)))
 }
 
@@ -76,12 +78,12 @@ func TestBrowserPlaysVideoWithTrailingIndexInShortRanges(t *testing.T) {
 		fmt.Fprintf(writer, `<html><video muted src="%s" onloadedmetadata="this.playbackRate = 16; this.play()"></video>`, link)
 	}))
 	t.Cleanup(site.Close)
-	browser, cancel := context.WithTimeout(startBrowser(t), 4*waitTimeout)
+	browser, cancel := context.WithTimeout(startBrowser(t), 4*clustertest.WaitTimeout)
 	defer cancel()
 	// The second page starts with what the first left in the HTTP cache.
 	for _, page := range []string{"/first", "/second"} {
-		c.require(chromedp.Do(browser, chromedp.Navigate(site.URL+page)))
-		c.waitUntil(func() error {
+		c.Require(chromedp.Do(browser, chromedp.Navigate(site.URL+page)))
+		c.WaitUntil(func() error {
 			state, err := chromedp.Run(browser, chromedp.Evaluate[string](`(video = document.querySelector("video"), String([video.currentTime, video.error?.message]))`))
 			if state != "30," {
 				return errors.Join(err, fmt.Errorf("the position and error are %q; expected the end at 30 s", state))

@@ -11,21 +11,22 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestPeersStoreNoPlaintextOrContentHash(t *testing.T) {
 	cluster := startCluster(t, nil)
-	file := cluster.upload(makeContent(100_000))
-	cluster.waitForDiskCopies(file, 8)
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	cluster.WaitForDiskCopies(file, 8)
 	cluster.Stop()
-	hash, err := hex.DecodeString(file.hash)
-	cluster.require(err)
-	fileID, err := hex.DecodeString(file.fileID)
-	cluster.require(err)
-	secrets := map[string][]byte{"content": file.content[1000:1032], "SHA-256": hash, "SHA-256 as text": []byte(file.hash)}
+	hash, err := hex.DecodeString(file.Hash)
+	cluster.Require(err)
+	fileID, err := hex.DecodeString(file.FileID)
+	cluster.Require(err)
+	secrets := map[string][]byte{"content": file.Content[1000:1032], "SHA-256": hash, "SHA-256 as text": []byte(file.Hash)}
 	packCount := 0
-	for _, name := range cluster.listNodes(localcluster.RolePeer) {
-		cluster.require(filepath.WalkDir(cluster.getDataDirectory(name), func(path string, entry fs.DirEntry, err error) error {
+	for _, name := range cluster.ListNodes(localcluster.RolePeer) {
+		cluster.Require(filepath.WalkDir(cluster.GetNode(name).DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() {
 				return err
 			}

@@ -77,7 +77,7 @@ func TestNginxExample(t *testing.T) {
 	expectResponse("404", "GET", "/other/../poster")
 	for _, contentType := range []string{"text/plain", "image/jpeg"} {
 		c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/retyped", "equal", "Cache-Control: max-age=1", "Content-Type: "+contentType)
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			if response, _ := c.sendRequest("GET", proxy+"/retyped"); response.Header.Get("Content-Type") != contentType {
 				return fmt.Errorf("the proxy's header is %v; expected the type %s", response.Header, contentType)
 			}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -32,15 +33,15 @@ var mediaFileBytes = flag.Int("media-file-bytes", 48<<20, "size of the file in T
 
 // collectServedBytes returns the bytes that each peer has served for reads, through all gateways.
 func (c *testCluster) collectServedBytes() (byPeer map[uint64]int64, total int64) {
-	c.t.Helper()
+	c.T.Helper()
 	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
-	c.require(err)
+	c.Require(err)
 	pool := link.NewPool(identity.NewAuthority(clusterFile.Key).NewClientTLS())
 	defer pool.Close()
 	byPeer = map[uint64]int64{}
 	for _, address := range c.Client().GetDirectory().GatewayAddresses {
-		reads, err := wire.GetPeerReads.Call(c.t.Context(), pool.Get(address), &wire.Empty{})
-		c.require(err)
+		reads, err := wire.GetPeerReads.Call(c.T.Context(), pool.Get(address), &wire.Empty{})
+		c.Require(err)
 		for index, byteCount := range reads.ReadBytes {
 			if byteCount > 0 {
 				byPeer[reads.PeerIds[index]] += byteCount
@@ -62,21 +63,21 @@ func (w *comparingWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (c *testCluster) checkReadThrough(gateway *client.Client, file testFile) error {
-	body := comparingWriter{remaining: file.content}
-	if _, err := gateway.Get(c.t.Context(), file.hash, &body); err != nil {
+func (c *testCluster) checkReadThrough(gateway *client.Client, file clustertest.File) error {
+	body := comparingWriter{remaining: file.Content}
+	if _, err := gateway.Get(c.T.Context(), file.Hash, &body); err != nil {
 		return err
 	}
 	if len(body.remaining) > 0 {
-		return fmt.Errorf("file %s lacks its last %d bytes", file.hash, len(body.remaining))
+		return fmt.Errorf("file %s lacks its last %d bytes", file.Hash, len(body.remaining))
 	}
 	return nil
 }
 
 func (c *testCluster) connectEachGateway() (gateways []*client.Client) {
 	for _, url := range c.Manifest().Gateways {
-		gateways = append(gateways, c.connect(url))
-		c.t.Cleanup(gateways[len(gateways)-1].Close)
+		gateways = append(gateways, c.Connect(url))
+		c.T.Cleanup(gateways[len(gateways)-1].Close)
 	}
 	return gateways
 }
@@ -97,21 +98,21 @@ func TestFlashCrowdFetchesOncePerGateway(t *testing.T) {
 	for name, expectedCopies := range map[string]float64{"per_gateway": 3, "partitioned": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, withThreeCachingGateways(name == "partitioned"))
-			file, gateways := c.upload(makeContent(400_000)), c.connectEachGateway()
-			c.waitForHolders(file, "online", 8)
+			file, gateways := c.UploadOnce(clustertest.MakeContent(400_000)), c.connectEachGateway()
+			c.WaitForHolders(file, "online", 8)
 			var readers errgroup.Group
 			for index := range readerCount {
 				readers.Go(func() error { return c.checkReadThrough(gateways[index%len(gateways)], file) })
 			}
-			c.require(readers.Wait())
+			c.Require(readers.Wait())
 			_, servedBytes := c.collectServedBytes()
-			fetchedCopies := float64(servedBytes) / float64(crypt.ComputeSealedSize(int64(len(file.content))))
+			fetchedCopies := float64(servedBytes) / float64(crypt.ComputeSealedSize(int64(len(file.Content))))
 			t.Logf("%d reads through 3 gateways fetched the file %.2f times", readerCount, fetchedCopies)
 			// On a loaded machine, each gateway may skip a silent owner, and hedges add one chunk or one request each.
 			// The factor of 3 also limits the hedges.
 			latencyHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="latency"}`)
 			stallHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="stall"}`)
-			hedgedCopies := latencyHedges*crypt.ChunkSize/float64(len(file.content)) + stallHedges
+			hedgedCopies := latencyHedges*crypt.ChunkSize/float64(len(file.Content)) + stallHedges
 			if fetchedCopies < expectedCopies || fetchedCopies > min(3*expectedCopies, float64(len(gateways))+hedgedCopies+0.01) {
 				t.Errorf("the file was fetched %.2f times, at most %.2f by hedges; expected about %v", fetchedCopies, hedgedCopies, expectedCopies)
 			}
@@ -122,22 +123,22 @@ func TestFlashCrowdFetchesOncePerGateway(t *testing.T) {
 func TestPartitionedCacheSurvivesOwnerAndHonoursDeletes(t *testing.T) {
 	c := startCluster(t, withThreeCachingGateways(true))
 	gateways := c.connectEachGateway()
-	var files []testFile
+	var files []clustertest.File
 	for index := range 12 {
-		files = append(files, c.upload(makeContent(index*150_000)))
-		c.require(c.checkReadThrough(gateways[0], files[index]))
+		files = append(files, c.UploadOnce(clustertest.MakeContent(index*150_000)))
+		c.Require(c.checkReadThrough(gateways[0], files[index]))
 	}
 	for _, file := range files[:3] {
-		c.require(gateways[1].Delete(t.Context(), file.hash))
+		c.Require(gateways[1].Delete(t.Context(), file.Hash))
 		for _, gateway := range gateways {
 			if err := c.checkReadThrough(gateway, file); !errors.Is(err, client.ErrNotFound) {
 				t.Errorf("the read of a deleted file returned %v", err)
 			}
 		}
 	}
-	c.forNodes(c.PauseNode, "gateway-2")
+	c.ApplyToNodes(c.PauseNode, "gateway-2")
 	for _, file := range files[3:] {
-		c.require(c.checkReadThrough(gateways[0], file))
+		c.Require(c.checkReadThrough(gateways[0], file))
 	}
 }
 
@@ -147,10 +148,10 @@ func TestLargeReadStripesAcrossHolders(t *testing.T) {
 			peer.Spec.UplinkBytesPerSecond = 20_000_000 / 8
 		}
 	})
-	file := c.upload(makeContent(16 << 20))
-	c.waitForHolders(file, "online", 8)
+	file := c.UploadOnce(clustertest.MakeContent(16 << 20))
+	c.WaitForHolders(file, "online", 8)
 	startedAt := time.Now()
-	c.require(c.checkRead(file))
+	c.Require(c.CheckRead(file))
 	elapsed := time.Since(startedAt)
 	byPeer, total := c.collectServedBytes()
 	largestShare := float64(slices.Max(slices.Collect(maps.Values(byPeer)))) / float64(total)
@@ -163,7 +164,7 @@ func TestLargeReadStripesAcrossHolders(t *testing.T) {
 // makeWaveFile returns noise as 16-bit stereo PCM, which every browser plays, with its duration in seconds.
 func makeWaveFile(size int) (content []byte, seconds int) {
 	const headerSize, sampleRate, bytesPerSecond = 44, 48000, 4 * 48000
-	content = makeContent(size)
+	content = clustertest.MakeContent(size)
 	header := []byte("RIFF....WAVEfmt ")
 	for _, field := range []uint32{16, 2<<16 | 1, sampleRate, bytesPerSecond, 16<<16 | 4} {
 		header = binary.LittleEndian.AppendUint32(header, field)
@@ -176,13 +177,13 @@ func makeWaveFile(size int) (content []byte, seconds int) {
 func TestSeekFetchesOnlyItsChunks(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.PublicRead, options.Settings.Target = true, 3 })
 	content, seconds := makeWaveFile(*mediaFileBytes)
-	file := c.upload(content)
+	file := c.UploadOnce(content)
 
 	const length = 100_000
 	offset, startedAt := int64(len(content)/2+12345), time.Now()
 	var body bytes.Buffer
-	_, err := c.client.GetRange(t.Context(), file.hash, offset, length, &body)
-	c.require(err)
+	_, err := c.API.GetRange(t.Context(), file.Hash, offset, length, &body)
+	c.Require(err)
 	elapsed := time.Since(startedAt)
 	_, rangeBytes := c.collectServedBytes()
 	t.Logf("a %d-byte range of a %d-byte file fetched %d bytes in %v", length, len(content), rangeBytes, elapsed)
@@ -192,7 +193,7 @@ func TestSeekFetchesOnlyItsChunks(t *testing.T) {
 	}
 
 	t.Run("browser", func(t *testing.T) {
-		browser, cancel := context.WithTimeout(startBrowser(t), 4*waitTimeout)
+		browser, cancel := context.WithTimeout(startBrowser(t), 4*clustertest.WaitTimeout)
 		defer cancel()
 		// The player seeks to 90% of the file, and plays for longer than one shortened range lasts.
 		const page = `<video muted preload="metadata" src="%s/v1/files/%s"
@@ -200,12 +201,12 @@ func TestSeekFetchesOnlyItsChunks(t *testing.T) {
 			ontimeupdate="if (this.currentTime > %d) { this.pause(); document.title = 'played' }"></video>`
 		site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", "text/html")
-			fmt.Fprintf(writer, page, c.Manifest().Gateways[0], file.hash, seconds*9/10, seconds*9/10+15)
+			fmt.Fprintf(writer, page, c.Manifest().Gateways[0], file.Hash, seconds*9/10, seconds*9/10+15)
 		}))
 		defer site.Close()
 		startedAt := time.Now()
-		c.require(chromedp.Do(browser, chromedp.Navigate(site.URL)))
-		c.waitUntil(func() error {
+		c.Require(chromedp.Do(browser, chromedp.Navigate(site.URL)))
+		c.WaitUntil(func() error {
 			state, err := chromedp.Run(browser, chromedp.Evaluate[string]("document.title + ' ' + document.querySelector('video').error?.message"))
 			if !strings.HasPrefix(state, "played") {
 				return errors.Join(err, fmt.Errorf("the player's state is %q", state))

@@ -3,14 +3,11 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -20,139 +17,117 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// tryOperatorCommand runs holdfast with --json and decodes its output into result, which may be nil. It returns an
-// error unless the exit code is the expected one.
-func tryOperatorCommand(ctx context.Context, clusterFile string, expected cliutil.ExitCode, result any, arguments ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*waitTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, executable, append(arguments, "--json", "--cluster-file", clusterFile)...)
-	var progress bytes.Buffer
-	command.Stderr = &progress
-	output, err := command.Output()
-	if code := command.ProcessState.ExitCode(); code != int(expected) {
-		return errors.Join(fmt.Errorf("holdfast %v has exit code %d, expected %d:\n%s%s", arguments, code, expected, &progress, output), err)
-	}
-	if result == nil {
-		return nil
-	}
-	return json.Unmarshal(output, result)
-}
-
-func (c *testCluster) runOperatorCommand(expected cliutil.ExitCode, result any, arguments ...string) {
-	c.t.Helper()
-	c.require(tryOperatorCommand(c.t.Context(), c.Manifest().ClusterFile, expected, result, arguments...))
-}
-
 func (c *testCluster) destroyCoordinators() {
-	c.t.Helper()
-	c.forNodes(c.WipeNode, c.listNodes(localcluster.RoleCoordinator)...)
-	c.forNodes(c.StartNode, c.listNodes(localcluster.RoleCoordinator)...)
+	c.T.Helper()
+	c.ApplyToNodes(c.WipeNode, c.ListNodes(localcluster.RoleCoordinator)...)
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleCoordinator)...)
 }
 
 func (c *testCluster) requireRecovery(expected cliutil.ExitCode, recoveredCount, deletedCount int64, flags ...string) (report operator.RecoveryReport) {
-	c.t.Helper()
-	c.runOperatorCommand(expected, &report, append([]string{"recover"}, flags...)...)
+	c.T.Helper()
+	c.RequireOperatorCommand(expected, &report, append([]string{"recover"}, flags...)...)
 	if report.RecoveredFiles != recoveredCount || report.DeletedFiles != deletedCount {
-		c.t.Fatalf("recover reported %+v, expected %d recovered and %d deleted files", report, recoveredCount, deletedCount)
+		c.T.Fatalf("recover reported %+v, expected %d recovered and %d deleted files", report, recoveredCount, deletedCount)
 	}
 	return report
 }
 
-func (c *testCluster) waitUntilReadable(files ...testFile) {
-	c.t.Helper()
+func (c *testCluster) waitUntilReadable(files ...clustertest.File) {
+	c.T.Helper()
 	for _, file := range files {
-		c.waitUntil(func() error { return c.checkRead(file) })
+		c.WaitUntil(func() error { return c.CheckRead(file) })
 	}
 }
 
-func (c *testCluster) requireAbsent(files ...testFile) {
-	c.t.Helper()
+func (c *testCluster) requireAbsent(files ...clustertest.File) {
+	c.T.Helper()
 	for _, file := range files {
-		if err := c.checkRead(file); !errors.Is(err, client.ErrNotFound) {
-			c.t.Fatalf("read of absent file %s returned %v", file.hash, err)
+		if err := c.CheckRead(file); !errors.Is(err, client.ErrNotFound) {
+			c.T.Fatalf("read of absent file %s returned %v", file.Hash, err)
 		}
 	}
 }
 
 // uploadToAll uploads a file and waits for all of its copies.
-func (c *testCluster) uploadToAll(content []byte) testFile {
-	c.t.Helper()
-	file := c.upload(content)
-	c.waitForHolders(file, "online", int(c.options.Settings.Target))
+func (c *testCluster) uploadToAll(content []byte) clustertest.File {
+	c.T.Helper()
+	file := c.UploadOnce(content)
+	c.WaitForHolders(file, "online", int(c.Options.Settings.Target))
 	return file
 }
 
-func (c *testCluster) deleteFromDisks(file testFile, remainingCount int) {
-	c.t.Helper()
-	c.require(c.client.Delete(c.t.Context(), file.hash))
-	c.waitForDiskCopies(file, remainingCount)
+func (c *testCluster) deleteFromDisks(file clustertest.File, remainingCount int) {
+	c.T.Helper()
+	c.Require(c.API.Delete(c.T.Context(), file.Hash))
+	c.WaitForDiskCopies(file, remainingCount)
 }
 
 func TestRestoreAndRecoverAfterLossOfEveryCoordinator(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount = 3 })
-	kept := []testFile{cluster.uploadToAll(nil), cluster.uploadToAll(makeContent(1 << 21))}
+	kept := []clustertest.File{cluster.uploadToAll(nil), cluster.uploadToAll(clustertest.MakeContent(1 << 21))}
 	for range 6 {
-		kept = append(kept, cluster.uploadToAll(makeContent(1000)))
+		kept = append(kept, cluster.uploadToAll(clustertest.MakeContent(1000)))
 	}
-	deletedLater, moved := cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(1<<20))
+	deletedLater, moved := cluster.uploadToAll(clustertest.MakeContent(1000)), cluster.uploadToAll(clustertest.MakeContent(1<<20))
 	path := filepath.Join(t.TempDir(), "catalog.backup")
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 		t.Fatalf("the backup is %v, with error %v; expected mode 0600", info, err)
 	}
-	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "backup", cluster.Manifest().ClusterFile)
-	cluster.runOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
+	cluster.RequireOperatorCommand(cliutil.ExitConflict, nil, "backup", cluster.Manifest().ClusterFile)
+	cluster.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
 
 	// The small files continue the backup's volumes, and the large one has a volume that the backup lacks.
-	later := []testFile{cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(2000)), cluster.uploadToAll(makeContent(3 << 20))}
+	later := []clustertest.File{cluster.uploadToAll(clustertest.MakeContent(1000)), cluster.uploadToAll(clustertest.MakeContent(2000)), cluster.uploadToAll(clustertest.MakeContent(3 << 20))}
 	cluster.deleteFromDisks(deletedLater, 0)
 	cluster.deleteFromDisks(moved, 0)
-	later = append(later, cluster.uploadToAll(moved.content))
+	later = append(later, cluster.uploadToAll(moved.Content))
 	// Two holders miss a delete, and still have the file when it is recovered.
-	shortLived := cluster.uploadToAll(makeContent(1 << 20))
-	staleHolders := cluster.listDiskCopies(shortLived)[:2]
-	cluster.forNodes(cluster.KillNode, staleHolders...)
+	shortLived := cluster.uploadToAll(clustertest.MakeContent(1 << 20))
+	staleHolders := cluster.ListDiskCopies(shortLived)[:2]
+	cluster.ApplyToNodes(cluster.KillNode, staleHolders...)
 	cluster.deleteFromDisks(shortLived, 2)
 
-	coordinator, lostDisk := cluster.listNodes(localcluster.RoleCoordinator)[0], filepath.Join(t.TempDir(), "lost-disk")
-	cluster.forNodes(cluster.KillNode, coordinator)
-	cluster.require(os.Rename(cluster.getDataDirectory(coordinator), lostDisk))
+	coordinator, lostDisk := cluster.ListNodes(localcluster.RoleCoordinator)[0], filepath.Join(t.TempDir(), "lost-disk")
+	cluster.ApplyToNodes(cluster.KillNode, coordinator)
+	cluster.Require(os.Rename(cluster.GetNode(coordinator).DataDirectory, lostDisk))
 	cluster.destroyCoordinators()
-	cluster.forNodes(cluster.StartNode, staleHolders...)
+	cluster.ApplyToNodes(cluster.StartNode, staleHolders...)
 	content, err := os.ReadFile(path)
-	cluster.require(err)
+	cluster.Require(err)
 	content[len(content)/2] ^= 1
-	cluster.require(os.WriteFile(path+".damaged", content, 0o600))
-	cluster.runOperatorCommand(cliutil.ExitCorrupt, nil, "restore", path+".damaged")
-	cluster.runOperatorCommand(cliutil.ExitUsage, nil, "restore", path, "--shards", "7")
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-	cluster.waitForPeersOnline(12)
+	cluster.Require(os.WriteFile(path+".damaged", content, 0o600))
+	cluster.RequireOperatorCommand(cliutil.ExitCorrupt, nil, "restore", path+".damaged")
+	cluster.RequireOperatorCommand(cliutil.ExitUsage, nil, "restore", path, "--shards", "7")
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.WaitForPeersOnline(12)
 	cluster.waitUntilReadable(kept...)
-	kept = append(kept, cluster.uploadToAll(makeContent(1000)))
+	kept = append(kept, cluster.uploadToAll(clustertest.MakeContent(1000)))
 
 	// A disk of the lost epoch returns. Its log is longer than the restored one, and must not replace it.
-	cluster.forNodes(cluster.WipeNode, coordinator)
-	cluster.require(os.Rename(lostDisk, cluster.getDataDirectory(coordinator)))
-	cluster.forNodes(cluster.StartNode, coordinator)
+	cluster.ApplyToNodes(cluster.WipeNode, coordinator)
+	cluster.Require(os.Rename(lostDisk, cluster.GetNode(coordinator).DataDirectory))
+	cluster.ApplyToNodes(cluster.StartNode, coordinator)
 	cluster.waitForCoordinators(cluster.Manifest().ClusterFile, 3)
-	cluster.waitForPeersOnline(12)
+	cluster.WaitForPeersOnline(12)
 
 	cluster.requireRecovery(cliutil.ExitSuccess, 4, 2)
 	cluster.waitUntilReadable(slices.Concat(kept, later)...)
 	cluster.requireAbsent(deletedLater, shortLived)
-	cluster.waitForDiskCopies(shortLived, 0)
+	cluster.WaitForDiskCopies(shortLived, 0)
 	for _, file := range later {
-		cluster.waitForHolders(file, "online", 8)
+		cluster.WaitForHolders(file, "online", 8)
 	}
 	cluster.deleteFromDisks(later[0], 0)
 	cluster.requireRecovery(cliutil.ExitSuccess, 0, 0)
 	cluster.requireAbsent(later[0])
 	var report operator.CheckReport
-	cluster.runOperatorCommand(cliutil.ExitSuccess, &report, "fsck", "--verify")
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &report, "fsck", "--verify")
 	if expected := int64(len(kept) + len(later) - 1); report.FileCount != expected {
 		t.Fatalf("fsck found %d files, expected %d", report.FileCount, expected)
 	}
@@ -163,17 +138,17 @@ func TestRestoreKeepsCopiesThatTheBackupLacks(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.ShardCount, options.Settings.Target = localcluster.GeneratePeers(3), 1, 3
 	})
-	first := cluster.uploadToAll(makeContent(1000))
+	first := cluster.uploadToAll(clustertest.MakeContent(1000))
 	path := filepath.Join(t.TempDir(), "catalog.backup")
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
-	later := cluster.uploadToAll(makeContent(1000))
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	later := cluster.uploadToAll(clustertest.MakeContent(1000))
 	for range 2 {
 		cluster.destroyCoordinators()
-		cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-		cluster.waitForPeersOnline(3)
+		cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+		cluster.WaitForPeersOnline(3)
 		cluster.deleteFromDisks(first, 0)
 		time.Sleep(observationTime)
-		cluster.waitForDiskCopies(later, 3)
+		cluster.WaitForDiskCopies(later, 3)
 		cluster.requireRecovery(cliutil.ExitSuccess, 1, 0)
 		cluster.waitUntilReadable(later)
 	}
@@ -194,9 +169,9 @@ func newForgingMux(volumeIDs []uint64, erased, resized []byte) *link.Mux {
 	return mux
 }
 
-func (c *testCluster) decodeFileID(file testFile) []byte {
-	fileID, err := hex.DecodeString(file.fileID)
-	c.require(err)
+func (c *testCluster) decodeFileID(file clustertest.File) []byte {
+	fileID, err := hex.DecodeString(file.FileID)
+	c.Require(err)
 	return fileID
 }
 
@@ -204,40 +179,40 @@ func TestRecoverWithoutBackupResistsOneLyingPeer(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.ShardCount, options.Settings.Target = localcluster.GeneratePeers(5), 1, 5
 	})
-	files := []testFile{cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(1000)), cluster.uploadToAll(makeContent(200_000))}
-	deleted := cluster.uploadToAll(makeContent(1000))
+	files := []clustertest.File{cluster.uploadToAll(clustertest.MakeContent(1000)), cluster.uploadToAll(clustertest.MakeContent(1000)), cluster.uploadToAll(clustertest.MakeContent(200_000))}
+	deleted := cluster.uploadToAll(clustertest.MakeContent(1000))
 	cluster.deleteFromDisks(deleted, 0)
-	peers, volumeIDs := cluster.listNodes(localcluster.RolePeer), cluster.listVolumeIDs(files[0])[:3]
+	peers, volumeIDs := cluster.ListNodes(localcluster.RolePeer), cluster.listVolumeIDs(files[0])[:3]
 	cluster.destroyCoordinators()
-	cluster.forNodes(cluster.KillNode, peers[2:]...)
+	cluster.ApplyToNodes(cluster.KillNode, peers[2:]...)
 	cluster.replacePeer(peers[0], newForgingMux(volumeIDs, cluster.decodeFileID(files[0]), cluster.decodeFileID(files[1])))
 
-	cluster.runOperatorCommand(cliutil.ExitUsage, nil, "restore", "--no-backup")
+	cluster.RequireOperatorCommand(cliutil.ExitUsage, nil, "restore", "--no-backup")
 	var credential struct{ Token string }
-	cluster.runOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards=1", "--target=5", "--heartbeat-interval=1s")
-	cluster.client.Close()
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "restore", "--no-backup", "--shards=1", "--target=5", "--heartbeat-interval=1s")
+	cluster.API.Close()
 	var err error
-	cluster.client, err = client.New(client.Options{Gateways: cluster.Manifest().Gateways, Token: credential.Token, MaxAttempts: 1})
-	cluster.require(err)
-	cluster.waitForPeersOnline(2)
+	cluster.API, err = client.New(client.Options{Gateways: cluster.Manifest().Gateways, Token: credential.Token, MaxAttempts: 1})
+	cluster.Require(err)
+	cluster.WaitForPeersOnline(2)
 	// One honest peer is not enough by default. A later run, with more peers, finds the files.
 	cluster.requireRecovery(cliutil.ExitDegraded, 0, 0)
-	cluster.forNodes(cluster.StartNode, peers[2:]...)
-	cluster.waitForPeersOnline(5)
+	cluster.ApplyToNodes(cluster.StartNode, peers[2:]...)
+	cluster.WaitForPeersOnline(5)
 	cluster.requireRecovery(cliutil.ExitDegraded, 3, 0)
 	if report := cluster.requireRecovery(cliutil.ExitDegraded, 0, 0, "--min-copies=1"); report.UnverifiedFiles != 4 {
 		t.Fatalf("recover reported %+v, expected 2 forgeries in each of 2 invented volumes to fail verification", report)
 	}
 	cluster.waitUntilReadable(files...)
 	cluster.requireAbsent(deleted)
-	if status := cluster.getStatus(); status.FileCount != 3 || status.StoredBytes != 202_000 {
+	if status := cluster.GetStatus(); status.FileCount != 3 || status.StoredBytes != 202_000 {
 		t.Fatalf("status is %+v, expected 3 files of 202,000 bytes", status)
 	}
 }
 
 func TestRecoverRepairsAndReportsNames(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 1 })
-	file := cluster.uploadToAll(makeContent(1000))
+	file := cluster.uploadToAll(clustertest.MakeContent(1000))
 	commands := []*wire.NameCommand{{Command: &wire.NameCommand_SetBucket{SetBucket: &wire.SetBucket{
 		Bucket: "photos", Record: &wire.BucketRecord{State: wire.BucketRecord_STATE_ACTIVE, Version: 1},
 	}}}}
@@ -250,22 +225,22 @@ func TestRecoverRepairsAndReportsNames(t *testing.T) {
 	}
 	for _, command := range commands {
 		_, err := wire.ApplyName.Call(t.Context(), cluster.Client().GetLeader(wire.GetShardGroup(0)), &wire.ApplyNameRequest{Command: command})
-		cluster.require(err)
+		cluster.Require(err)
 	}
 	path := filepath.Join(t.TempDir(), "catalog.backup")
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
 	cluster.destroyCoordinators()
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-	cluster.waitForPeersOnline(12)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
+	cluster.WaitForPeersOnline(12)
 	if report := cluster.requireRecovery(cliutil.ExitDegraded, 0, 0); report.UnreferencedNames != 1 {
 		t.Fatalf("recover reported %+v, expected 1 unreferenced name", report)
 	}
 	var report operator.CheckReport
-	cluster.runOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--names")
+	cluster.RequireOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--names")
 	if report.UnreferencedNames != 0 || !slices.Equal(report.FirstDanglingNames, []string{"photos/dangling"}) {
 		t.Fatalf("fsck reported %+v, expected only photos/dangling", report.NameReport)
 	}
-	if err := cluster.client.Delete(t.Context(), file.hash); !errors.Is(err, client.ErrReferenced) {
+	if err := cluster.API.Delete(t.Context(), file.Hash); !errors.Is(err, client.ErrReferenced) {
 		t.Fatalf("delete of a named file returned %v", err)
 	}
 }
@@ -276,29 +251,29 @@ func TestFsckClassifiesAndPagesFiles(t *testing.T) {
 	})
 	var expectedIDs []string
 	for range 5 {
-		expectedIDs = append(expectedIDs, cluster.uploadToAll(makeContent(1000)).fileID)
+		expectedIDs = append(expectedIDs, cluster.uploadToAll(clustertest.MakeContent(1000)).FileID)
 	}
 	waitForProblem := func(code cliutil.ExitCode, problem string, count int64, flags ...string) {
 		t.Helper()
-		cluster.waitUntil(func() error {
+		cluster.WaitUntil(func() error {
 			var report operator.CheckReport
-			err := tryOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, code, &report, append([]string{"fsck"}, flags...)...)
+			err := clustertest.RunOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, code, &report, append([]string{"fsck"}, flags...)...)
 			if err == nil && report.ProblemCounts[problem] != count {
 				return fmt.Errorf("problems are %v, expected %d %s", report.ProblemCounts, count, problem)
 			}
 			return err
 		})
 	}
-	cluster.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
-	peers := cluster.listNodes(localcluster.RolePeer)
-	cluster.forNodes(cluster.KillNode, peers[:2]...)
+	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
+	peers := cluster.ListNodes(localcluster.RolePeer)
+	cluster.ApplyToNodes(cluster.KillNode, peers[:2]...)
 	waitForProblem(cliutil.ExitDegraded, wire.ProblemBelowFloor, 5)
 	waitForProblem(cliutil.ExitDegraded, wire.ProblemFewGroups, 5)
 
 	var listedIDs []string
 	for arguments := []string{"fsck", "--limit=2"}; arguments != nil; {
 		var page operator.CheckReport
-		cluster.runOperatorCommand(cliutil.ExitDegraded, &page, arguments...)
+		cluster.RequireOperatorCommand(cliutil.ExitDegraded, &page, arguments...)
 		for _, finding := range page.Findings {
 			listedIDs = append(listedIDs, finding.FileID)
 		}
@@ -311,20 +286,20 @@ func TestFsckClassifiesAndPagesFiles(t *testing.T) {
 	}
 
 	// With no peer online, none can be observed, so none expires.
-	cluster.forNodes(cluster.KillNode, peers[2:]...)
+	cluster.ApplyToNodes(cluster.KillNode, peers[2:]...)
 	waitForProblem(cliutil.ExitUnreadable, wire.ProblemUnreachable, 5)
-	cluster.forNodes(cluster.WipeNode, peers[0])
-	cluster.forNodes(cluster.StartNode, peers[0])
+	cluster.ApplyToNodes(cluster.WipeNode, peers[0])
+	cluster.ApplyToNodes(cluster.StartNode, peers[0])
 	waitForProblem(cliutil.ExitUnreadable, wire.ProblemLost, 5)
 }
 
 func TestFsckVerifyFindsDamagedCopies(t *testing.T) {
 	cluster := startCluster(t, nil)
-	file := cluster.uploadToAll(makeContent(2 << 20))
-	cluster.forNodes(cluster.damageLargestFile, cluster.listDiskCopies(file)...)
+	file := cluster.uploadToAll(clustertest.MakeContent(2 << 20))
+	cluster.ApplyToNodes(cluster.damageLargestFile, cluster.ListDiskCopies(file)...)
 	var report operator.CheckReport
-	cluster.runOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--verify")
-	if len(report.Findings) != 1 || report.Findings[0].FileID != file.fileID || !slices.Contains(report.Findings[0].Problems, wire.ProblemLost) {
-		t.Fatalf("findings are %v, expected %s to be lost", report.Findings, file.fileID)
+	cluster.RequireOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--verify")
+	if len(report.Findings) != 1 || report.Findings[0].FileID != file.FileID || !slices.Contains(report.Findings[0].Problems, wire.ProblemLost) {
+		t.Fatalf("findings are %v, expected %s to be lost", report.Findings, file.FileID)
 	}
 }

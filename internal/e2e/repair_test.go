@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // observationTime is how long a test watches for something that must not happen.
@@ -18,55 +19,55 @@ const observationTime = 2 * time.Second
 
 func TestRepairStartsOnlyBelowFloorAndStopsAtLimit(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(16) })
-	file := cluster.upload(makeContent(3 << 20))
-	holders := cluster.waitForHolders(file, "online", 8)
-	cluster.forNodes(cluster.KillNode, holders[:5]...)
-	cluster.waitForHolders(file, "departed", 5)
+	file := cluster.UploadOnce(clustertest.MakeContent(3 << 20))
+	holders := cluster.WaitForHolders(file, "online", 8)
+	cluster.ApplyToNodes(cluster.KillNode, holders[:5]...)
+	cluster.WaitForHolders(file, "departed", 5)
 	time.Sleep(observationTime)
-	if status := cluster.getStatus(); status.RepairBytesTotal != 0 || len(cluster.listDiskCopies(file)) != 8 {
+	if status := cluster.GetStatus(); status.RepairBytesTotal != 0 || len(cluster.ListDiskCopies(file)) != 8 {
 		t.Fatalf("a file at floor was copied: %+v", status)
 	}
 
 	// Ordinary repair uses three of the four spare slots. The last is for the last reachable copy.
 	stopped := slices.Clone(holders[:5])
 	for _, step := range []struct{ online, onDisk int }{{3, 9}, {3, 10}, {3, 11}, {2, 11}, {2, 12}, {1, 12}} {
-		online, err := cluster.listHolders(file, "online")
-		cluster.require(err)
-		cluster.forNodes(cluster.KillNode, online[0])
+		online, err := cluster.ListHolders(file, "online")
+		cluster.Require(err)
+		cluster.ApplyToNodes(cluster.KillNode, online[0])
 		stopped = append(stopped, online[0])
-		cluster.waitForHolders(file, "departed", len(stopped))
-		cluster.waitForHolders(file, "online", step.online)
-		cluster.waitForDiskCopies(file, step.onDisk)
-		cluster.require(cluster.checkRead(file))
+		cluster.WaitForHolders(file, "departed", len(stopped))
+		cluster.WaitForHolders(file, "online", step.online)
+		cluster.WaitForDiskCopies(file, step.onDisk)
+		cluster.Require(cluster.CheckRead(file))
 	}
 	time.Sleep(observationTime)
-	cluster.forNodes(cluster.KillNode, cluster.waitForHolders(file, "online", 1)...)
-	if err := cluster.checkRead(file); !errors.Is(err, client.ErrUnavailable) {
+	cluster.ApplyToNodes(cluster.KillNode, cluster.WaitForHolders(file, "online", 1)...)
+	if err := cluster.CheckRead(file); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("read without a reachable holder returned %v", err)
 	}
-	cluster.forNodes(cluster.StartNode, stopped...)
-	cluster.waitForHolders(file, "online", 11)
-	cluster.waitForDiskCopies(file, 12)
-	cluster.require(cluster.checkRead(file))
+	cluster.ApplyToNodes(cluster.StartNode, stopped...)
+	cluster.WaitForHolders(file, "online", 11)
+	cluster.WaitForDiskCopies(file, 12)
+	cluster.Require(cluster.CheckRead(file))
 }
 
 func TestReturningExpiredHolderIsDroppedOnlyOverLimit(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Settings.Target, options.Settings.Spare, options.Settings.DepartureTimeoutMs = 3, 0, 2000
 	})
-	file := cluster.upload(makeContent(100_000))
-	original := cluster.waitForHolders(file, "online", 3)
-	cluster.forNodes(cluster.KillNode, original[:2]...)
-	cluster.waitForHolders(file, "expired", 2)
-	current := cluster.waitForHolders(file, "online", 3)
-	cluster.waitForDiskCopies(file, 5)
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	original := cluster.WaitForHolders(file, "online", 3)
+	cluster.ApplyToNodes(cluster.KillNode, original[:2]...)
+	cluster.WaitForHolders(file, "expired", 2)
+	current := cluster.WaitForHolders(file, "online", 3)
+	cluster.WaitForDiskCopies(file, 5)
 
-	cluster.forNodes(cluster.StartNode, original[0])
-	cluster.waitForDiskCopies(file, 4)
+	cluster.ApplyToNodes(cluster.StartNode, original[0])
+	cluster.WaitForDiskCopies(file, 4)
 	// The policy keeps the best three of the four reachable copies, which depends on their labels and the time of day.
 	reachable := append(slices.Clone(current), original[0])
-	current = cluster.waitForHolders(file, "online", 3)
-	onDisk, expected := cluster.listDiskCopies(file), append(slices.Clone(current), original[1])
+	current = cluster.WaitForHolders(file, "online", 3)
+	onDisk, expected := cluster.ListDiskCopies(file), append(slices.Clone(current), original[1])
 	slices.Sort(onDisk)
 	slices.Sort(expected)
 	if !slices.Equal(onDisk, expected) || slices.ContainsFunc(current, func(name string) bool { return !slices.Contains(reachable, name) }) {
@@ -74,13 +75,13 @@ func TestReturningExpiredHolderIsDroppedOnlyOverLimit(t *testing.T) {
 	}
 
 	// With every other holder expired, the returning copy is the only reachable one, and repair starts from it.
-	cluster.forNodes(cluster.KillNode, current...)
-	cluster.waitForHolders(file, "expired", 4)
-	cluster.forNodes(cluster.StartNode, original[1])
-	if online := cluster.waitForHolders(file, "online", 3); !slices.Contains(online, original[1]) {
+	cluster.ApplyToNodes(cluster.KillNode, current...)
+	cluster.WaitForHolders(file, "expired", 4)
+	cluster.ApplyToNodes(cluster.StartNode, original[1])
+	if online := cluster.WaitForHolders(file, "online", 3); !slices.Contains(online, original[1]) {
 		t.Fatalf("online holders are %v, expected them to include %s", online, original[1])
 	}
-	cluster.require(cluster.checkRead(file))
+	cluster.Require(cluster.CheckRead(file))
 }
 
 func TestReturningHolderReplacesCopyOfDuplicateGroup(t *testing.T) {
@@ -91,31 +92,31 @@ func TestReturningHolderReplacesCopyOfDuplicateGroup(t *testing.T) {
 		second, last := options.Peers[1].Spec, options.Peers[3].Spec
 		last.TimeZoneMinutes, last.Network = second.TimeZoneMinutes, second.Network
 	})
-	file, returning := cluster.upload(makeContent(100_000)), cluster.options.Peers[0].Spec.Name
-	cluster.forNodes(cluster.KillNode, returning)
-	cluster.waitForDiskCopies(file, 4)
-	cluster.forNodes(cluster.StartNode, returning)
-	cluster.waitForDiskCopies(file, 3)
-	cluster.upload(file.content)
-	if copies := cluster.listDiskCopies(file); len(copies) != 3 || !slices.Contains(copies, returning) {
+	file, returning := cluster.UploadOnce(clustertest.MakeContent(100_000)), cluster.Options.Peers[0].Spec.Name
+	cluster.ApplyToNodes(cluster.KillNode, returning)
+	cluster.WaitForDiskCopies(file, 4)
+	cluster.ApplyToNodes(cluster.StartNode, returning)
+	cluster.WaitForDiskCopies(file, 3)
+	cluster.UploadOnce(file.Content)
+	if copies := cluster.ListDiskCopies(file); len(copies) != 3 || !slices.Contains(copies, returning) {
 		t.Errorf("copies are on %v; expected 3, including %s", copies, returning)
 	}
-	cluster.require(cluster.checkRead(file))
+	cluster.Require(cluster.CheckRead(file))
 }
 
 func TestWipedHoldersStopCounting(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 4 })
-	file := cluster.upload(makeContent(100_000))
-	holders := cluster.waitForHolders(file, "online", 4)
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	holders := cluster.WaitForHolders(file, "online", 4)
 	for _, name := range holders[:3] {
-		cluster.forNodes(cluster.KillNode, name)
-		cluster.forNodes(cluster.WipeNode, name)
-		cluster.forNodes(cluster.StartNode, name)
+		cluster.ApplyToNodes(cluster.KillNode, name)
+		cluster.ApplyToNodes(cluster.WipeNode, name)
+		cluster.ApplyToNodes(cluster.StartNode, name)
 	}
-	cluster.waitForPeersOnline(12)
-	cluster.waitUntil(func() error {
-		listed, err := cluster.listHolders(file, "online")
-		onDisk := cluster.listDiskCopies(file)
+	cluster.WaitForPeersOnline(12)
+	cluster.WaitUntil(func() error {
+		listed, err := cluster.ListHolders(file, "online")
+		onDisk := cluster.ListDiskCopies(file)
 		slices.Sort(listed)
 		slices.Sort(onDisk)
 		if err == nil && (len(onDisk) < 3 || !slices.Equal(listed, onDisk)) {
@@ -123,19 +124,19 @@ func TestWipedHoldersStopCounting(t *testing.T) {
 		}
 		return err
 	})
-	cluster.require(cluster.checkRead(file))
+	cluster.Require(cluster.CheckRead(file))
 }
 
 func TestHolderThatMissedAnUploadIsCompleted(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 1 })
-	absent := cluster.waitForHolders(cluster.upload(makeContent(1000)), "online", 8)[0]
-	cluster.forNodes(cluster.PauseNode, absent)
-	file := cluster.upload(makeContent(100_000))
-	cluster.forNodes(cluster.KillNode, absent)
-	cluster.forNodes(cluster.StartNode, absent)
-	cluster.waitForHolders(file, "online", 8)
-	cluster.waitForDiskCopies(file, 8)
-	if status := cluster.getStatus(); status.RepairBytesTotal != 0 {
+	absent := cluster.WaitForHolders(cluster.UploadOnce(clustertest.MakeContent(1000)), "online", 8)[0]
+	cluster.ApplyToNodes(cluster.PauseNode, absent)
+	file := cluster.UploadOnce(clustertest.MakeContent(100_000))
+	cluster.ApplyToNodes(cluster.KillNode, absent)
+	cluster.ApplyToNodes(cluster.StartNode, absent)
+	cluster.WaitForHolders(file, "online", 8)
+	cluster.WaitForDiskCopies(file, 8)
+	if status := cluster.GetStatus(); status.RepairBytesTotal != 0 {
 		t.Fatalf("an initial copy was counted as repair: %+v", status)
 	}
 }

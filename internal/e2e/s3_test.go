@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -27,11 +26,10 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
-
-const s3Region = "us-east-1"
 
 var s3Bucket = new("archive")
 
@@ -40,12 +38,6 @@ type s3Cluster struct {
 	*testCluster
 	access  localcluster.S3Access
 	clients []*s3.Client
-}
-
-type staticCredentials aws.Credentials
-
-func (c staticCredentials) Retrieve(context.Context) (aws.Credentials, error) {
-	return aws.Credentials(c), nil
 }
 
 func startS3Cluster(t *testing.T, configure func(*localcluster.Options)) *s3Cluster {
@@ -57,17 +49,10 @@ func startS3Cluster(t *testing.T, configure func(*localcluster.Options)) *s3Clus
 	})}
 	c.access = c.Manifest().S3
 	for index := range c.access.Endpoints {
-		c.clients = append(c.clients, newS3Client(c.access, index))
+		c.clients = append(c.clients, clustertest.NewS3Client(c.access, index))
 	}
 	mustSucceed(c.clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: s3Bucket}))(t)
 	return c
-}
-
-func newS3Client(access localcluster.S3Access, gatewayIndex int) *s3.Client {
-	return s3.New(s3.Options{
-		BaseEndpoint: &access.Endpoints[gatewayIndex], UsePathStyle: true, Region: s3Region, Retryer: aws.NopRetryer{},
-		Credentials: staticCredentials{AccessKeyID: access.AccessKey, SecretAccessKey: access.SecretKey},
-	})
 }
 
 func mustSucceed[Value any](value Value, err error) func(*testing.T) Value {
@@ -95,23 +80,23 @@ func expectS3Value[Value comparable](t *testing.T, label string, actual, expecte
 }
 
 func (c *s3Cluster) putObject(key, contentType string, content []byte) {
-	c.t.Helper()
-	mustSucceed(c.clients[0].PutObject(c.t.Context(), &s3.PutObjectInput{Bucket: s3Bucket, Key: &key, ContentType: &contentType, Body: bytes.NewReader(content)}))(c.t)
+	c.T.Helper()
+	mustSucceed(c.clients[0].PutObject(c.T.Context(), &s3.PutObjectInput{Bucket: s3Bucket, Key: &key, ContentType: &contentType, Body: bytes.NewReader(content)}))(c.T)
 }
 
 func (c *s3Cluster) expectObject(key string, content []byte) *s3.GetObjectOutput {
-	c.t.Helper()
-	output := mustSucceed(c.clients[1].GetObject(c.t.Context(), &s3.GetObjectInput{Bucket: s3Bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled}))(c.t)
-	if body := mustSucceed(io.ReadAll(output.Body))(c.t); !bytes.Equal(body, content) {
-		c.t.Fatalf("key %q has %d wrong bytes; expected %d", key, len(body), len(content))
+	c.T.Helper()
+	output := mustSucceed(c.clients[1].GetObject(c.T.Context(), &s3.GetObjectInput{Bucket: s3Bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled}))(c.T)
+	if body := mustSucceed(io.ReadAll(output.Body))(c.T); !bytes.Equal(body, content) {
+		c.T.Fatalf("key %q has %d wrong bytes; expected %d", key, len(body), len(content))
 	}
 	return output
 }
 
 func (c *s3Cluster) waitForFileCount(count int64) {
-	c.t.Helper()
-	c.waitUntil(func() error {
-		if actual := c.getStatus().FileCount; actual != count {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		if actual := c.GetStatus().FileCount; actual != count {
 			return fmt.Errorf("the cluster has %d files; expected %d", actual, count)
 		}
 		return nil
@@ -204,7 +189,7 @@ func TestS3ObjectsAndListings(t *testing.T) {
 func TestS3MultipartAcrossGateways(t *testing.T) {
 	c, ctx := startS3Cluster(t, nil), t.Context()
 	const partSize = 5 << 20
-	content := makeContent(partSize + 1000)
+	content := clustertest.MakeContent(partSize + 1000)
 	for _, algorithm := range []types.ChecksumAlgorithm{types.ChecksumAlgorithmCrc64nvme, types.ChecksumAlgorithmSha256} {
 		key := new("video")
 		uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
@@ -234,11 +219,11 @@ func TestS3MultipartAcrossGateways(t *testing.T) {
 		}
 		expectS3Value(t, "Content-Type", *c.expectObject(*key, content).ContentType, "video/webm")
 	}
-	c.require(c.checkRead(testFile{content: content, hash: fmt.Sprintf("%x", sha256.Sum256(content))}))
+	c.Require(c.CheckRead(clustertest.File{Content: content, Hash: fmt.Sprintf("%x", sha256.Sum256(content))}))
 	c.waitForFileCount(1)
 
 	// A copy in parts succeeds without any peer, so it moves no bytes.
-	c.forNodes(c.PauseNode, c.listNodes(localcluster.RolePeer)...)
+	c.ApplyToNodes(c.PauseNode, c.ListNodes(localcluster.RolePeer)...)
 	key, parts := new("renamed"), &types.CompletedMultipartUpload{}
 	uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: s3Bucket, Key: key}))(t).UploadId
 	for index, byteRange := range []string{fmt.Sprintf("bytes=0-%d", partSize-1), fmt.Sprintf("bytes=%d-%d", partSize, len(content)-1)} {
@@ -251,7 +236,7 @@ func TestS3MultipartAcrossGateways(t *testing.T) {
 	mustSucceed(c.clients[0].DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s3Bucket, Key: new("video")}))(t)
 	expectS3Value(t, "upload ID", *mustSucceed(c.clients[1].ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: s3Bucket}))(t).Uploads[0].UploadId, *uploadID)
 	mustSucceed(c.clients[1].CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: s3Bucket, Key: key, UploadId: uploadID, MultipartUpload: parts}))(t)
-	c.forNodes(c.ResumeNode, c.listNodes(localcluster.RolePeer)...)
+	c.ApplyToNodes(c.ResumeNode, c.ListNodes(localcluster.RolePeer)...)
 	c.expectObject(*key, content)
 	expectS3Value(t, "error", getS3ErrorCode(c.clients[0].AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: s3Bucket, Key: key, UploadId: uploadID})), "NoSuchUpload")
 }
@@ -259,7 +244,7 @@ func TestS3MultipartAcrossGateways(t *testing.T) {
 func TestS3MinioClientSendsSignedChunksAndTrailers(t *testing.T) {
 	c, ctx := startS3Cluster(t, nil), t.Context()
 	client := mustSucceed(minio.New(strings.TrimPrefix(c.access.Endpoints[0], "http://"), &minio.Options{
-		Creds: credentials.NewStaticV4(c.access.AccessKey, c.access.SecretKey, ""), Region: s3Region, TrailingHeaders: true, MaxRetries: 1,
+		Creds: credentials.NewStaticV4(c.access.AccessKey, c.access.SecretKey, ""), Region: clustertest.S3Region, TrailingHeaders: true, MaxRetries: 1,
 	}))(t)
 	for index, upload := range []struct {
 		size    int
@@ -271,17 +256,17 @@ func TestS3MinioClientSendsSignedChunksAndTrailers(t *testing.T) {
 		{200_000, minio.PutObjectOptions{Checksum: minio.ChecksumSHA1, DisableContentSha256: true}},
 		{6 << 20, minio.PutObjectOptions{PartSize: 5 << 20}},
 	} {
-		key, content := fmt.Sprint("ü +/", index), makeContent(upload.size)
+		key, content := fmt.Sprint("ü +/", index), clustertest.MakeContent(upload.size)
 		mustSucceed(client.PutObject(ctx, *s3Bucket, key, bytes.NewReader(content), int64(len(content)), upload.options))(t)
 		expectS3Value(t, "Content-Encoding", aws.ToString(c.expectObject(key, content).ContentEncoding), "")
 	}
 	var keys []string
 	for object := range client.ListObjects(ctx, *s3Bucket, minio.ListObjectsOptions{Prefix: "ü +/"}) {
-		c.require(object.Err)
+		c.Require(object.Err)
 		keys = append(keys, object.Key)
 	}
 	expectS3Value(t, "keys", strings.Join(keys, ","), "ü +/0,ü +/1,ü +/2,ü +/3,ü +/4")
-	expectS3Value(t, "location", mustSucceed(client.GetBucketLocation(ctx, *s3Bucket))(t), s3Region)
+	expectS3Value(t, "location", mustSucceed(client.GetBucketLocation(ctx, *s3Bucket))(t), clustertest.S3Region)
 }
 
 func TestS3RequestsAndRefusals(t *testing.T) {
@@ -303,7 +288,7 @@ func TestS3RequestsAndRefusals(t *testing.T) {
 			request.Header.Set(name, value)
 		}
 		if credential.HasKeys() {
-			c.require(v4.NewSigner().SignHTTP(t.Context(), credential, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", s3Region, time.Now()))
+			c.Require(v4.NewSigner().SignHTTP(t.Context(), credential, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", clustertest.S3Region, time.Now()))
 		}
 		response := mustSucceed(http.DefaultClient.Do(request))(t)
 		defer response.Body.Close()
@@ -313,7 +298,7 @@ func TestS3RequestsAndRefusals(t *testing.T) {
 		}
 		return fmt.Sprint(response.StatusCode, " ", text)
 	}
-	c.waitUntil(func() error {
+	c.WaitUntil(func() error {
 		if answer := send(reader, "GET /archive/key", "", ""); answer != "200 "+content {
 			return errors.New(answer)
 		}

@@ -21,12 +21,12 @@ func TestS3CachesRevalidateLinksAndPublicReads(t *testing.T) {
 	c, ctx := startS3Cluster(t, func(options *localcluster.Options) { options.PublicRead = true }), t.Context()
 	c.putObject("photo", "image/jpeg", []byte("photo"))
 	mustSucceed(c.clients[0].PutObject(ctx, &s3.PutObjectInput{Bucket: s3Bucket, Key: new("logo"), CacheControl: new("max-age=60")}))(t)
-	link := mustSucceed(c.client.CreateLink(ctx, client.Name{Bucket: *s3Bucket, Key: "photo"}, client.LinkOptions{}))(t)
+	link := mustSucceed(c.API.CreateLink(ctx, client.Name{Bucket: *s3Bucket, Key: "photo"}, client.LinkOptions{}))(t)
 	for target, expected := range map[string]string{
 		link.URL: "private, no-cache", c.access.Endpoints[0] + "/archive/photo": "no-cache", c.access.Endpoints[0] + "/archive/logo": "max-age=60",
 	} {
 		response := mustSucceed(http.DefaultClient.Do(mustSucceed(http.NewRequestWithContext(ctx, http.MethodGet, target, nil))(t)))(t)
-		c.require(response.Body.Close())
+		c.Require(response.Body.Close())
 		expectS3Value(t, "Cache-Control of "+target, response.Header.Get("Cache-Control"), expected)
 	}
 	if value := c.expectObject("photo", []byte("photo")).CacheControl; value != nil {

@@ -22,18 +22,19 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // uploadParts returns the request that completes an upload of the parts.
 func (c *s3Cluster) uploadParts(key string, parts ...[]byte) *s3.CompleteMultipartUploadInput {
-	c.t.Helper()
-	uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(c.t.Context(), &s3.CreateMultipartUploadInput{Bucket: s3Bucket, Key: &key}))(c.t).UploadId
+	c.T.Helper()
+	uploadID := mustSucceed(c.clients[0].CreateMultipartUpload(c.T.Context(), &s3.CreateMultipartUploadInput{Bucket: s3Bucket, Key: &key}))(c.T).UploadId
 	input := &s3.CompleteMultipartUploadInput{Bucket: s3Bucket, Key: &key, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{}}
 	for index, content := range parts {
 		number := new(int32(index + 1))
-		part := mustSucceed(c.clients[0].UploadPart(c.t.Context(), &s3.UploadPartInput{
+		part := mustSucceed(c.clients[0].UploadPart(c.T.Context(), &s3.UploadPartInput{
 			Bucket: s3Bucket, Key: &key, UploadId: uploadID, PartNumber: number, Body: bytes.NewReader(content),
-		}))(c.t)
+		}))(c.T)
 		input.MultipartUpload.Parts = append(input.MultipartUpload.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
 	}
 	return input
@@ -44,7 +45,7 @@ func startSmallS3Cluster(t *testing.T) *s3Cluster {
 }
 
 func TestS3PartBelowMinimumSizeIsRefusedUnlessLast(t *testing.T) {
-	c, content := startSmallS3Cluster(t), makeContent(5<<20)
+	c, content := startSmallS3Cluster(t), clustertest.MakeContent(5<<20)
 	input := c.uploadParts("video", content[1:], content, content[:1])
 	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].CompleteMultipartUpload(t.Context(), input)), "EntityTooSmall")
 	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].GetObject(t.Context(), &s3.GetObjectInput{Bucket: s3Bucket, Key: input.Key})), "NoSuchKey")
@@ -74,9 +75,9 @@ func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 					peer.Spec.UplinkBytesPerSecond = uplinkBytesPerSecond
 				}
 			})
-			content := makeContent(7 * peerCount * uplinkBytesPerSecond)
+			content := clustertest.MakeContent(7 * peerCount * uplinkBytesPerSecond)
 			input, checksum := c.uploadParts("video", content), crc32.ChecksumIEEE(content)
-			c.require(os.RemoveAll(filepath.Join(c.getDataDirectory("gateway-0"), "cache")))
+			c.Require(os.RemoveAll(filepath.Join(c.GetNode("gateway-0").DataDirectory, "cache")))
 			if name == "failure" {
 				checksum++
 			}
@@ -103,11 +104,11 @@ func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 func TestPeersStoreNoNames(t *testing.T) {
 	c := startSmallS3Cluster(t)
 	const key, contentType = "letters/confidential-key", "text/confidential-type"
-	c.putObject(key, contentType, makeContent(1000))
+	c.putObject(key, contentType, clustertest.MakeContent(1000))
 	c.Stop()
 	countFiles := func(role, text string) (count int) {
-		for _, name := range c.listNodes(role) {
-			c.require(filepath.WalkDir(c.getDataDirectory(name), func(path string, entry fs.DirEntry, err error) error {
+		for _, name := range c.ListNodes(role) {
+			c.Require(filepath.WalkDir(c.GetNode(name).DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 				if err == nil && entry.Type().IsRegular() && strings.Contains(path+string(mustSucceed(os.ReadFile(path))(t)), text) {
 					count++
 				}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func requirePrograms(t *testing.T, programs ...string) {
@@ -37,7 +38,7 @@ func requirePrograms(t *testing.T, programs ...string) {
 // runProgram returns the standard output of a command that sees only environment and PATH.
 func runProgram(t *testing.T, environment []string, command ...string) []byte {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
 	defer cancel()
 	var standardError bytes.Buffer
 	process := exec.CommandContext(ctx, command[0], command[1:]...)
@@ -53,18 +54,18 @@ func runProgram(t *testing.T, environment []string, command ...string) []byte {
 func (c *s3Cluster) restartGatewayWithTLS() (certificatePath string) {
 	server := httptest.NewTLSServer(nil)
 	server.Close()
-	certificate, directory := server.TLS.Certificates[0], c.t.TempDir()
+	certificate, directory := server.TLS.Certificates[0], c.T.TempDir()
 	certificatePath, keyPath := filepath.Join(directory, "certificate.pem"), filepath.Join(directory, "key.pem")
-	c.require(os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600))
-	key := mustSucceed(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))(c.t)
-	c.require(os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	c.Require(os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600))
+	key := mustSucceed(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))(c.T)
+	c.Require(os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	nodes := c.Manifest().Nodes
 	command := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == "gateway-1" })].Command
-	c.require(c.KillNode("gateway-1"))
-	gateway := exec.CommandContext(c.t.Context(), command[0], append(command[1:], "--tls-certificate-file="+certificatePath, "--tls-key-file="+keyPath)...)
-	c.require(gateway.Start())
-	c.t.Cleanup(func() { _ = gateway.Wait() }) // The test's context has killed it.
-	c.waitUntil(func() error {
+	c.Require(c.KillNode("gateway-1"))
+	gateway := exec.CommandContext(c.T.Context(), command[0], append(command[1:], "--tls-certificate-file="+certificatePath, "--tls-key-file="+keyPath)...)
+	c.Require(gateway.Start())
+	c.T.Cleanup(func() { _ = gateway.Wait() }) // The test's context has killed it.
+	c.WaitUntil(func() error {
 		response, err := server.Client().Get(strings.Replace(c.Manifest().Gateways[1], "http:", "https:", 1) + "/healthz")
 		if err == nil && response.Body.Close() == nil && response.StatusCode != 200 {
 			return fmt.Errorf("/healthz answers %s", response.Status)
@@ -77,17 +78,17 @@ func (c *s3Cluster) restartGatewayWithTLS() (certificatePath string) {
 func TestS3CommandLineClients(t *testing.T) {
 	requirePrograms(t, "aws", "rclone")
 	c, source := startS3Cluster(t, nil), t.TempDir()
-	certificatePath, large := c.restartGatewayWithTLS(), makeContent(17<<20)
+	certificatePath, large := c.restartGatewayWithTLS(), clustertest.MakeContent(17<<20)
 	for name, content := range map[string][]byte{"large": large, "empty": nil, "a b+c%é 😀.txt": []byte("text")} {
-		c.require(os.WriteFile(filepath.Join(source, name), content, 0o600))
+		c.Require(os.WriteFile(filepath.Join(source, name), content, 0o600))
 	}
 	for scheme, endpoint := range map[string]string{"http": c.access.Endpoints[0], "https": strings.Replace(c.access.Endpoints[1], "http:", "https:", 1)} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
 			environment := []string{
-				"HOME=" + t.TempDir(), "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=" + s3Region,
+				"HOME=" + t.TempDir(), "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=" + clustertest.S3Region,
 				"AWS_ACCESS_KEY_ID=" + c.access.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.access.SecretKey,
-				"RCLONE_CA_CERT=" + certificatePath, "RCLONE_CONFIG_H_TYPE=s3", "RCLONE_CONFIG_H_PROVIDER=Other", "RCLONE_CONFIG_H_REGION=" + s3Region,
+				"RCLONE_CA_CERT=" + certificatePath, "RCLONE_CONFIG_H_TYPE=s3", "RCLONE_CONFIG_H_PROVIDER=Other", "RCLONE_CONFIG_H_REGION=" + clustertest.S3Region,
 				"RCLONE_CONFIG_H_ENDPOINT=" + endpoint, "RCLONE_CONFIG_H_ACCESS_KEY_ID=" + c.access.AccessKey, "RCLONE_CONFIG_H_SECRET_ACCESS_KEY=" + c.access.SecretKey,
 			}
 			runAWS := func(arguments ...string) []byte {
@@ -119,7 +120,7 @@ func TestS3CommandLineClients(t *testing.T) {
 func TestS3PresignedLinksInBrowser(t *testing.T) {
 	requirePrograms(t, "chromium")
 	c := startS3Cluster(t, nil)
-	browser, cancel := context.WithTimeout(startBrowser(t), 2*waitTimeout)
+	browser, cancel := context.WithTimeout(startBrowser(t), 2*clustertest.WaitTimeout)
 	defer cancel()
 	openObject := func(contentType string, content []byte) {
 		c.putObject("shown", contentType, content)
@@ -132,7 +133,7 @@ func TestS3PresignedLinksInBrowser(t *testing.T) {
 	}
 	waitForValue := func(expression, expected string) {
 		t.Helper()
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			if actual, err := chromedp.Run(browser, chromedp.Evaluate[string]("String("+expression+")")); err != nil || actual != expected {
 				return fmt.Errorf("%s is %q (error: %v); expected %q", expression, actual, err, expected)
 			}
@@ -145,7 +146,7 @@ func TestS3PresignedLinksInBrowser(t *testing.T) {
 		waitForValue(`[document.getElementById("state").textContent, origin]`, "static,null")
 	}
 	var photo bytes.Buffer
-	c.require(png.Encode(&photo, image.NewGray(image.Rect(0, 0, 123, 45))))
+	c.Require(png.Encode(&photo, image.NewGray(image.Rect(0, 0, 123, 45))))
 	openObject("image/png", photo.Bytes())
 	waitForValue(`document.images[0].naturalWidth`, "123")
 	t.Run("video", func(t *testing.T) {

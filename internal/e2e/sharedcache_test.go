@@ -16,6 +16,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 const nginxConfigFormat = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
@@ -40,7 +41,7 @@ func (c *s3Cluster) checkCacheControl(t *testing.T) {
 	signed := c.expectResponse(t, 200, "GET", s3URL, "")
 	expectS3Value(t, "Vary of a signed read", signed.Get("Vary"), "*")
 	expectS3Value(t, "Cache-Control of a signed read", signed.Get("Cache-Control"), stored)
-	linked, _ := c.sendRequest("GET", mustSucceed(c.client.CreateLink(t.Context(), client.Name{Bucket: *s3Bucket, Key: "cached"}, client.LinkOptions{}))(t).URL)
+	linked, _ := c.sendRequest("GET", mustSucceed(c.API.CreateLink(t.Context(), client.Name{Bucket: *s3Bucket, Key: "cached"}, client.LinkOptions{}))(t).URL)
 	expectS3Value(t, "Cache-Control of a link", linked.Header.Get("Cache-Control"), "private, max-age=60")
 	expectS3Value(t, "Cache-Control of a 304", c.expectResponse(t, 304, "GET", nativeURL, "", "If-None-Match: "+entityTag).Get("Cache-Control"), "private, no-cache")
 	for _, target := range []string{c.Manifest().Gateways[0] + "/metrics", c.access.Endpoints[0] + "/archive"} {
@@ -66,14 +67,14 @@ func findNginx(t *testing.T) string {
 // startNginx returns the URL of an nginx whose http block has the result of formatConfig for its listen address.
 func (c *s3Cluster) startNginx(t *testing.T, program string, formatConfig func(address string) string) string {
 	listener := mustSucceed(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))(t)
-	c.require(listener.Close())
+	c.Require(listener.Close())
 	directory := t.TempDir()
-	c.require(os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxConfigFormat, formatConfig(listener.Addr().String())), 0o600))
+	c.Require(os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxConfigFormat, formatConfig(listener.Addr().String())), 0o600))
 	command := exec.CommandContext(t.Context(), program, "-p", directory, "-c", "nginx.conf")
 	command.Stderr = t.Output()
-	c.require(command.Start())
+	c.Require(command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	c.waitUntil(func() error {
+	c.WaitUntil(func() error {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 		if err != nil {
 			return err
@@ -86,7 +87,7 @@ func (c *s3Cluster) startNginx(t *testing.T, program string, formatConfig func(a
 func (c *s3Cluster) checkCachingProxy(t *testing.T) {
 	access := c.access
 	access.Endpoints = []string{c.startCachingProxy(t)}
-	presigner := s3.NewPresignClient(newS3Client(access, 0))
+	presigner := s3.NewPresignClient(clustertest.NewS3Client(access, 0))
 	const linkLifetime = 4 * time.Second
 	var links []string
 	for index, field := range []string{"Cache-Control: max-age=600", "Cache-Control: public, s-maxage=600", "Expires: Fri, 01 Jan 2100 00:00:00 GMT", "Content-Type: a/b"} {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
@@ -20,7 +21,7 @@ func TestReplaySlicesShareExternalServers(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = []localcluster.PeerOptions{} })
 	source := trace.Generate(trace.GenerateOptions{PeerCount: 16, Days: 9, Seed: 1})
 	options := replay.NewDefaultOptions()
-	options.ClusterFile, options.Executable, options.Logger = cluster.Manifest().ClusterFile, executable, slog.New(slog.DiscardHandler)
+	options.ClusterFile, options.Executable, options.Logger = cluster.Manifest().ClusterFile, clustertest.Executable, slog.New(slog.DiscardHandler)
 	options.PeerCount, options.WarmupDays, options.Hours, options.TimeScale = 9, 1.5, 12, 20_000
 	options.Directory = t.TempDir()
 	if _, err := replay.Start(t.Context(), source, options); err == nil || !strings.Contains(err.Error(), "import-history") {
@@ -60,8 +61,8 @@ func TestReplaySlicesShareExternalServers(t *testing.T) {
 		t.Fatalf("merged report %+v, error %v; expected the peers of %+v and some arrivals", merged, err, expected)
 	}
 	// The imported history and the processes must name the same peers.
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
-		status, err := cluster.client.GetStatus(t.Context())
+	for deadline := time.Now().Add(clustertest.WaitTimeout); ; time.Sleep(50 * time.Millisecond) {
+		status, err := cluster.API.GetStatus(t.Context())
 		if err == nil && status.PeersOnline == int64(9-merged.LeftCount) && status.PeersKnown == 9 {
 			break
 		}

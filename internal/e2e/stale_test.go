@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -22,7 +23,7 @@ import (
 
 // fetchStatusCode returns the status of a GET, or 0 without a response. token may be empty.
 func (c *testCluster) fetchStatusCode(url, token string) int {
-	request := mustSucceed(http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil))(c.t)
+	request := mustSucceed(http.NewRequestWithContext(c.T.Context(), http.MethodGet, url, nil))(c.T)
 	if request.Close = true; token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -30,21 +31,21 @@ func (c *testCluster) fetchStatusCode(url, token string) int {
 	if err != nil {
 		return 0
 	}
-	c.require(response.Body.Close())
+	c.Require(response.Body.Close())
 	return response.StatusCode
 }
 
 // waitThroughUnavailability fails at once on a response that is neither expected nor 503.
 func (c *testCluster) waitThroughUnavailability(url, token string, expected int) {
-	c.t.Helper()
-	c.waitUntil(func() error {
+	c.T.Helper()
+	c.WaitUntil(func() error {
 		status := c.fetchStatusCode(url, token)
 		if status == expected {
 			return nil
 		}
 		err := fmt.Errorf("%s returned status %d; expected %d", url, status, expected)
 		if !slices.Contains([]int{0, http.StatusServiceUnavailable}, status) {
-			c.t.Fatal(err)
+			c.T.Fatal(err)
 		}
 		return err
 	})
@@ -52,38 +53,38 @@ func (c *testCluster) waitThroughUnavailability(url, token string, expected int)
 
 func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 	c := startS3Cluster(t, func(options *localcluster.Options) { options.GatewayCount = 2 })
-	file, gatewayURL := c.upload(makeContent(1000)), c.Manifest().Gateways[0]
-	fileURL := gatewayURL + "/v1/files/" + file.hash
+	file, gatewayURL := c.UploadOnce(clustertest.MakeContent(1000)), c.Manifest().Gateways[0]
+	fileURL := gatewayURL + "/v1/files/" + file.Hash
 	var revoked, current struct {
 		Token     string `json:"token"`
 		AccessKey string `json:"access_key"`
 	}
-	c.runOperatorCommand(cliutil.ExitSuccess, &revoked, "credentials", "create", "revoked")
-	c.waitUntil(func() error {
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &revoked, "credentials", "create", "revoked")
+	c.WaitUntil(func() error {
 		if c.fetchStatusCode(fileURL, revoked.Token) != http.StatusOK {
 			return errors.New("gateway-0 has not received the new token")
 		}
 		return nil
 	})
-	c.putObject("key", "text/plain", file.content)
+	c.putObject("key", "text/plain", file.Content)
 	signer := mustSucceed(client.New(client.Options{Gateways: []string{gatewayURL}, Token: revoked.Token}))(t)
 	defer signer.Close()
 	revokedLink := mustSucceed(signer.CreateLink(t.Context(), client.Name{Bucket: *s3Bucket, Key: "key"}, client.LinkOptions{}))(t)
 
-	dataDirectory, oldDisk := c.getDataDirectory("gateway-0"), t.TempDir()
-	c.forNodes(c.KillNode, "gateway-0")
-	c.require(os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
-	c.runOperatorCommand(cliutil.ExitSuccess, &current, "credentials", "create", "current")
-	c.runOperatorCommand(cliutil.ExitUnavailable, nil, "credentials", "revoke", revoked.AccessKey)
-	c.waitUntil(func() error {
+	dataDirectory, oldDisk := c.GetNode("gateway-0").DataDirectory, t.TempDir()
+	c.ApplyToNodes(c.KillNode, "gateway-0")
+	c.Require(os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &current, "credentials", "create", "current")
+	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "credentials", "revoke", revoked.AccessKey)
+	c.WaitUntil(func() error {
 		if c.fetchStatusCode(c.Manifest().Gateways[1]+"/metrics", revoked.Token) != http.StatusUnauthorized {
 			return errors.New("gateway-1 accepts the revoked token")
 		}
 		return nil
 	})
 	startFromOldDisk := func() {
-		c.require(errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(oldDisk))))
-		c.forNodes(c.StartNode, "gateway-0")
+		c.Require(errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(oldDisk))))
+		c.ApplyToNodes(c.StartNode, "gateway-0")
 	}
 	waitForCurrentCredentials := func() {
 		c.waitThroughUnavailability(fileURL, revoked.Token, http.StatusUnauthorized)
@@ -93,20 +94,20 @@ func TestGatewayWithOldDiskWaitsForConfirmation(t *testing.T) {
 	}
 
 	// gateway-1 kept running, and confirms.
-	c.forNodes(c.KillNode, c.listNodes(localcluster.RoleCoordinator)...)
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
 	startFromOldDisk()
 	waitForCurrentCredentials()
 
 	// A gateway that has restarted too confirms nothing.
-	c.forNodes(c.KillNode, "gateway-0", "gateway-1")
-	c.forNodes(c.StartNode, "gateway-1")
+	c.ApplyToNodes(c.KillNode, "gateway-0", "gateway-1")
+	c.ApplyToNodes(c.StartNode, "gateway-1")
 	startFromOldDisk()
 	for _, url := range []string{fileURL, gatewayURL + "/v1/status", gatewayURL + "/dashboard/api/repair", gatewayURL + "/metrics"} {
 		c.waitThroughUnavailability(url, revoked.Token, http.StatusServiceUnavailable)
 		c.waitThroughUnavailability(url, current.Token, http.StatusServiceUnavailable)
 	}
 	c.waitThroughUnavailability(revokedLink.URL, "", http.StatusServiceUnavailable)
-	c.forNodes(c.StartNode, c.listNodes(localcluster.RoleCoordinator)...)
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleCoordinator)...)
 	waitForCurrentCredentials()
 }
 
@@ -114,33 +115,33 @@ func TestCoordinatorThatMissedRepairsDoesNotAnswer(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) {
 		options.CoordinatorCount, options.Settings.Target, options.Settings.ShardCount = 3, 3, 1
 	})
-	file := c.upload(makeContent(1000))
-	holders := c.waitForHolders(file, "online", 3)
+	file := c.UploadOnce(clustertest.MakeContent(1000))
+	holders := c.WaitForHolders(file, "online", 3)
 	clusterFile := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(t)
-	id, replica := clusterFile.Key.ComputeFileID(sha256.Sum256(file.content)), c.GetPool().Get(clusterFile.CoordinatorAddresses[2])
+	id, replica := clusterFile.Key.ComputeFileID(sha256.Sum256(file.Content)), c.GetPool().Get(clusterFile.CoordinatorAddresses[2])
 	lookUpFile := func() error {
 		_, err := wire.Lookup.Call(t.Context(), replica, &wire.LookupRequest{FileId: id[:]})
 		return err
 	}
-	c.waitUntil(lookUpFile)
+	c.WaitUntil(lookUpFile)
 	// The log write of a later upload syncs the applied state.
-	later := clusterFile.Key.ComputeFileID(sha256.Sum256(c.upload(makeContent(10)).content))
-	c.waitUntil(func() error {
+	later := clusterFile.Key.ComputeFileID(sha256.Sum256(c.UploadOnce(clustertest.MakeContent(10)).Content))
+	c.WaitUntil(func() error {
 		_, err := wire.Lookup.Call(t.Context(), replica, &wire.LookupRequest{FileId: later[:]})
 		return err
 	})
-	c.forNodes(c.KillNode, "coordinator-2", holders[1], holders[2])
-	c.waitForHolders(file, "departed", 2)
-	c.waitUntil(func() error {
-		if online, err := c.listHolders(file, "online"); len(online) < 2 {
+	c.ApplyToNodes(c.KillNode, "coordinator-2", holders[1], holders[2])
+	c.WaitForHolders(file, "departed", 2)
+	c.WaitUntil(func() error {
+		if online, err := c.ListHolders(file, "online"); len(online) < 2 {
 			return errors.Join(err, fmt.Errorf("the online holders are %v; expected a repair", online))
 		}
 		return nil
 	})
-	c.forNodes(c.KillNode, "coordinator-0", "coordinator-1", holders[0])
-	c.forNodes(c.StartNode, "coordinator-2")
+	c.ApplyToNodes(c.KillNode, "coordinator-0", "coordinator-1", holders[0])
+	c.ApplyToNodes(c.StartNode, "coordinator-2")
 	var batch *wire.LookupBatchResponse
-	c.waitUntil(func() (err error) {
+	c.WaitUntil(func() (err error) {
 		batch, err = wire.LookupBatch.Call(t.Context(), replica, wire.NewLookupBatchRequest([]crypt.FileID{id}, 1))
 		return err
 	})
@@ -155,36 +156,36 @@ func TestCoordinatorThatMissedRepairsDoesNotAnswer(t *testing.T) {
 	if _, err := wire.GetConfirmedDirectory.Call(t.Context(), replica, &wire.Empty{}); err == nil {
 		t.Error("the unconfirmed coordinator confirmed its directory")
 	}
-	c.require(c.checkRead(file))
+	c.Require(c.CheckRead(file))
 }
 
 func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.PublicRead = 2, true })
 	gateways := c.Manifest().Gateways
-	c.client = c.connect(gateways[0])
-	deleted, kept := c.upload(makeContent(1000)), c.upload(makeContent(1000))
-	offline := c.waitForHolders(deleted, "online", 8)[0]
-	c.forNodes(c.KillNode, offline)
-	c.forNodes(c.PauseNode, "gateway-1")
-	c.expectError(c.client.Delete(t.Context(), deleted.hash), client.ErrDeletePending)
-	c.expectError(c.checkRead(deleted), client.ErrNotFound)
+	c.API = c.Connect(gateways[0])
+	deleted, kept := c.UploadOnce(clustertest.MakeContent(1000)), c.UploadOnce(clustertest.MakeContent(1000))
+	offline := c.WaitForHolders(deleted, "online", 8)[0]
+	c.ApplyToNodes(c.KillNode, offline)
+	c.ApplyToNodes(c.PauseNode, "gateway-1")
+	c.expectError(c.API.Delete(t.Context(), deleted.Hash), client.ErrDeletePending)
+	c.expectError(c.CheckRead(deleted), client.ErrNotFound)
 
-	c.forNodes(c.KillNode, "coordinator-0", "gateway-1")
-	c.forNodes(c.StartNode, "coordinator-0")
-	c.waitForPeersOnline(11)
-	c.expectError(c.client.Delete(t.Context(), deleted.hash), client.ErrDeletePending)
-	c.runClient(cliutil.ExitUnavailable, "rm", deleted.hash)
-	c.forNodes(c.StartNode, "gateway-1")
-	c.waitUntil(func() error { return c.client.Delete(t.Context(), deleted.hash) })
+	c.ApplyToNodes(c.KillNode, "coordinator-0", "gateway-1")
+	c.ApplyToNodes(c.StartNode, "coordinator-0")
+	c.WaitForPeersOnline(11)
+	c.expectError(c.API.Delete(t.Context(), deleted.Hash), client.ErrDeletePending)
+	c.runClient(cliutil.ExitUnavailable, "rm", deleted.Hash)
+	c.ApplyToNodes(c.StartNode, "gateway-1")
+	c.WaitUntil(func() error { return c.API.Delete(t.Context(), deleted.Hash) })
 
 	// The holder that missed the removal returns to restarted gateways, one with an empty tombstone log.
-	c.forNodes(c.KillNode, "coordinator-0", "gateway-0", "gateway-1")
-	c.require(os.Remove(c.getDataDirectory("gateway-1") + "/tombstones"))
-	c.forNodes(c.StartNode, "gateway-0")
+	c.ApplyToNodes(c.KillNode, "coordinator-0", "gateway-0", "gateway-1")
+	c.Require(os.Remove(c.GetNode("gateway-1").DataDirectory + "/tombstones"))
+	c.ApplyToNodes(c.StartNode, "gateway-0")
 	c.waitThroughUnavailability(gateways[0]+"/healthz", "", http.StatusOK)
-	c.forNodes(c.StartNode, "gateway-1", offline)
+	c.ApplyToNodes(c.StartNode, "gateway-1", offline)
 	for _, address := range c.Client().GetDirectory().GatewayAddresses {
-		c.waitUntil(func() error {
+		c.WaitUntil(func() error {
 			seen, err := wire.GetLastSeen.Call(t.Context(), c.GetPool().Get(address), &wire.LastSeenRequest{PeerId: c.GetPeerID(offline)})
 			if !seen.GetSeen() {
 				return errors.Join(err, fmt.Errorf("%s has not connected to %s", offline, address))
@@ -193,7 +194,7 @@ func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
 		})
 	}
 	for _, url := range gateways {
-		c.waitThroughUnavailability(url+"/v1/files/"+kept.hash, "", http.StatusOK)
-		c.waitThroughUnavailability(url+"/v1/files/"+deleted.hash, "", http.StatusServiceUnavailable)
+		c.waitThroughUnavailability(url+"/v1/files/"+kept.Hash, "", http.StatusOK)
+		c.waitThroughUnavailability(url+"/v1/files/"+deleted.Hash, "", http.StatusServiceUnavailable)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cluster/liveness/livenesstest"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -50,7 +51,7 @@ func countConnections(peerCount int) int { return 3*peerCount + 9 }
 // requestDataLinks until as many connections are open as there are elements.
 func (c *proxiedCluster) refreshConnections(connections []*livenesstest.Connection, requestDataLinks func() error) {
 	var open []*livenesstest.Connection
-	c.waitUntil(func() error {
+	c.WaitUntil(func() error {
 		open = nil
 		for _, proxy := range c.proxies {
 			open = append(open, proxy.ListConnections()...)
@@ -87,12 +88,12 @@ func (c *proxiedCluster) stallEachDirection(peerCount, requestCount int, sendReq
 			requests.Go(sendNextRequest)
 		}
 		if err := requests.Wait(); err != nil {
-			c.t.Errorf("with direction %d stalled, a request failed within %v: %v", directionIndex, time.Since(start), err)
+			c.T.Errorf("with direction %d stalled, a request failed within %v: %v", directionIndex, time.Since(start), err)
 		}
 		durations = append(durations, time.Since(start).Round(time.Millisecond))
 		direction.Resume()
 	}
-	c.t.Logf("the slowest request of each stall took %v", slices.Sorted(slices.Values(durations)))
+	c.T.Logf("the slowest request of each stall took %v", slices.Sorted(slices.Values(durations)))
 }
 
 func TestReadFromOnlyHolderSurvivesAnyStalledConnection(t *testing.T) {
@@ -102,12 +103,12 @@ func TestReadFromOnlyHolderSurvivesAnyStalledConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startProxiedCluster(t, cacheBytes)
 			gateways := c.connectEachGateway()
-			var files []testFile
+			var files []clustertest.File
 			// A third of the files is for the reads that reopen the data link.
 			for range readsPerStall * 3 * countConnections(1) {
-				files = append(files, c.upload(makeContent(20_000)))
+				files = append(files, c.UploadOnce(clustertest.MakeContent(20_000)))
 			}
-			c.forNodes(c.KillNode, c.listNodes(localcluster.RolePeer)[1:]...)
+			c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)[1:]...)
 			c.stallEachDirection(1, readsPerStall, func(index int) error {
 				if index >= len(files) {
 					return fmt.Errorf("all %d uncached files were read", len(files))
@@ -122,7 +123,7 @@ func TestUploadThatNeedsEveryPeerSurvivesAnyStalledConnection(t *testing.T) {
 	c := startProxiedCluster(t, -1)
 	gateways := c.connectEachGateway()
 	c.stallEachDirection(3, len(gateways), func(index int) error {
-		_, err := gateways[index%len(gateways)].PutBytes(t.Context(), makeContent(2*wire.PartSize+1))
+		_, err := gateways[index%len(gateways)].PutBytes(t.Context(), clustertest.MakeContent(2*wire.PartSize+1))
 		return err
 	})
 }

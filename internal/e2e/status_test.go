@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestStatusAgreesWithUploadsWhilePeersAreFull(t *testing.T) {
@@ -19,13 +20,13 @@ func TestStatusAgreesWithUploadsWhilePeersAreFull(t *testing.T) {
 			peer.Spec.Network = fmt.Sprint("network-", index)
 		}
 	})
-	cluster.waitForHolders(cluster.upload(makeContent(2<<20)), "online", 4)
+	cluster.WaitForHolders(cluster.UploadOnce(clustertest.MakeContent(2<<20)), "online", 4)
 	setQuotas := func(quota string, expectedGroupCount int64) {
-		for _, name := range cluster.listNodes(localcluster.RolePeer)[:3] {
-			cluster.runPeerCommand(cluster.getDataDirectory(name), "set", "--quota", quota)
+		for _, name := range cluster.ListNodes(localcluster.RolePeer)[:3] {
+			cluster.runPeerCommand(cluster.GetNode(name).DataDirectory, "set", "--quota", quota)
 		}
-		cluster.waitUntil(func() error {
-			status := cluster.getStatus()
+		cluster.WaitUntil(func() error {
+			status := cluster.GetStatus()
 			if status.ChurnGroupsOnline != 4 || status.ChurnGroupsAccepting != expectedGroupCount || status.AcceptingUploads != (expectedGroupCount >= 3) {
 				return fmt.Errorf("status is %+v; expected %d of 4 churn groups to accept uploads", status, expectedGroupCount)
 			}
@@ -33,9 +34,9 @@ func TestStatusAgreesWithUploadsWhilePeersAreFull(t *testing.T) {
 		})
 	}
 	setQuotas("2130kB", 1) // Less than 1/32 of this quota is free.
-	if _, err := cluster.client.PutBytes(t.Context(), makeContent(100)); !errors.Is(err, client.ErrUnavailable) {
+	if _, err := cluster.API.PutBytes(t.Context(), clustertest.MakeContent(100)); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("the upload returned %v; expected ErrUnavailable", err)
 	}
 	setQuotas("2600kB", 4) // A small file fits, but the 1 MiB of a whole volume does not.
-	cluster.upload(makeContent(100))
+	cluster.UploadOnce(clustertest.MakeContent(100))
 }

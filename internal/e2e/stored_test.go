@@ -28,6 +28,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -42,14 +43,14 @@ const (
 var storedClusterOutput = flag.String("write-stored-cluster", "", "new zip file that TestWriteStoredCluster creates")
 
 // makeStoredFile returns the same content in every release.
-func makeStoredFile(label string, size int) testFile {
+func makeStoredFile(label string, size int) clustertest.File {
 	content := make([]byte, size)
 	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(label))).Read(content)
-	return testFile{content: content, hash: fmt.Sprintf("%x", sha256.Sum256(content))}
+	return clustertest.File{Content: content, Hash: fmt.Sprintf("%x", sha256.Sum256(content))}
 }
 
 var (
-	storedFiles = []testFile{makeStoredFile("empty", 0), makeStoredFile("small", 100), makeStoredFile("two chunks", 65537)}
+	storedFiles = []clustertest.File{makeStoredFile("empty", 0), makeStoredFile("small", 100), makeStoredFile("two chunks", 65537)}
 	// The backup lacks storedLateFile.
 	storedLateFile, storedDeletedFile = makeStoredFile("late", 300), makeStoredFile("deleted", 200)
 	storedPhoto, storedMultipart      = makeStoredFile("photo", 2000), makeStoredFile("multipart", 3000)
@@ -58,7 +59,7 @@ var (
 // reserveStoredPorts excludes concurrent runs of the test, by listening on the next port until the test ends. The
 // cluster's own ports are free whenever its nodes are stopped, so they cannot serve as the lock.
 func reserveStoredPorts(t *testing.T) {
-	(&testCluster{t: t}).waitUntil(func() error {
+	(&clustertest.Cluster{T: t}).WaitUntil(func() error {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", storedBasePort+storedPortCount))
 		if err == nil {
 			t.Cleanup(func() { _ = listener.Close() })
@@ -76,15 +77,15 @@ func TestWriteStoredCluster(t *testing.T) {
 		options.Settings.Target, options.Settings.Spare = 3, 1
 	}), t.Context()
 	for _, file := range storedFiles {
-		c.uploadToAll(file.content)
+		c.uploadToAll(file.Content)
 	}
 	// A restart moves the records so far from the write-ahead log to tables, so the archive has both.
-	c.forNodes(c.KillNode, "coordinator-0")
-	c.forNodes(c.StartNode, "coordinator-0")
-	c.waitForPeersOnline(storedPeerCount)
-	c.deleteFromDisks(c.uploadToAll(storedDeletedFile.content), 0)
+	c.ApplyToNodes(c.KillNode, "coordinator-0")
+	c.ApplyToNodes(c.StartNode, "coordinator-0")
+	c.WaitForPeersOnline(storedPeerCount)
+	c.deleteFromDisks(c.uploadToAll(storedDeletedFile.Content), 0)
 	for _, key := range []string{"1998/café.jpg", "copy.jpg", "removed.jpg"} {
-		c.putObject(key, "image/jpeg", storedPhoto.content)
+		c.putObject(key, "image/jpeg", storedPhoto.Content)
 	}
 	mustSucceed(c.clients[0].DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s3Bucket, Key: new("removed.jpg")}))(t)
 	key := new("multipart.bin")
@@ -92,31 +93,31 @@ func TestWriteStoredCluster(t *testing.T) {
 		Bucket: s3Bucket, Key: key, Metadata: map[string]string{"donor": "library"},
 	}))(t).UploadId
 	part := mustSucceed(c.clients[0].UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: s3Bucket, Key: key, UploadId: uploadID, PartNumber: new(int32(1)), Body: bytes.NewReader(storedMultipart.content),
+		Bucket: s3Bucket, Key: key, UploadId: uploadID, PartNumber: new(int32(1)), Body: bytes.NewReader(storedMultipart.Content),
 	}))(t)
 	mustSucceed(c.clients[0].CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: s3Bucket, Key: key, UploadId: uploadID,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
 	}))(t)
-	c.waitUntil(c.checkStoredHistory)
-	directory := c.options.Directory
-	c.runOperatorCommand(cliutil.ExitSuccess, nil, "backup", filepath.Join(directory, storedBackupName))
-	c.uploadToAll(storedLateFile.content)
+	c.WaitUntil(c.checkStoredHistory)
+	directory := c.Options.Directory
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", filepath.Join(directory, storedBackupName))
+	c.uploadToAll(storedLateFile.Content)
 	c.Stop()
 
 	// The logs and the manifest have this machine's paths, and the reserve files are filler.
 	reservePaths := mustSucceed(filepath.Glob(filepath.Join(directory, "nodes", "*", "packs", "reserve")))(t)
-	c.forNodes(os.RemoveAll, append(reservePaths, filepath.Join(directory, "logs"), c.GetManifestPath())...)
+	c.ApplyToNodes(os.RemoveAll, append(reservePaths, filepath.Join(directory, "logs"), c.GetManifestPath())...)
 	output := mustSucceed(os.OpenFile(*storedClusterOutput, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)
 	archive := zip.NewWriter(output)
-	c.require(archive.AddFS(os.DirFS(directory)))
-	c.require(archive.Close())
-	c.require(output.Close())
+	c.Require(archive.AddFS(os.DirFS(directory)))
+	c.Require(archive.Close())
+	c.Require(output.Close())
 }
 
 // checkStoredHistory fails until the root group has recorded that a peer was online.
 func (c *testCluster) checkStoredHistory() error {
-	page, err := wire.ReadHistoryPage.Call(c.t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.HistoryPageRequest{})
+	page, err := wire.ReadHistoryPage.Call(c.T.Context(), c.Client().GetLeader(wire.RootGroup), &wire.HistoryPageRequest{})
 	for _, encoded := range page.GetObservations() {
 		if observation := (&wire.Observation{}); proto.Unmarshal(encoded, observation) == nil && len(observation.OnlinePeerIds) > 0 {
 			return nil
@@ -140,38 +141,38 @@ func TestStoredClustersOpen(t *testing.T) {
 func checkStoredCluster(t *testing.T, path string) {
 	archive, directory := mustSucceed(zip.OpenReader(path))(t), t.TempDir()
 	defer archive.Close()
-	c := &testCluster{t: t, options: localcluster.Options{Directory: directory, Executable: executable, GatewayCacheBytes: -1, PublicRead: true}}
-	c.require(os.CopyFS(directory, archive))
+	c := &testCluster{&clustertest.Cluster{T: t, Options: localcluster.Options{Directory: directory, Executable: clustertest.Executable, GatewayCacheBytes: -1, PublicRead: true}}}
+	c.Require(os.CopyFS(directory, archive))
 	requireStoredHistory(t, filepath.Join(directory, "nodes", "coordinator-0", "groups", "group-0"))
 	reserveStoredPorts(t)
-	c.open()
+	c.Open()
 	defer c.Stop()
-	defer c.client.Close()
+	defer c.API.Close()
 	c.requireStoredContent(c.listStoredKeys())
 	c.requireAbsent(storedDeletedFile)
 	c.waitUntilReadable(storedLateFile)
-	c.runOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
 
 	// The gateway serves public reads with its cached directory and the packs alone.
-	c.forNodes(c.KillNode, "coordinator-0", "gateway-0")
-	c.forNodes(c.StartNode, "gateway-0")
+	c.ApplyToNodes(c.KillNode, "coordinator-0", "gateway-0")
+	c.ApplyToNodes(c.StartNode, "gateway-0")
 	c.waitUntilReadable(storedFiles...)
 
-	c.forNodes(c.StartNode, "coordinator-0")
+	c.ApplyToNodes(c.StartNode, "coordinator-0")
 	c.destroyCoordinators()
-	c.runOperatorCommand(cliutil.ExitSuccess, nil, "restore", filepath.Join(directory, storedBackupName))
-	c.waitForPeersOnline(storedPeerCount)
-	c.waitUntilReadable(append([]testFile{storedPhoto, storedMultipart}, storedFiles...)...)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", filepath.Join(directory, storedBackupName))
+	c.WaitForPeersOnline(storedPeerCount)
+	c.waitUntilReadable(append([]clustertest.File{storedPhoto, storedMultipart}, storedFiles...)...)
 	var restoredKeys []string
-	for object, err := range c.client.ListObjects(client.AllowIncompleteListings(t.Context()), client.Name{Bucket: *s3Bucket}) {
-		c.require(err)
+	for object, err := range c.API.ListObjects(client.AllowIncompleteListings(t.Context()), client.Name{Bucket: *s3Bucket}) {
+		c.Require(err)
 		restoredKeys = append(restoredKeys, object.Key)
 	}
 	c.requireStoredContent(restoredKeys)
 	c.requireRecovery(cliutil.ExitSuccess, 1, 0)
 	c.requireStoredContent(c.listStoredKeys())
 	c.requireAbsent(storedDeletedFile)
-	c.waitUntilReadable(storedLateFile, c.upload(makeContent(100)))
+	c.waitUntilReadable(storedLateFile, c.UploadOnce(clustertest.MakeContent(100)))
 }
 
 // requireStoredHistory reads the database before a coordinator can prune its old observations.
@@ -188,10 +189,10 @@ func requireStoredHistory(t *testing.T, path string) {
 
 // listStoredKeys waits until the witnesses have confirmed the catalog.
 func (c *testCluster) listStoredKeys() (keys []string) {
-	c.t.Helper()
+	c.T.Helper()
 	var page *s3.ListObjectsV2Output
-	c.waitUntil(func() (err error) {
-		page, err = newS3Client(c.Manifest().S3, 0).ListObjectsV2(c.t.Context(), &s3.ListObjectsV2Input{Bucket: s3Bucket})
+	c.WaitUntil(func() (err error) {
+		page, err = clustertest.NewS3Client(c.Manifest().S3, 0).ListObjectsV2(c.T.Context(), &s3.ListObjectsV2Input{Bucket: s3Bucket})
 		return err
 	})
 	for _, entry := range page.Contents {
@@ -201,23 +202,23 @@ func (c *testCluster) listStoredKeys() (keys []string) {
 }
 
 func (c *testCluster) requireStoredContent(keys []string) {
-	c.t.Helper()
+	c.T.Helper()
 	c.waitUntilReadable(storedFiles...)
 	c.waitUntilReadable(storedPhoto, storedMultipart)
-	endpoint, ctx := newS3Client(c.Manifest().S3, 0), c.t.Context()
+	endpoint, ctx := clustertest.NewS3Client(c.Manifest().S3, 0), c.T.Context()
 	var listing []string
 	for _, key := range keys {
-		object := mustSucceed(endpoint.GetObject(ctx, &s3.GetObjectInput{Bucket: s3Bucket, Key: &key}))(c.t)
-		digest := sha256.Sum256(mustSucceed(io.ReadAll(object.Body))(c.t))
+		object := mustSucceed(endpoint.GetObject(ctx, &s3.GetObjectInput{Bucket: s3Bucket, Key: &key}))(c.T)
+		digest := sha256.Sum256(mustSucceed(io.ReadAll(object.Body))(c.T))
 		listing = append(listing, fmt.Sprintf("%s %x multipart=%t %s", key, digest, strings.HasSuffix(*object.ETag, `-1"`),
 			cmp.Or(object.Metadata["donor"], *object.ContentType)))
 	}
 	expected := []string{
-		"1998/café.jpg " + storedPhoto.hash + " multipart=false image/jpeg",
-		"copy.jpg " + storedPhoto.hash + " multipart=false image/jpeg",
-		"multipart.bin " + storedMultipart.hash + " multipart=true library",
+		"1998/café.jpg " + storedPhoto.Hash + " multipart=false image/jpeg",
+		"copy.jpg " + storedPhoto.Hash + " multipart=false image/jpeg",
+		"multipart.bin " + storedMultipart.Hash + " multipart=true library",
 	}
 	if !slices.Equal(listing, expected) {
-		c.t.Fatalf("the bucket has %q; expected %q", listing, expected)
+		c.T.Fatalf("the bucket has %q; expected %q", listing, expected)
 	}
 }

@@ -13,22 +13,23 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 // sumGatewayCounter adds up a series of every gateway.
 func (c *testCluster) sumGatewayCounter(name string) (total float64) {
 	for _, gatewayURL := range c.Manifest().Gateways {
-		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, gatewayURL+"/metrics", nil)
-		c.require(err)
+		request, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, gatewayURL+"/metrics", nil)
+		c.Require(err)
 		request.Header.Set("Authorization", "Bearer "+c.Manifest().Token)
 		response, err := http.DefaultClient.Do(request)
-		c.require(err)
+		c.Require(err)
 		body, err := io.ReadAll(response.Body)
-		c.require(errors.Join(err, response.Body.Close()))
+		c.Require(errors.Join(err, response.Body.Close()))
 		_, rest, _ := strings.Cut(string(body), "\n"+name+" ")
 		var value float64
 		_, err = fmt.Sscan(rest, &value)
-		c.require(err)
+		c.Require(err)
 		total += value
 	}
 	return total
@@ -45,7 +46,7 @@ func TestFileIsWrittenAndReadWithFewBytesBetweenGateways(t *testing.T) {
 	var shares []float64
 	for range fileCount {
 		before := countBytes()
-		c.require(c.checkRead(c.upload(makeContent(size))))
+		c.Require(c.CheckRead(c.UploadOnce(clustertest.MakeContent(size))))
 		shares = append(shares, (countBytes()-before)/size)
 	}
 	t.Logf("gateways exchanged %.2f times the files' sizes", shares)

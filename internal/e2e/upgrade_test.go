@@ -28,6 +28,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -45,7 +46,7 @@ func TestRollingUpgrade(t *testing.T) {
 		t.Skip("-old-executable is not set; run make check-upgrade")
 	}
 	c := startOldCluster(t)
-	c.require(c.client.CreateBucket(t.Context(), upgradeBucket))
+	c.Require(c.API.CreateBucket(t.Context(), upgradeBucket))
 	load := startUpgradeLoad(c)
 	load.waitForRounds()
 	for _, role := range []string{localcluster.RoleCoordinator, localcluster.RoleGateway, localcluster.RolePeer} {
@@ -63,9 +64,9 @@ func TestRollingUpgrade(t *testing.T) {
 	expectS3Value(t, "the catalog version", c.Client().GetDirectory().CatalogVersion, wire.CurrentCatalogVersion)
 	load.stopWorkers()
 	load.checkFinalState()
-	c.runOperatorCommand(cliutil.ExitSuccess, &map[string]any{}, "fsck", "--verify", "--names")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &map[string]any{}, "fsck", "--verify", "--names")
 
-	files := map[string]string{"note": "text", "photo": string(makeContent(300_000))}
+	files := map[string]string{"note": "text", "photo": string(clustertest.MakeContent(300_000))}
 	environment, outputDirectory := []string{"HOLDFAST_CLUSTER=" + c.GetManifestPath()}, t.TempDir()
 	runProgram(t, environment, *oldExecutable, "put", c.writeTree(files), upgradeBucket+"/old-client/")
 	runProgram(t, environment, *oldExecutable, "get", upgradeBucket+"/old-client/", outputDirectory)
@@ -79,11 +80,11 @@ func startOldCluster(t *testing.T) *testCluster {
 		command := exec.CommandContext(t.Context(), *oldExecutable,
 			"cluster", "up", "--directory", directory, "--base-port=0", "--coordinators=3", "--gateways=2", "--peers=16")
 		launcher := mustSucceed(childprocess.Start(command, filepath.Join(programDirectory, "launcher.log"), func(*os.ProcessState) {}))(t)
-		(&testCluster{t: t}).waitUntil(func() error {
+		(&clustertest.Cluster{T: t}).WaitUntil(func() error {
 			_, err := os.Stat(filepath.Join(directory, localcluster.ManifestFileName))
 			return err
 		})
-		testutil.RequireNoError(t, launcher.Stop(waitTimeout))
+		testutil.RequireNoError(t, launcher.Stop(clustertest.WaitTimeout))
 		stored, _, err := localcluster.LoadOptions(directory)
 		testutil.RequireNoError(t, err)
 		*options = stored
@@ -97,18 +98,18 @@ func startOldCluster(t *testing.T) *testCluster {
 
 // upgradeNode restarts a node with the current build, and waits until it is ready.
 func (c *testCluster) upgradeNode(node localcluster.Node) {
-	c.require(errors.Join(os.Remove(node.Command[0]), os.Symlink(executable, node.Command[0]), syscall.Kill(node.PID, syscall.SIGTERM)))
+	c.Require(errors.Join(os.Remove(node.Command[0]), os.Symlink(clustertest.Executable, node.Command[0]), syscall.Kill(node.PID, syscall.SIGTERM)))
 	// StartNode fails until the old process has exited.
-	c.waitUntil(func() error { return c.StartNode(node.Name) })
+	c.WaitUntil(func() error { return c.StartNode(node.Name) })
 	for _, argument := range node.Command {
 		if name, address, _ := strings.Cut(argument, "="); name == "--http-address" || name == "--metrics-address" {
-			c.waitUntil(func() error {
-				_, err := httpfetch.FetchBody(c.t.Context(), "http://"+address+"/healthz")
+			c.WaitUntil(func() error {
+				_, err := httpfetch.FetchBody(c.T.Context(), "http://"+address+"/healthz")
 				return err
 			})
 		}
 	}
-	c.waitForPeersOnline(int64(len(c.options.Peers)))
+	c.WaitForPeersOnline(len(c.Options.Peers))
 }
 
 // statusCounter is an http.RoundTripper that counts responses by status code, and transport errors under 0.
@@ -141,7 +142,7 @@ type upgradeLoad struct {
 type upgradeWorker struct {
 	archive       *client.Client
 	keyPrefix     string
-	live, deleted []testFile
+	live, deleted []clustertest.File
 	objects       map[string][]byte
 	roundCount    atomic.Int64
 	longestRound  time.Duration
@@ -150,18 +151,18 @@ type upgradeWorker struct {
 func startUpgradeLoad(c *testCluster) *upgradeLoad {
 	load := &upgradeLoad{testCluster: c, responses: &statusCounter{counts: map[int]int{}}}
 	options := client.Options{Gateways: c.Manifest().Gateways, Token: c.Manifest().Token, HTTPClient: &http.Client{Transport: load.responses}}
-	running, cancel := context.WithCancel(c.t.Context())
+	running, cancel := context.WithCancel(c.T.Context())
 	var workers sync.WaitGroup
 	load.stopWorkers = func() { cancel(); workers.Wait() }
-	c.t.Cleanup(load.stopWorkers)
+	c.T.Cleanup(load.stopWorkers)
 	for index := range upgradeWorkerCount {
 		worker := &upgradeWorker{keyPrefix: fmt.Sprint(index, "/"), objects: map[string][]byte{}}
 		load.workers = append(load.workers, worker)
 		workers.Go(func() {
 			for syncutil.Sleep(running, 50*time.Millisecond) {
 				startTime := time.Now()
-				if err := worker.runRound(c.t.Context(), options); err != nil {
-					c.t.Errorf("worker %d: %v", index, err)
+				if err := worker.runRound(c.T.Context(), options); err != nil {
+					c.T.Errorf("worker %d: %v", index, err)
 					return
 				}
 				worker.longestRound = max(worker.longestRound, time.Since(startTime))
@@ -179,9 +180,9 @@ func (l *upgradeLoad) waitForRounds() {
 		expectedCounts = append(expectedCounts, worker.roundCount.Load()+8)
 	}
 	for index, worker := range l.workers {
-		l.waitUntil(func() error {
-			if l.t.Failed() {
-				l.t.FailNow()
+		l.WaitUntil(func() error {
+			if l.T.Failed() {
+				l.T.FailNow()
 			}
 			if count := worker.roundCount.Load(); count < expectedCounts[index] {
 				return fmt.Errorf("worker %d has finished %d rounds; expected %d", index, count, expectedCounts[index])
@@ -202,7 +203,7 @@ func (w *upgradeWorker) runRound(ctx context.Context, options client.Options) (e
 // runHashRound uploads a file, repeats an earlier upload, deletes a file in every third round, and reads all three kinds.
 func (w *upgradeWorker) runHashRound(ctx context.Context) error {
 	roundIndex := w.roundCount.Load()
-	content := makeContent([]int{100, 20_000, 300_000, 1_500_000}[roundIndex%4])
+	content := clustertest.MakeContent([]int{100, 20_000, 300_000, 1_500_000}[roundIndex%4])
 	result, err := w.archive.PutBytes(ctx, content)
 	if err != nil {
 		return fmt.Errorf("upload: %w", err)
@@ -211,25 +212,25 @@ func (w *upgradeWorker) runHashRound(ctx context.Context) error {
 	if err != nil || len(copies.Copies) < wire.AcknowledgementGroups {
 		return errors.Join(err, fmt.Errorf("the acknowledged file %s has %d copies", result.SHA256, len(copies.Copies)))
 	}
-	w.live = append(w.live, testFile{content, result.SHA256, copies.FileID})
-	if repeated, err := w.archive.PutBytes(ctx, w.live[rand.N(len(w.live))].content); err != nil || repeated.Created {
+	w.live = append(w.live, clustertest.File{Content: content, Hash: result.SHA256, FileID: copies.FileID})
+	if repeated, err := w.archive.PutBytes(ctx, w.live[rand.N(len(w.live))].Content); err != nil || repeated.Created {
 		return errors.Join(err, fmt.Errorf("a repeated upload returned %+v; expected a known file", repeated))
 	}
-	for _, file := range []testFile{w.live[len(w.live)-1], w.live[rand.N(len(w.live))]} {
-		if err := w.checkFile(ctx, file.hash, file.content); err != nil {
+	for _, file := range []clustertest.File{w.live[len(w.live)-1], w.live[rand.N(len(w.live))]} {
+		if err := w.checkFile(ctx, file.Hash, file.Content); err != nil {
 			return err
 		}
 	}
 	if roundIndex%3 != 0 {
-		return w.checkFile(ctx, w.deleted[rand.N(len(w.deleted))].hash, nil)
+		return w.checkFile(ctx, w.deleted[rand.N(len(w.deleted))].Hash, nil)
 	}
 	index := rand.N(len(w.live))
 	file := w.live[index]
-	if err := w.archive.Delete(ctx, file.hash); err != nil {
-		return fmt.Errorf("delete %s: %w", file.hash, err)
+	if err := w.archive.Delete(ctx, file.Hash); err != nil {
+		return fmt.Errorf("delete %s: %w", file.Hash, err)
 	}
 	w.live, w.deleted = slices.Delete(w.live, index, index+1), append(w.deleted, file)
-	return w.checkFile(ctx, file.hash, nil)
+	return w.checkFile(ctx, file.Hash, nil)
 }
 
 // runNameRound creates, overwrites or deletes one of a few keys, and reads it before and after.
@@ -243,7 +244,7 @@ func (w *upgradeWorker) runNameRound(ctx context.Context) error {
 		delete(w.objects, name.Key)
 		err = w.archive.DeleteObject(ctx, name)
 	default:
-		content := makeContent(5000)
+		content := clustertest.MakeContent(5000)
 		w.objects[name.Key] = content
 		_, err = w.archive.PutObject(ctx, name, bytes.NewReader(content), int64(len(content)), client.PutOptions{Overwrite: true})
 	}
@@ -275,33 +276,33 @@ func compareRead(label string, actual, expected []byte, readErr error) error {
 
 // checkFinalState compares every file, name and disk with the stopped workers' records.
 func (l *upgradeLoad) checkFinalState() {
-	ctx := l.t.Context()
+	ctx := l.T.Context()
 	for index, worker := range l.workers {
-		l.t.Logf("worker %d: %d rounds, the longest of %v", index, worker.roundCount.Load(), worker.longestRound)
+		l.T.Logf("worker %d: %d rounds, the longest of %v", index, worker.roundCount.Load(), worker.longestRound)
 		for _, file := range worker.live {
-			l.require(worker.checkFile(ctx, file.hash, file.content))
-			expectS3Value(l.t, "the confirmation of "+file.hash, mustSucceed(worker.archive.Confirm(ctx, file.hash))(l.t), true)
+			l.Require(worker.checkFile(ctx, file.Hash, file.Content))
+			expectS3Value(l.T, "the confirmation of "+file.Hash, mustSucceed(worker.archive.Confirm(ctx, file.Hash))(l.T), true)
 		}
 		for _, file := range worker.deleted {
-			l.require(worker.checkFile(ctx, file.hash, nil))
+			l.Require(worker.checkFile(ctx, file.Hash, nil))
 		}
 		objectCount := 0
 		for object, err := range worker.archive.ListObjects(ctx, client.Name{Bucket: upgradeBucket, Key: worker.keyPrefix}) {
-			l.require(err)
-			l.require(worker.checkObject(ctx, object.Key))
+			l.Require(err)
+			l.Require(worker.checkObject(ctx, object.Key))
 			objectCount++
 		}
-		expectS3Value(l.t, "the number of keys under "+worker.keyPrefix, objectCount, len(worker.objects))
+		expectS3Value(l.T, "the number of keys under "+worker.keyPrefix, objectCount, len(worker.objects))
 	}
-	l.waitUntil(l.checkDiskCopies)
-	l.t.Logf("responses by status code: %v", l.responses.counts)
-	expectS3Value(l.t, "the number of internal errors", l.responses.counts[http.StatusInternalServerError], 0)
+	l.WaitUntil(l.checkDiskCopies)
+	l.T.Logf("responses by status code: %v", l.responses.counts)
+	expectS3Value(l.T, "the number of internal errors", l.responses.counts[http.StatusInternalServerError], 0)
 }
 
 func (l *upgradeLoad) checkDiskCopies() error {
 	copyCounts := map[string]int{}
-	for _, name := range l.listNodes(localcluster.RolePeer) {
-		for _, status := range mustSucceed(peer.Inspect(l.getDataDirectory(name)))(l.t) {
+	for _, name := range l.ListNodes(localcluster.RolePeer) {
+		for _, status := range mustSucceed(peer.Inspect(l.GetNode(name).DataDirectory))(l.T) {
 			if status.Intact {
 				copyCounts[fmt.Sprint(status.FileID)]++
 			}
@@ -309,13 +310,13 @@ func (l *upgradeLoad) checkDiskCopies() error {
 	}
 	for _, worker := range l.workers {
 		for _, file := range worker.live {
-			if count, limit := copyCounts[file.fileID], l.options.Settings.GetCopyLimit(); count < wire.AcknowledgementGroups || count > limit {
-				return fmt.Errorf("file %s has %d copies; expected %d to %d", file.hash, count, wire.AcknowledgementGroups, limit)
+			if count, limit := copyCounts[file.FileID], l.Options.Settings.GetCopyLimit(); count < wire.AcknowledgementGroups || count > limit {
+				return fmt.Errorf("file %s has %d copies; expected %d to %d", file.Hash, count, wire.AcknowledgementGroups, limit)
 			}
 		}
 		for _, file := range worker.deleted {
-			if count := copyCounts[file.fileID]; count > 0 {
-				return fmt.Errorf("the deleted file %s has %d copies", file.hash, count)
+			if count := copyCounts[file.FileID]; count > 0 {
+				return fmt.Errorf("the deleted file %s has %d copies", file.Hash, count)
 			}
 		}
 	}

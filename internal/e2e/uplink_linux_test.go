@@ -18,6 +18,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 var uplinkPhaseDuration = flag.Duration("uplink-phase", 2*time.Second, "length of each phase of TestUplinkLimitHoldsUnderReadsAndRepair")
@@ -48,7 +49,7 @@ func (c *testCluster) sampleWrites(ctx context.Context, name string) (samples []
 		samples = append(samples, writeSample{earliest, time.Now(), float64(counters.WChar)})
 	}
 	if err != nil {
-		c.t.Errorf("read the I/O counters of %s: %v", name, err)
+		c.T.Errorf("read the I/O counters of %s: %v", name, err)
 	}
 	return samples
 }
@@ -71,36 +72,36 @@ func checkUplinkLimit(t *testing.T, name string, samples []writeSample) (peakUti
 }
 
 // runUplinkPhase sends reads with Poisson arrivals, checks the uplinks of sources, and logs the latencies.
-func (c *testCluster) runUplinkPhase(phase string, sources []string, files []testFile, meanInterval time.Duration) {
-	ctx, cancel := context.WithCancel(c.t.Context())
+func (c *testCluster) runUplinkPhase(phase string, sources []string, files []clustertest.File, meanInterval time.Duration) {
+	ctx, cancel := context.WithCancel(c.T.Context())
 	var samplers, readers sync.WaitGroup
 	samples := make([][]writeSample, len(sources))
 	for index, name := range sources {
 		samplers.Go(func() { samples[index] = c.sampleWrites(ctx, name) })
 	}
-	repairBytes, startedAt := c.getStatus().RepairBytesTotal, time.Now()
+	repairBytes, startedAt := c.GetStatus().RepairBytesTotal, time.Now()
 	random, latencies := rand.New(rand.NewPCG(1, 2)), make([]time.Duration, *uplinkPhaseDuration/meanInterval)
 	var refusalCount atomic.Int64
 	for index := range latencies {
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
 		readers.Go(func() {
 			sentAt := time.Now()
-			err := c.checkRead(files[index%len(files)])
+			err := c.CheckRead(files[index%len(files)])
 			// Only a load above the uplinks' capacity may be refused, and a retry after the advised delay must then succeed.
-			for meanInterval < uplinkReadInterval && time.Since(sentAt) < waitTimeout {
+			for meanInterval < uplinkReadInterval && time.Since(sentAt) < clustertest.WaitTimeout {
 				refusal, isResponse := errors.AsType[*client.Error](err)
 				if !isResponse || !strings.Contains(refusal.Message, "are saturated") {
 					break
 				}
 				if refusal.RetryAfter <= 0 {
-					c.t.Errorf("%s: a refusal has no Retry-After: %v", phase, refusal)
+					c.T.Errorf("%s: a refusal has no Retry-After: %v", phase, refusal)
 				}
 				refusalCount.Add(1)
 				time.Sleep(refusal.RetryAfter)
-				err = c.checkRead(files[index%len(files)])
+				err = c.CheckRead(files[index%len(files)])
 			}
 			if err != nil {
-				c.t.Errorf("%s: %v", phase, err)
+				c.T.Errorf("%s: %v", phase, err)
 			}
 			latencies[index] = time.Since(sentAt)
 		})
@@ -110,20 +111,20 @@ func (c *testCluster) runUplinkPhase(phase string, sources []string, files []tes
 	samplers.Wait()
 	// A sixth of the overload exceeds the capacity. The rest of the bound is for a machine that delays the peers.
 	if count := int(refusalCount.Load()); count > len(latencies)*2/3 {
-		c.t.Errorf("%s: %d reads met %d refusals; expected at most two for every three", phase, len(latencies), count)
+		c.T.Errorf("%s: %d reads met %d refusals; expected at most two for every three", phase, len(latencies), count)
 	}
 	var sentBytes, peakUtilization float64
 	for index, name := range sources {
-		peakUtilization = max(peakUtilization, checkUplinkLimit(c.t, name, samples[index]))
+		peakUtilization = max(peakUtilization, checkUplinkLimit(c.T, name, samples[index]))
 		sentBytes += samples[index][len(samples[index])-1].bytes - samples[index][0].bytes
 	}
 	if sentBytes < float64(len(latencies)*uplinkReadSize)/4 {
-		c.t.Errorf("%s: the counters show %.0f bytes for %d reads of %d bytes", phase, sentBytes, len(latencies), uplinkReadSize)
+		c.T.Errorf("%s: the counters show %.0f bytes for %d reads of %d bytes", phase, sentBytes, len(latencies), uplinkReadSize)
 	}
 	slices.Sort(latencies)
-	c.t.Logf("%s: %d reads, %d refusals, p50 %v, p99 %v; utilization %.3f on average and %.3f at the peak; %d repair bytes",
+	c.T.Logf("%s: %d reads, %d refusals, p50 %v, p99 %v; utilization %.3f on average and %.3f at the peak; %d repair bytes",
 		phase, len(latencies), refusalCount.Load(), latencies[len(latencies)/2], latencies[len(latencies)*99/100],
-		sentBytes/time.Since(startedAt).Seconds()/float64(len(sources)*testUplinkRate), peakUtilization, c.getStatus().RepairBytesTotal-repairBytes)
+		sentBytes/time.Since(startedAt).Seconds()/float64(len(sources)*testUplinkRate), peakUtilization, c.GetStatus().RepairBytesTotal-repairBytes)
 }
 
 // The latencies are a measurement, and are not asserted.
@@ -135,29 +136,29 @@ func TestUplinkLimitHoldsUnderReadsAndRepair(t *testing.T) {
 			options.Peers[index].Spec.UplinkBytesPerSecond, options.Peers[index].Stopped = testUplinkRate, index >= 3
 		}
 	})
-	var files []testFile
+	var files []clustertest.File
 	for range 64 {
-		files = append(files, c.upload(makeContent(uplinkReadSize)))
+		files = append(files, c.UploadOnce(clustertest.MakeContent(uplinkReadSize)))
 	}
 	// Repair has enough to saturate both sources for one and a half phases.
 	for range int(uplinkPhaseDuration.Seconds() * 3) {
-		c.upload(makeContent(testUplinkRate))
+		c.UploadOnce(clustertest.MakeContent(testUplinkRate))
 	}
-	peers := c.listNodes(localcluster.RolePeer)
+	peers := c.ListNodes(localcluster.RolePeer)
 	sources := peers[:2]
-	c.forNodes(c.KillNode, peers[2])
-	c.waitForPeersOnline(2)
+	c.ApplyToNodes(c.KillNode, peers[2])
+	c.WaitForPeersOnline(2)
 	c.runUplinkPhase("no repair", sources, files, uplinkReadInterval)
 	c.runUplinkPhase("overload", sources, files, uplinkReadInterval/4)
 
 	// Repair starts once it has destinations.
-	c.forNodes(c.StartNode, peers[3:]...)
-	c.waitUntil(func() error {
-		if status := c.getStatus(); status.RepairBytesTotal == 0 {
+	c.ApplyToNodes(c.StartNode, peers[3:]...)
+	c.WaitUntil(func() error {
+		if status := c.GetStatus(); status.RepairBytesTotal == 0 {
 			return fmt.Errorf("no repair has started: %+v", status)
 		}
 		return nil
 	})
 	c.runUplinkPhase("repair", sources, files, uplinkReadInterval)
-	c.waitForHolders(files[0], "online", 3)
+	c.WaitForHolders(files[0], "online", 3)
 }

@@ -16,27 +16,28 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 )
 
 func (c *testCluster) newPeerCommand(directory string, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(c.t.Context(), executable, slices.Concat([]string{"peer"}, arguments, []string{"--data-directory", directory})...)
+	return exec.CommandContext(c.T.Context(), clustertest.Executable, slices.Concat([]string{"peer"}, arguments, []string{"--data-directory", directory})...)
 }
 
 // runPeerCommand runs a subcommand of "holdfast peer" that prints the status.
 func (c *testCluster) runPeerCommand(directory string, arguments ...string) (status peer.Status) {
-	c.t.Helper()
+	c.T.Helper()
 	output, err := c.newPeerCommand(directory, append(arguments, "--json")...).Output()
 	if err != nil || json.Unmarshal(output, &status) != nil {
-		c.t.Fatalf("peer %v printed %s: %v", arguments, output, err)
+		c.T.Fatalf("peer %v printed %s: %v", arguments, output, err)
 	}
 	return status
 }
 
 func (c *testCluster) waitForPeerStatus(directory string, isExpected func(peer.Status) bool) {
-	c.t.Helper()
-	c.waitUntil(func() error {
-		status, err := peer.Control(c.t.Context(), directory, peer.Change{})
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		status, err := peer.Control(c.T.Context(), directory, peer.Change{})
 		if err == nil && !isExpected(status) {
 			return fmt.Errorf("status is %+v with release %+v", status, status.Release)
 		}
@@ -45,13 +46,13 @@ func (c *testCluster) waitForPeerStatus(directory string, isExpected func(peer.S
 }
 
 func (c *testCluster) waitForReleaseReason(directory, reason string) {
-	c.t.Helper()
+	c.T.Helper()
 	c.waitForPeerStatus(directory, func(s peer.Status) bool { return s.Release != nil && strings.Contains(s.Release.WaitReason, reason) })
 }
 
 func (c *testCluster) waitForEntries(directory string, expected ...string) {
-	c.t.Helper()
-	c.waitUntil(func() error {
+	c.T.Helper()
+	c.WaitUntil(func() error {
 		entries, err := os.ReadDir(directory)
 		if !slices.EqualFunc(entries, expected, func(entry os.DirEntry, name string) bool { return entry.Name() == name }) {
 			return fmt.Errorf("%s has %v, expected %v", directory, entries, expected)
@@ -60,57 +61,47 @@ func (c *testCluster) waitForEntries(directory string, expected ...string) {
 	})
 }
 
-func (c *testCluster) requireRedundant(file testFile) {
-	c.t.Helper()
-	list, err := c.client.ListCopies(c.t.Context(), file.hash)
-	c.require(errors.Join(err, c.checkRead(file)))
-	onDisk, groups := c.listDiskCopies(file), map[string]bool{}
+func (c *testCluster) requireRedundant(file clustertest.File) {
+	c.T.Helper()
+	list, err := c.API.ListCopies(c.T.Context(), file.Hash)
+	c.Require(errors.Join(err, c.CheckRead(file)))
+	onDisk, groups := c.ListDiskCopies(file), map[string]bool{}
 	for _, holder := range list.Copies {
 		if holder.State == "online" && slices.Contains(onDisk, holder.Peer) {
 			groups[holder.ChurnGroup] = true
 		}
 	}
 	if len(groups) < 3 {
-		c.t.Fatalf("copies are %+v and on the disks of %v; expected three online groups", list.Copies, onDisk)
+		c.T.Fatalf("copies are %+v and on the disks of %v; expected three online groups", list.Copies, onDisk)
 	}
 }
 
-func (c *testCluster) createInvitation(arguments ...string) string {
-	c.t.Helper()
-	output, err := exec.CommandContext(c.t.Context(), executable, append([]string{"invite", "--cluster-file", c.Manifest().ClusterFile}, arguments...)...).Output()
-	c.require(err)
-	return strings.TrimSpace(string(output))
-}
-
 func (c *testCluster) startVolunteer(directory string, arguments ...string) (stop func()) {
-	c.t.Helper()
-	process := c.newPeerCommand(directory, arguments...)
-	c.require(process.Start())
-	stop = sync.OnceFunc(func() { _ = process.Process.Kill(); _ = process.Wait() })
-	c.t.Cleanup(stop)
+	c.T.Helper()
+	stop = c.StartCommand(c.newPeerCommand(directory, arguments...))
 	c.waitForPeerStatus(directory, func(s peer.Status) bool { return len(s.ConnectedGateways) == 1 })
 	return stop
 }
 
 func TestAllHoldersLeaveAtOnce(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 3 })
-	files := []testFile{cluster.upload(makeContent(2 << 20)), cluster.upload(makeContent(1000)), cluster.upload(nil)}
-	holders := cluster.waitForHolders(files[0], "online", 3)
-	cluster.require(os.WriteFile(filepath.Join(cluster.getDataDirectory(holders[0]), "notes.txt"), nil, 0o600))
-	cluster.forNodes(cluster.KillNode, holders[0]) // The command runs a stopped peer itself.
+	files := []clustertest.File{cluster.UploadOnce(clustertest.MakeContent(2 << 20)), cluster.UploadOnce(clustertest.MakeContent(1000)), cluster.UploadOnce(nil)}
+	holders := cluster.WaitForHolders(files[0], "online", 3)
+	cluster.Require(os.WriteFile(filepath.Join(cluster.GetNode(holders[0]).DataDirectory, "notes.txt"), nil, 0o600))
+	cluster.ApplyToNodes(cluster.KillNode, holders[0]) // The command runs a stopped peer itself.
 	var commands sync.WaitGroup
 	for _, name := range holders {
 		commands.Go(func() {
-			if output, err := cluster.newPeerCommand(cluster.getDataDirectory(name), "leave").CombinedOutput(); err != nil {
+			if output, err := cluster.newPeerCommand(cluster.GetNode(name).DataDirectory, "leave").CombinedOutput(); err != nil {
 				t.Errorf("leave of %s: %v\n%s", name, err, output)
 			}
 		})
 	}
-	cluster.waitForEntries(cluster.getDataDirectory(holders[0]), "notes.txt")
-	cluster.waitForEntries(cluster.getDataDirectory(holders[1]))
-	cluster.waitForEntries(cluster.getDataDirectory(holders[2]))
+	cluster.waitForEntries(cluster.GetNode(holders[0]).DataDirectory, "notes.txt")
+	cluster.waitForEntries(cluster.GetNode(holders[1]).DataDirectory)
+	cluster.waitForEntries(cluster.GetNode(holders[2]).DataDirectory)
 	commands.Wait()
-	cluster.waitForPeersOnline(9)
+	cluster.WaitForPeersOnline(9)
 	for _, file := range files {
 		cluster.requireRedundant(file)
 	}
@@ -121,38 +112,38 @@ func TestLeaveWaitsCancelsAndResumes(t *testing.T) {
 		options.Peers = localcluster.GeneratePeers(4)
 		options.Peers[3].Stopped = true
 	})
-	file, names := cluster.upload(makeContent(100_000)), cluster.listNodes(localcluster.RolePeer)
-	directory := cluster.getDataDirectory(names[0])
+	file, names := cluster.UploadOnce(clustertest.MakeContent(100_000)), cluster.ListNodes(localcluster.RolePeer)
+	directory := cluster.GetNode(names[0]).DataDirectory
 	cluster.runPeerCommand(directory, "leave", "--no-wait")
 	cluster.waitForReleaseReason(directory, "no suitable peer")
 	cluster.requireRedundant(file)
 
 	cluster.runPeerCommand(directory, "leave", "--cancel")
-	cluster.waitUntil(func() error {
-		_, err := cluster.client.PutBytes(t.Context(), makeContent(1000)) // It needs all three peers.
+	cluster.WaitUntil(func() error {
+		_, err := cluster.API.PutBytes(t.Context(), clustertest.MakeContent(1000)) // It needs all three peers.
 		return err
 	})
 	cluster.runPeerCommand(directory, "leave", "--no-wait")
-	cluster.forNodes(cluster.KillNode, names[0])
-	cluster.forNodes(cluster.StartNode, names[0], names[3])
+	cluster.ApplyToNodes(cluster.KillNode, names[0])
+	cluster.ApplyToNodes(cluster.StartNode, names[0], names[3])
 	cluster.waitForEntries(directory)
 	cluster.requireRedundant(file)
 }
 
 func TestLeaveDoesNotRelyOnCorruptCopies(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target = 4 })
-	file := cluster.upload(makeContent(3 << 20)) // Random audits skip a file of this size in most sweeps.
-	holders := cluster.waitForHolders(file, "online", 4)
+	file := cluster.UploadOnce(clustertest.MakeContent(3 << 20)) // Random audits skip a file of this size in most sweeps.
+	holders := cluster.WaitForHolders(file, "online", 4)
 	for _, name := range holders[1:] {
-		paths, err := filepath.Glob(filepath.Join(cluster.getDataDirectory(name), "packs", "*.pack"))
-		cluster.require(err)
+		paths, err := filepath.Glob(filepath.Join(cluster.GetNode(name).DataDirectory, "packs", "*.pack"))
+		cluster.Require(err)
 		pack, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-		cluster.require(err)
+		cluster.Require(err)
 		_, err = pack.WriteAt(make([]byte, 100), 1<<20)
-		cluster.require(errors.Join(err, pack.Close()))
+		cluster.Require(errors.Join(err, pack.Close()))
 	}
-	cluster.runPeerCommand(cluster.getDataDirectory(holders[0]), "leave", "--no-wait")
-	cluster.waitForEntries(cluster.getDataDirectory(holders[0]))
+	cluster.runPeerCommand(cluster.GetNode(holders[0]).DataDirectory, "leave", "--no-wait")
+	cluster.waitForEntries(cluster.GetNode(holders[0]).DataDirectory)
 	cluster.requireRedundant(file)
 }
 
@@ -160,19 +151,19 @@ func TestLeaveDuringUploadsAndCoordinatorRestart(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target = localcluster.GeneratePeers(6), 3
 	})
-	files := []testFile{cluster.upload(makeContent(2 << 20))}
-	directory := cluster.getDataDirectory(cluster.waitForHolders(files[0], "online", 3)[0])
+	files := []clustertest.File{cluster.UploadOnce(clustertest.MakeContent(2 << 20))}
+	directory := cluster.GetNode(cluster.WaitForHolders(files[0], "online", 3)[0]).DataDirectory
 	cluster.runPeerCommand(directory, "set", "--uplink", "16Mbit/s")
 	cluster.runPeerCommand(directory, "leave", "--no-wait")
-	coordinator, hasRestarted := cluster.listNodes(localcluster.RoleCoordinator)[0], false
-	cluster.waitUntil(func() error {
-		content := makeContent(10_000)
-		if result, err := cluster.client.PutBytes(t.Context(), content); err == nil {
-			files = append(files, testFile{content: content, hash: result.SHA256})
+	coordinator, hasRestarted := cluster.ListNodes(localcluster.RoleCoordinator)[0], false
+	cluster.WaitUntil(func() error {
+		content := clustertest.MakeContent(10_000)
+		if result, err := cluster.API.PutBytes(t.Context(), content); err == nil {
+			files = append(files, clustertest.File{Content: content, Hash: result.SHA256})
 		}
 		if !hasRestarted && len(files) > 20 {
-			cluster.forNodes(cluster.KillNode, coordinator)
-			cluster.forNodes(cluster.StartNode, coordinator)
+			cluster.ApplyToNodes(cluster.KillNode, coordinator)
+			cluster.ApplyToNodes(cluster.StartNode, coordinator)
 			hasRestarted = true
 		}
 		if status, err := peer.Control(t.Context(), directory, peer.Change{}); !hasRestarted || !errors.Is(err, peer.ErrNotEnrolled) {
@@ -180,31 +171,31 @@ func TestLeaveDuringUploadsAndCoordinatorRestart(t *testing.T) {
 		}
 		return nil
 	})
-	cluster.waitForPeersOnline(5)
+	cluster.WaitForPeersOnline(5)
 	for _, file := range files {
-		list, err := cluster.client.ListCopies(t.Context(), file.hash)
-		cluster.require(err)
-		file.fileID = list.FileID
+		list, err := cluster.API.ListCopies(t.Context(), file.Hash)
+		cluster.Require(err)
+		file.FileID = list.FileID
 		cluster.requireRedundant(file)
 	}
 }
 
 func TestLeaveWaitsAtCopyLimit(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target, options.Settings.Spare = 3, 0 })
-	file := cluster.upload(makeContent(1000))
-	directory := cluster.getDataDirectory(cluster.waitForHolders(file, "online", 3)[0])
+	file := cluster.UploadOnce(clustertest.MakeContent(1000))
+	directory := cluster.GetNode(cluster.WaitForHolders(file, "online", 3)[0]).DataDirectory
 	cluster.runPeerCommand(directory, "leave", "--no-wait")
 	cluster.waitForReleaseReason(directory, "copy limit")
-	cluster.waitForDiskCopies(file, 3)
+	cluster.WaitForDiskCopies(file, 3)
 }
 
 func TestLowerQuotaReleasesOnlyTheExcess(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(5) })
-	var files []testFile
+	var files []clustertest.File
 	for range 6 {
-		files = append(files, cluster.upload(makeContent(1<<20)))
+		files = append(files, cluster.UploadOnce(clustertest.MakeContent(1<<20)))
 	}
-	directory := cluster.getDataDirectory(cluster.listNodes(localcluster.RolePeer)[0])
+	directory := cluster.GetNode(cluster.ListNodes(localcluster.RolePeer)[0]).DataDirectory
 	cluster.waitForPeerStatus(directory, func(s peer.Status) bool { return s.FileCount == 6 })
 	cluster.runPeerCommand(directory, "set", "--quota", "4MB", "--uplink", "80Mbit/s")
 	cluster.waitForPeerStatus(directory, func(s peer.Status) bool { return s.Release == nil && s.UsedBytes <= 4e6 })
@@ -218,11 +209,11 @@ func TestLowerQuotaReleasesOnlyTheExcess(t *testing.T) {
 
 func TestVolunteerJoinsOnceAndSurvivesSleep(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
-	directory, invitation := t.TempDir(), cluster.createInvitation()
+	directory, invitation := t.TempDir(), cluster.CreateInvitation()
 	for _, name := range []string{"packs/draft.tmp", "identity.json"} {
 		occupied := t.TempDir()
-		cluster.require(os.MkdirAll(filepath.Dir(filepath.Join(occupied, name)), 0o700))
-		cluster.require(os.WriteFile(filepath.Join(occupied, name), []byte("mine"), 0o600))
+		cluster.Require(os.MkdirAll(filepath.Dir(filepath.Join(occupied, name)), 0o700))
+		cluster.Require(os.WriteFile(filepath.Join(occupied, name), []byte("mine"), 0o600))
 		runErr := cluster.newPeerCommand(occupied, "--invitation", invitation).Run()
 		if content, err := os.ReadFile(filepath.Join(occupied, name)); runErr == nil || string(content) != "mine" {
 			t.Fatalf("peer returned %v in a directory with %s, which now has %q, %v", runErr, name, content, err)
@@ -239,17 +230,17 @@ func TestVolunteerJoinsOnceAndSurvivesSleep(t *testing.T) {
 		t.Fatalf("settings after a restart are %+v", s.Settings)
 	}
 	clone := filepath.Join(t.TempDir(), "clone")
-	cluster.require(os.CopyFS(clone, os.DirFS(directory)))
+	cluster.Require(os.CopyFS(clone, os.DirFS(directory)))
 	if cluster.runPeerCommand(clone, "leave", "--no-wait").Running || cluster.runPeerCommand(directory, "status").Leaving {
 		t.Fatal("a copy of the directory controlled the original's peer")
 	}
 
-	pausedPeer := cluster.listNodes(localcluster.RolePeer)[0]
-	cluster.waitForPeersOnline(4)
-	cluster.forNodes(cluster.PauseNode, pausedPeer)
-	cluster.waitForPeersOnline(3)
-	cluster.forNodes(cluster.ResumeNode, pausedPeer)
-	cluster.waitForPeersOnline(4)
+	pausedPeer := cluster.ListNodes(localcluster.RolePeer)[0]
+	cluster.WaitForPeersOnline(4)
+	cluster.ApplyToNodes(cluster.PauseNode, pausedPeer)
+	cluster.WaitForPeersOnline(3)
+	cluster.ApplyToNodes(cluster.ResumeNode, pausedPeer)
+	cluster.WaitForPeersOnline(4)
 }
 
 func TestServiceInstallKeepsInvitationOutOfUnit(t *testing.T) {
@@ -260,16 +251,16 @@ func TestServiceInstallKeepsInvitationOutOfUnit(t *testing.T) {
 	// The service library selects systemd when it finds rpm-ostree. The mocks are the only programs on PATH.
 	home := t.TempDir()
 	for _, name := range []string{"systemctl", "rpm-ostree"} {
-		cluster.require(os.WriteFile(filepath.Join(home, name), []byte("#!/bin/sh\necho \"$@\" >> \"$HOME/calls\"\n"), 0o700))
+		cluster.Require(os.WriteFile(filepath.Join(home, name), []byte("#!/bin/sh\necho \"$@\" >> \"$HOME/calls\"\n"), 0o700))
 	}
 	runService := func(arguments ...string) {
-		command := exec.CommandContext(t.Context(), executable, append([]string{"peer", "service"}, arguments...)...)
+		command := exec.CommandContext(t.Context(), clustertest.Executable, append([]string{"peer", "service"}, arguments...)...)
 		command.Env = []string{"HOME=" + home, "PATH=" + home}
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("service %s: %v\n%s", arguments[0], err, output)
 		}
 	}
-	directory, invitation := filepath.Join(home, `my "100%" $disk`), cluster.createInvitation()
+	directory, invitation := filepath.Join(home, `my "100%" $disk`), cluster.CreateInvitation()
 	runService("install", "--data-directory", directory, "--invitation", invitation, "--quota", "3GB")
 	unitDirectory := filepath.Join(home, ".config/systemd/user")
 	unit, err := os.ReadFile(filepath.Join(unitDirectory, "holdfast-peer.service"))

@@ -57,19 +57,25 @@ func Start(t *testing.T, configure func(*localcluster.Options)) *Cluster {
 	t.Helper()
 	t.Parallel()
 	c := &Cluster{T: t, Options: NewOptions(t, configure)}
-	ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
+	c.Open()
+	return c
+}
+
+// Open starts the nodes of Options, with their existing data if the cluster was stopped.
+func (c *Cluster) Open() {
+	c.T.Helper()
+	ctx, cancel := context.WithTimeout(c.T.Context(), WaitTimeout)
 	defer cancel()
-	var err error
-	c.Cluster, err = localcluster.Start(ctx, c.Options)
+	cluster, err := localcluster.Start(ctx, c.Options)
 	c.Require(err)
-	t.Cleanup(func() {
-		c.Stop()
-		if t.Failed() {
-			PrintServerLogs(t, c.Cluster)
+	c.T.Cleanup(func() {
+		cluster.Stop()
+		if c.T.Failed() {
+			PrintServerLogs(c.T, cluster)
 		}
 	})
+	c.Cluster = cluster
 	c.API = c.Connect(c.Manifest().Gateways...)
-	return c
 }
 
 // NewOptions returns the options with which Start starts a cluster.
@@ -168,6 +174,14 @@ func (c *Cluster) CopyDisks(names ...string) (restoreDisks func()) {
 			c.Require(os.CopyFS(c.GetNode(name).DataDirectory, os.DirFS(filepath.Join(directory, name))))
 		}
 	}
+}
+
+// GetStatus returns the cluster's status.
+func (c *Cluster) GetStatus() client.Status {
+	c.T.Helper()
+	status, err := c.API.GetStatus(c.T.Context())
+	c.Require(err)
+	return status
 }
 
 // WaitForPeersOnline waits until the status reports count online peers.

@@ -31,16 +31,28 @@ func MakeContent(size int) []byte {
 // Upload stores content by hash. It repeats a refused upload, as a client would.
 func (c *Cluster) Upload(content []byte) (file File) {
 	c.T.Helper()
-	c.WaitUntil(func() error {
-		result, err := c.API.PutBytes(c.T.Context(), content)
-		if err != nil {
-			return err
-		}
-		copies, err := c.API.ListCopies(c.T.Context(), result.SHA256)
-		file = File{content, result.SHA256, copies.FileID}
+	c.WaitUntil(func() (err error) {
+		file, err = c.tryUpload(content)
 		return err
 	})
 	return file
+}
+
+// UploadOnce stores content by hash, and ends the test if the first attempt is refused.
+func (c *Cluster) UploadOnce(content []byte) File {
+	c.T.Helper()
+	file, err := c.tryUpload(content)
+	c.Require(err)
+	return file
+}
+
+func (c *Cluster) tryUpload(content []byte) (File, error) {
+	result, err := c.API.PutBytes(c.T.Context(), content)
+	if err != nil {
+		return File{}, err
+	}
+	copies, err := c.API.ListCopies(c.T.Context(), result.SHA256)
+	return File{content, result.SHA256, copies.FileID}, err
 }
 
 // CheckRead returns the error of a read by hash. Wrong bytes end the test.

@@ -5,21 +5,17 @@ package clustertest
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
 // S3Region is the region for which S3 requests are signed.
@@ -80,7 +76,11 @@ func (c *Cluster) RequireStatus(expected int, method, path string, body []byte, 
 
 // NewS3Client returns a client of a gateway's S3 API that does not retry.
 func (c *Cluster) NewS3Client(gatewayIndex int) *s3.Client {
-	access := c.Manifest().S3
+	return NewS3Client(c.Manifest().S3, gatewayIndex)
+}
+
+// NewS3Client is Cluster.NewS3Client with the endpoints and keys of access.
+func NewS3Client(access localcluster.S3Access, gatewayIndex int) *s3.Client {
 	return s3.New(s3.Options{
 		BaseEndpoint: &access.Endpoints[gatewayIndex], UsePathStyle: true, Region: S3Region, Retryer: aws.NopRetryer{},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
@@ -97,51 +97,4 @@ func (c *Cluster) SignS3Request(request *http.Request) {
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 	keys := aws.Credentials{AccessKeyID: access.AccessKey, SecretAccessKey: access.SecretKey}
 	c.Require(v4.NewSigner().SignHTTP(c.T.Context(), keys, request, payloadHash, "s3", S3Region, time.Now()))
-}
-
-// NewCommand returns a holdfast command that addresses this cluster. An operator's command also needs the arguments
-// "--cluster-file" and Manifest().ClusterFile.
-func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(c.T.Context(), Executable, arguments...)
-	command.Env = append(os.Environ(), "HOLDFAST_GATEWAY="+strings.Join(c.Manifest().Gateways, ","), "HOLDFAST_TOKEN="+c.Manifest().Token)
-	return command
-}
-
-// CommandResult is the outcome of a command that has ended.
-type CommandResult struct {
-	ExitCode cliutil.ExitCode
-	Output   []byte
-	Log      string
-}
-
-// RunCommand runs a command of NewCommand to its end.
-func (c *Cluster) RunCommand(arguments ...string) CommandResult {
-	c.T.Helper()
-	command := c.NewCommand(arguments...)
-	var log strings.Builder
-	command.Stderr = &log
-	output, err := command.Output()
-	if command.ProcessState == nil {
-		c.T.Fatalf("holdfast %q: %v", arguments, err)
-	}
-	return CommandResult{cliutil.ExitCode(command.ProcessState.ExitCode()), output, log.String()}
-}
-
-// RequireCommand ends the test unless the command has the expected exit code. It returns the standard output.
-func (c *Cluster) RequireCommand(expected cliutil.ExitCode, arguments ...string) []byte {
-	c.T.Helper()
-	result := c.RunCommand(arguments...)
-	if result.ExitCode != expected {
-		c.T.Fatalf("holdfast %q has exit code %d, expected %d:\n%s%s", arguments, result.ExitCode, expected, result.Log, result.Output)
-	}
-	return result.Output
-}
-
-// RequireOperatorCommand is RequireCommand with --json and --cluster-file. It decodes the output into result, unless that is nil.
-func (c *Cluster) RequireOperatorCommand(expected cliutil.ExitCode, result any, arguments ...string) {
-	c.T.Helper()
-	output := c.RequireCommand(expected, slices.Concat(arguments, []string{"--json", "--cluster-file", c.Manifest().ClusterFile})...)
-	if result != nil {
-		c.Require(json.Unmarshal(output, result))
-	}
 }

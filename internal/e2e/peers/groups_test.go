@@ -35,7 +35,7 @@ func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
 	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)...)
 	c.WaitForPeersOnline(0)
-	invitation := createInvitation(c)
+	invitation := c.CreateInvitation()
 	for index := range 3 {
 		startPeer(c, t.TempDir(), "--invitation", invitation, "--quota=1GB", fmt.Sprint("--time-zone=", index), fmt.Sprint("--isp=isp-", index))
 	}

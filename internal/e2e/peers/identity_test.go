@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -16,17 +15,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
-func createInvitation(c *clustertest.Cluster, flags ...string) string {
-	return strings.TrimSpace(string(c.RequireCommand(cliutil.ExitSuccess, append([]string{"invite", "--cluster-file", c.Manifest().ClusterFile}, flags...)...)))
-}
-
 // startPeer starts a peer outside the launcher. It is killed by kill, or at the end of the test.
 func startPeer(c *clustertest.Cluster, directory string, flags ...string) (kill func()) {
-	peer := c.NewCommand(append([]string{"peer", "--data-directory", directory}, flags...)...)
-	c.Require(peer.Start())
-	kill = sync.OnceFunc(func() { _, _ = peer.Process.Kill(), peer.Wait() })
-	c.T.Cleanup(kill)
-	return kill
+	return c.StartCommand(c.NewCommand(append([]string{"peer", "--data-directory", directory}, flags...)...))
 }
 
 // expelPeer revokes the invitation of a peer of the launcher.
@@ -49,7 +40,7 @@ func TestPeerWithNewIDReplacesItsFormerOne(t *testing.T) {
 	c.WaitForHolders(file, "departed", 1)
 	expelPeer(c, name)
 
-	startPeer(c, c.GetNode(name).DataDirectory, "--invitation", createInvitation(c))
+	startPeer(c, c.GetNode(name).DataDirectory, "--invitation", c.CreateInvitation())
 	c.WaitUntil(func() error {
 		if departed, err := c.ListHolders(file, "departed"); err != nil || len(departed) > 0 {
 			return fmt.Errorf("departed holders are %v; expected none: %w", departed, err)
@@ -72,12 +63,12 @@ func TestCopiedDirectoryWithNewIDKeepsRecordOfOriginal(t *testing.T) {
 	original, copied := c.GetNode(name).DataDirectory, t.TempDir()
 	c.Require(os.CopyFS(filepath.Join(copied, "packs"), os.DirFS(filepath.Join(original, "packs"))))
 	expelPeer(c, name)
-	killOriginal := startPeer(c, original, "--invitation", createInvitation(c, "--name", name))
+	killOriginal := startPeer(c, original, "--invitation", c.CreateInvitation("--name", name))
 	c.WaitForHolders(file, "online", 3)
 	killOriginal()
 	c.WaitForHolders(file, "departed", 1)
 
-	startPeer(c, copied, "--invitation", createInvitation(c))
+	startPeer(c, copied, "--invitation", c.CreateInvitation())
 	c.WaitForHolders(file, "online", 3)
 	if departed, err := c.ListHolders(file, "departed"); err != nil || !slices.Equal(departed, []string{name}) {
 		t.Fatalf("departed holders are %v with the error %v; expected %s", departed, err, name)

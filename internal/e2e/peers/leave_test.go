@@ -21,7 +21,7 @@ func TestLeaveWaitsForDriveThatWasAbsentAtStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
 			directory := filepath.Join(t.TempDir(), "drive")
-			flags := []string{"--invitation", createInvitation(c, inviteFlags...), "--quota=1GB", "--isp=other"}
+			flags := []string{"--invitation", c.CreateInvitation(inviteFlags...), "--quota=1GB", "--isp=other"}
 			kill := startPeer(c, directory, flags...)
 			c.WaitForPeersOnline(4)
 			others := c.ListNodes(localcluster.RolePeer)

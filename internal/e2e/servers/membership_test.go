@@ -53,11 +53,7 @@ func (c cluster) getSpareAddress() string {
 
 // startProcess runs holdfast until the test ends or the returned function is called.
 func (c cluster) startProcess(arguments ...string) (kill func()) {
-	command := c.NewCommand(arguments...)
-	c.Require(command.Start())
-	kill = func() { _ = command.Process.Kill(); _ = command.Wait() }
-	c.T.Cleanup(kill)
-	return kill
+	return c.StartCommand(c.NewCommand(arguments...))
 }
 
 func (c cluster) startCoordinator(address string, flags ...string) (kill func()) {
