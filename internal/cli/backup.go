@@ -27,7 +27,6 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the catalog, names and directory to a file while serving",
 		Long: `Save every record of the coordinators to FILE. An earlier backup at FILE is replaced only by a complete one.
-If it may have names that the catalog has lost, it is kept as FILE.kept-*, or the command fails until recover has run.
 The backup contains neither the files' bytes nor the cluster key. Keep a copy of the cluster file elsewhere.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, run *operatorRun) error {
@@ -38,9 +37,6 @@ The backup contains neither the files' bytes nor the cluster key. Keep a copy of
 		summary, err := run.Backup(ctx, path)
 		if err != nil {
 			return err
-		}
-		if summary.KeptPath != "" {
-			run.command.PrintErrf("The earlier backup may have names that the catalog lacks, as after a rollback or restore. It is kept as %s.\n", summary.KeptPath)
 		}
 		run.command.PrintErrf("The backup does not contain the cluster key. Keep a copy of %s in another location: "+
 			"without it, neither this backup nor any file can be read.\n", run.clusterFilePath)

@@ -38,7 +38,7 @@ func newCredentialsCommand() *cobra.Command {
 	create.Flags().BoolVar(&f.isReadOnly, "read-only", false, "allow only reads")
 	create.Flags().BoolVar(&f.isAppendOnly, "append-only", false, "allow reads and uploads, but no delete, overwrite or rename")
 	create.Flags().StringSliceVar(&f.buckets, "bucket", nil, "allow only names in this bucket; may be repeated (default: the whole cluster)")
-	return newParentCommand("credentials", "Create, list and revoke clients' credentials", create,
+	return newParentCommand("credentials", "Create, list, revoke and resume clients' credentials", create, newResumeCommand(),
 		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the credentials, without their secrets"}, listCredentials),
 		newOperatorCommand(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a token and its S3 keys", Args: cobra.ExactArgs(1)}, revokeCredential))
 }
@@ -103,12 +103,17 @@ func listCredentials(ctx context.Context, run *operatorRun) error {
 	}
 	rows := []map[string]any{}
 	var text strings.Builder
-	for _, credential := range directory.Credentials {
+	for index, credential := range slices.Concat(directory.Credentials, directory.SuspendedCredentials) {
 		scope := "all buckets"
 		if buckets := credential.Limits.GetBuckets(); len(buckets) > 0 {
 			scope = strings.Join(buckets, ",")
 		}
+		isSuspended := index >= len(directory.Credentials)
+		if isSuspended {
+			scope += "  suspended"
+		}
 		rows = append(rows, describeCredential(credential))
+		rows[index]["suspended"] = isSuspended
 		fmt.Fprintf(&text, "%s  %-11s  %-20q  %s\n", credential.AccessKey, accessLabels[auth.GetAccess(credential)], credential.Name, scope)
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"credentials": rows}, text.String())
@@ -122,7 +127,7 @@ func revokeCredential(ctx context.Context, run *operatorRun) error {
 	// A token starts with its access key, and its secret must not reach an error message.
 	accessKey, _, _ := strings.Cut(strings.TrimSpace(run.arguments[0]), ".")
 	knownKeys := slices.Clone(directory.RevokedAccessKeys)
-	for _, credential := range directory.Credentials {
+	for _, credential := range slices.Concat(directory.Credentials, directory.SuspendedCredentials) {
 		knownKeys = append(knownKeys, credential.AccessKey)
 	}
 	index := slices.IndexFunc(knownKeys, func(known string) bool { return strings.EqualFold(known, accessKey) })

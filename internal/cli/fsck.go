@@ -130,7 +130,7 @@ func describeCheck(report *operator.CheckReport) string {
 			count, report.ProblemCounts[wire.ProblemUnverified])
 	}
 	if report.RecoveringShards > 0 {
-		fmt.Fprintf(&text, "%d shards went back in time and may lack files; run holdfast recover\n", report.RecoveringShards)
+		fmt.Fprintf(&text, "%d shards may lack files since an accepted loss; run holdfast recover, and at last with --finish\n", report.RecoveringShards)
 	}
 	if report.UnrecordedCopies > 0 {
 		fmt.Fprintf(&text, "%d peers list at least %d copies that the catalog has no record of; run holdfast recover\n",

@@ -26,8 +26,9 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	wire.FinishRestore.Handle(mux, c.finishRestore)
 	wire.GetCoordinatorStatus.Handle(mux, c.getCoordinatorStatus)
 	wire.FindPeers.Handle(mux, c.findPeers)
-	handleOnLeader(c, mux, wire.GetRecoveryState, (*shardleader.Leader).GetRecoveryState)
-	handleOnLeader(c, mux, wire.RecoverVolume, (*shardleader.Leader).RecoverVolume)
+	handleOnLeader(c, mux, wire.ClassifyCopies, (*shardleader.Leader).ClassifyCopies)
+	handleOnLeader(c, mux, wire.AdoptFiles, (*shardleader.Leader).AdoptFiles)
+	handleOnLeader(c, mux, wire.ForgetFiles, (*shardleader.Leader).ForgetFiles)
 	handleOnLeader(c, mux, wire.CheckShard, (*shardleader.Leader).CheckShard)
 	handleOnLeader(c, mux, wire.CheckFiles, (*shardleader.Leader).CheckFiles)
 	handleOnLeader(c, mux, wire.CheckReferences, (*shardleader.Leader).CheckReferences)
@@ -106,7 +107,6 @@ func (c *coordinator) finishRestore(ctx context.Context, request *wire.FinishRes
 		if err := c.host.Restore(groupID, options); err != nil {
 			return nil, err
 		}
-		c.confirmNewReplica(groupID)
 	}
 	return &wire.Empty{}, nil
 }
@@ -121,9 +121,6 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Finish
 		if err := catalog.SeedShard(batch, wire.GetGroupShard(groupID), request.Directory); err != nil {
 			return err
 		}
-	}
-	if err := catalog.RaiseShardVersion(batch, request.Directory); err != nil {
-		return err
 	}
 	return catalog.RestoreShard(batch, request.Directory.Epoch, time.UnixMilli(request.TimeMs))
 }

@@ -5,7 +5,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
-	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -165,46 +163,4 @@ func TestInterruptedChangeOfCoordinatorsFinishesWhenRepeated(t *testing.T) {
 	d.killProcess(original[0])
 	d.waitForCoordinators(d.clusterFile, 1)
 	d.requireServing(files)
-}
-
-func TestRecoverReportsWhatItCannotRecord(t *testing.T) {
-	cluster, _, path := startBackedUpCluster(t, 1)
-	later := cluster.uploadToAll(clustertest.MakeContent(2 << 20))
-	cluster.destroyCoordinators()
-	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-	cluster.WaitForPeersOnline(3)
-	cluster.uploadToAll(later.Content)
-	if report := cluster.requireRecovery(cliutil.ExitSuccess, 0, 0); report.MergedFiles != 1 {
-		t.Errorf("recover reported %+v; expected 1 merged file", report)
-	}
-
-	// With one shard instead of two, the files of the second shard's volumes have no shard.
-	for isInSecondShard := false; !isInSecondShard; {
-		isInSecondShard = wire.GetFileShard([32]byte(cluster.decodeFileID(cluster.uploadToAll(clustertest.MakeContent(1000)))), 2) == 1
-	}
-	cluster.destroyCoordinators()
-	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--no-backup", "--shards=1", "--target=3", "--heartbeat-interval=1s")
-	peerName := cluster.ListNodes(localcluster.RolePeer)[0]
-	conn := cluster.replacePeer(peerName, newUnlistingMux())
-	cluster.WaitUntil(func() error {
-		// The gateway closes its connections when it learns the new shard count, which can be after the mock has connected.
-		if conn.Err() != nil {
-			conn = cluster.replacePeer(peerName, newUnlistingMux())
-		}
-		var report operator.RecoveryReport
-		err := clustertest.RunOperatorCommand(t.Context(), cluster.Manifest().ClusterFile, cliutil.ExitDegraded, &report, "recover")
-		if err == nil && (report.WrongShardFiles == 0 || report.PeersFailed != 1) {
-			return fmt.Errorf("recover reported %+v; expected files of a wrong shard and 1 failed peer", report)
-		}
-		return err
-	})
-}
-
-// newUnlistingMux is a mock peer whose listing of volumes fails.
-func newUnlistingMux() *link.Mux {
-	mux := (&lyingPeer{}).newMux()
-	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
-		return nil, link.Errorf(link.CodeInternal, "injected failure")
-	})
-	return mux
 }

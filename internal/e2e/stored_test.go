@@ -27,6 +27,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -169,7 +170,10 @@ func checkStoredCluster(t *testing.T, path string) {
 		restoredKeys = append(restoredKeys, object.Key)
 	}
 	c.requireStoredContent(restoredKeys)
-	c.requireRecovery(cliutil.ExitSuccess, 1, 0)
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitSuccess, &report, "recover", "--finish"); report.RecoveredFiles != 1 {
+		c.T.Errorf("recover reported %+v; expected 1 recovered file", report)
+	}
 	c.requireStoredContent(c.listStoredKeys())
 	c.requireAbsent(storedDeletedFile)
 	c.waitUntilReadable(storedLateFile, c.UploadOnce(clustertest.MakeContent(100)))

@@ -23,6 +23,8 @@ type Upload struct {
 	Size   int64
 
 	gateway *Gateway
+	// foundGeneration is that of wire.CommitUploadRequest.
+	foundGeneration uint64
 	// The bytes are in data or in spooled.
 	data          []byte
 	spooled       *spoolFile

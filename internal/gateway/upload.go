@@ -177,7 +177,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	request.RequestKey = s.requestKey
+	request.RequestKey, request.FoundGeneration = s.requestKey, s.sealer.upload.foundGeneration
 	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) { return s.submitCommit(ctx, request) })
 	if result.GetCommitUpload().GetIsRepeated() {
 		return false, ErrStoredByEarlierAttempt

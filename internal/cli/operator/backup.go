@@ -22,8 +22,6 @@ type BackupSummary struct {
 	Epoch       uint32    `json:"epoch"`
 	ShardCount  uint32    `json:"shard_count"`
 	RecordBytes int64     `json:"record_bytes"`
-	// KeptPath is the new name of the replaced backup, if that may have changes which this one lacks.
-	KeptPath string `json:"kept_path,omitempty"`
 }
 
 func summarizeBackup(header *wire.BackupHeader, recordBytes int64) BackupSummary {
@@ -33,33 +31,21 @@ func summarizeBackup(header *wire.BackupHeader, recordBytes int64) BackupSummary
 }
 
 // Backup atomically writes every key of every group to path. It holds one chunk in memory at a time.
-// It discards an earlier backup at path only if the new one includes that backup's changes.
 func (s *Session) Backup(ctx context.Context, path string) (BackupSummary, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return BackupSummary{}, err
 	}
 	header, recordBytes := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}, int64(0)
-	header.WitnessInstanceIds = s.listWitnessInstances(ctx, directory)
-	histories, keptPath := shardHistories{}, ""
 	err = fsutil.WriteStreamAtomic(path, 0o600, func(output io.Writer) error {
-		err := writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
+		return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
 			return s.exportGroups(ctx, len(directory.Groups), func(chunk *wire.StateChunk) error {
 				recordBytes += int64(len(chunk.Records))
-				if err := histories.addChunk(chunk); err != nil {
-					return err
-				}
 				return write(chunk)
 			})
 		})
-		if err == nil {
-			keptPath, err = s.protectEarlierBackup(path, histories)
-		}
-		return err
 	})
-	summary := summarizeBackup(header, recordBytes)
-	summary.KeptPath = keptPath
-	return summary, err
+	return summarizeBackup(header, recordBytes), err
 }
 
 // exportGroups fixes all groups' views, and then reads one after another.

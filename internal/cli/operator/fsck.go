@@ -86,7 +86,7 @@ type CheckReport struct {
 	UnrecordedCopies int64 `json:"unrecorded_copies"`
 	// UnrecordedPeers are the peers that list them. Their claims are not verified.
 	UnrecordedPeers []string `json:"unrecorded_peers,omitempty"`
-	// RecoveringShards went back in time, and may still lack names or files.
+	// RecoveringShards may lack files since an accepted loss.
 	RecoveringShards int64 `json:"recovering_shards"`
 	NameReport
 }
@@ -113,7 +113,7 @@ func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckR
 	report, err := checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
 		return s.getCheckCaller(shard, options.Verify)
 	})
-	if err == nil && directory.HasCatalogVersion(wire.CatalogVersion2) {
+	if err == nil {
 		err = s.checkRecovery(ctx, directory, report)
 	}
 	return report, err

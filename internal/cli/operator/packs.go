@@ -1,11 +1,17 @@
 package operator
 
+// How the operator's commands list and read the peers' packs.
+
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -13,132 +19,162 @@ import (
 )
 
 const (
-	// maxListedFiles bounds one peer's listing of a volume, at several times a full volume. Each valid MAC adds to it.
-	maxListedFiles = 1 << 18
-	// minPageFiles is what a page that is not the last counts for at least.
-	minPageFiles = 2048
-
+	// maxListedFiles bounds one peer's copies in a volume, at several times a full volume.
+	maxListedFiles = 1 << 17
+	// maxListedPages also bounds its tombstones, which earlier releases wrote for each delete and acknowledgement.
+	maxListedPages = 1024
 	maxVerifyFiles = 256
 	maxVerifyBytes = 4 << 20
 	// minVerifyRate, in bytes per second, sets the timeout of a verification. Gateways detect stalled peers sooner.
 	minVerifyRate = 8 << 10
+	// peerSettleTime is how long the number of online peers must be constant before they are listed.
+	peerSettleTime = 500 * time.Millisecond
 )
 
-func makeEntries(claims []claim) []*wire.FileEntry {
-	entries := make([]*wire.FileEntry, len(claims))
-	for index, c := range claims {
-		entries[index] = c.makeEntry()
-	}
-	return entries
+// claim is a peer's statement that it has a file under a generation.
+type claim struct {
+	generation uint64
+	fileID     crypt.FileID
+	sealedSize int64
 }
 
-// collectEvidence lists a volume on each peer that has it.
-func (r *recovery) collectEvidence(ctx context.Context, volumeID uint64) *evidence {
-	result := newEvidence()
-	for _, peerID := range r.peersByVolume[volumeID] {
-		if r.hasPeerFailed(peerID) {
-			continue
+// waitForPeers returns the online peers of the gateways once their number is steady.
+func (s *Session) waitForPeers(ctx context.Context, view *presence.View, timeout time.Duration, getDirectory func() *wire.Directory) (peerIDs []uint64, err error) {
+	changeTime := time.Now()
+	err = s.waitUntil(ctx, timeout+peerSettleTime, func() error {
+		directory, previousCount := getDirectory(), len(peerIDs)
+		view.SetGateways(directory.GatewayAddresses, directory.Settings.GetHeartbeatInterval())
+		// Steady churn changes the count of a large cluster by less than 1%.
+		if peerIDs = view.ListOnlinePeers(); 100*len(peerIDs) > 101*previousCount {
+			changeTime = time.Now()
 		}
-		start := time.Now()
-		claims, isIncomplete, err := listClaims(ctx, r.getPeer(peerID), &r.ClusterFile.Key, volumeID)
 		switch {
-		case err == nil:
-			if result.addListing(peerID, claims); isIncomplete {
-				r.keepPeerAwaited(peerID, "volume", fmt.Sprintf("%016x", volumeID))
-			}
-		case link.GetCode(err) == link.CodeUnavailable && time.Since(start) < r.timeout/2:
-			// One unavailable pack says nothing about the peer's others, and this failure has cost no timeout.
-			r.recordVolumeFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
-		default:
-			r.recordPeerFailure(peerID, fmt.Errorf("list volume %016x: %w", volumeID, err))
+		case len(peerIDs) == 0:
+			return fmt.Errorf("no peer is online at the gateways %v", directory.GatewayAddresses)
+		case time.Since(changeTime) < peerSettleTime:
+			return errors.New("peers are connecting")
 		}
-	}
-	result.verifyMACs(&r.ClusterFile.Key, volumeID)
-	return result
+		return nil
+	})
+	return peerIDs, err
 }
 
-// listClaims bounds a listing, except for the MACs of the peer's own files and a mark for each. Content that is deleted
-// and uploaded again can leave any number of those in one volume, and a peer cannot invent them.
-func listClaims(ctx context.Context, peer link.Caller, key *crypt.Key, volumeID uint64) (claims []claim, isIncomplete bool, err error) {
-	request, fileIDs := &wire.ListFilesRequest{VolumeId: volumeID}, map[[8]byte]crypt.FileID{}
-	for remainingCount := maxListedFiles; remainingCount >= 0; {
+// listClaims returns one claim for each file that a peer has in a volume. It ignores tombstones, which any peer can forge.
+func listClaims(ctx context.Context, peer link.Caller, volumeID uint64) (claims map[crypt.FileID]claim, isIncomplete bool, err error) {
+	request, claims := &wire.ListFilesRequest{VolumeId: volumeID}, map[crypt.FileID]claim{}
+	for range maxListedPages {
 		page, err := wire.ListFiles.Call(ctx, peer, request)
 		if err != nil {
 			return nil, false, err
 		}
-		isIncomplete = isIncomplete || page.IsIncomplete
-		for index, entry := range slices.Concat(page.Files, page.RemovedFiles) {
-			c := claim{generation: entry.Generation}
-			if c.fileID, err = crypt.ParseFileID(entry.FileId); err == nil && index < len(page.Files) {
-				c.sealedSize = entry.SealedSize
-				_, err = crypt.ComputePlainSize(c.sealedSize)
+		for _, entry := range page.Files {
+			fileID, idErr := crypt.ParseFileID(entry.FileId)
+			if _, sizeErr := crypt.ComputePlainSize(entry.SealedSize); idErr != nil || sizeErr != nil {
+				return nil, false, errors.Join(idErr, sizeErr)
 			}
-			if err != nil {
-				return nil, false, err
+			if entry.Generation == 0 || entry.Generation >= seqset.MaxValue {
+				return nil, false, fmt.Errorf("generation is %d; expected 1 to %d", entry.Generation, uint64(seqset.MaxValue-1))
 			}
-			// MACs follow the files, in ascending order, so a repeated one adds nothing.
-			if mac, isMAC := wire.DecodeTombstoneMAC(c.fileID, c.generation); !isMAC {
-				fileIDs[wire.GetFileIDPrefix(c.fileID)] = c.fileID
-			} else if c.generation > request.AfterGeneration && mac.IsValid(key, volumeID, fileIDs[mac.FileIDPrefix]) {
-				remainingCount += 2
-			}
-			claims, request.AfterGeneration = append(claims, c), max(request.AfterGeneration, c.generation)
+			claims[fileID] = claim{entry.Generation, fileID, entry.SealedSize}
 		}
-		entryCount := len(page.Files) + len(page.RemovedFiles)
-		if !page.More && entryCount <= remainingCount {
+		if len(claims) > maxListedFiles {
+			break
+		}
+		if isIncomplete = isIncomplete || page.IsIncomplete; !page.More {
 			return claims, isIncomplete, nil
 		}
-		remainingCount -= max(entryCount, minPageFiles)
+		for _, entry := range slices.Concat(page.Files, page.RemovedFiles) {
+			request.AfterGeneration = max(request.AfterGeneration, entry.Generation)
+		}
 	}
-	return nil, false, fmt.Errorf("the listing exceeds %d entries besides those of valid MACs", maxListedFiles)
+	return nil, false, fmt.Errorf("the listing exceeds %d files or %d pages", maxListedFiles, maxListedPages)
 }
 
-// verifyClaims returns, in their order, the candidates that a gateway reads and decrypts in full. The key of a file
-// depends on its ID and size, so this proves both. Of a generation's claims, only the first that passes is returned.
-func (r *recovery) verifyClaims(ctx context.Context, volumeID uint64, listed *evidence, candidates []claim) (verified []claim) {
-	for len(candidates) > 0 && ctx.Err() == nil {
-		// A batch has one list of sources and distinct generations.
-		sourcePeerIDs, count, batchBytes := listed.witnesses[candidates[0]], 1, candidates[0].sealedSize
-		for ; count < min(len(candidates), maxVerifyFiles) && batchBytes < maxVerifyBytes; count++ {
-			next := candidates[count]
-			if next.generation == candidates[count-1].generation || !slices.Equal(listed.witnesses[next], sourcePeerIDs) {
-				break
-			}
-			batchBytes += next.sealedSize
-		}
-		request := &wire.CopyFilesRequest{VolumeId: volumeID, Files: makeEntries(candidates[:count]), SourcePeerIds: sourcePeerIDs, ComputesSha256: true}
-		response := r.readFiles(ctx, request, batchBytes)
-		passed := seqset.Set(response.GetGenerations())
-		for _, c := range candidates[:count] {
-			if passed.Contains(c.generation) && (len(verified) == 0 || verified[len(verified)-1].generation != c.generation) {
-				verified, listed.digests[c.generation] = append(verified, c), response.Sha256[c.generation]
-			}
-		}
-		candidates = candidates[count:]
+// sortClaims returns the claims in the order in which conflicting ones take precedence: by their number of peers, and then
+// the latest generation first.
+func sortClaims(peersByClaim map[claim][]uint64) (files []*wire.FoundFile) {
+	for _, c := range slices.SortedFunc(maps.Keys(peersByClaim), func(left, right claim) int {
+		return cmp.Or(cmp.Compare(len(peersByClaim[right]), len(peersByClaim[left])), cmp.Compare(right.generation, left.generation),
+			slices.Compare(left.fileID[:], right.fileID[:]), cmp.Compare(left.sealedSize, right.sealedSize))
+	}) {
+		entry := &wire.FileEntry{FileId: c.fileID[:], Generation: c.generation, SealedSize: c.sealedSize}
+		files = append(files, &wire.FoundFile{Entry: entry, PeerIds: peersByClaim[c]})
 	}
-	return verified
+	return files
 }
 
-// readFiles returns the result of a gateway's verification, or nil.
-func (r *recovery) readFiles(ctx context.Context, request *wire.CopyFilesRequest, batchBytes int64) *wire.CopyFilesResponse {
-	// Starting at another source in each volume spreads the reads over the peers.
-	start := int(request.VolumeId % uint64(len(request.SourcePeerIds)))
-	request.SourcePeerIds = slices.Concat(request.SourcePeerIds[start:], request.SourcePeerIds[:start])
-	timeout := r.timeout + time.Duration(min(batchBytes/minVerifyRate, 1<<24))*time.Second
-	for _, peerID := range request.SourcePeerIds {
-		address, ok := r.view.GetGateway(peerID)
-		if !ok {
-			continue
-		}
-		response, err := wire.CopyFiles.Call(ctx, timeoutCaller{r.pool.Get(address), timeout}, request)
-		if err != nil {
-			r.logger.Warn("gateway did not verify files", "gateway", address, "error", err)
-			continue
-		}
-		if response.Failure != "" {
-			r.logger.Warn("file not verified", "volume", fmt.Sprintf("%016x", request.VolumeId), "error", response.Failure)
-		}
-		return response
+func listEntries(files []*wire.FoundFile) []*wire.FileEntry {
+	entries := make([]*wire.FileEntry, len(files))
+	for index, file := range files {
+		entries[index] = file.Entry
 	}
-	return nil
+	return entries
+}
+
+// splitBatches divides files into requests of bounded size. A response names generations, so those of a request are distinct.
+func splitBatches(files []*wire.FoundFile) (batches [][]*wire.FoundFile) {
+	for len(files) > 0 {
+		count, batchBytes, isUsed := 0, int64(0), map[uint64]bool{}
+		for ; count < min(len(files), maxVerifyFiles) && batchBytes < maxVerifyBytes && !isUsed[files[count].Entry.Generation]; count++ {
+			isUsed[files[count].Entry.Generation] = true
+			batchBytes += files[count].Entry.SealedSize
+		}
+		batches, files = append(batches, files[:count]), files[count:]
+	}
+	return batches
+}
+
+// verifyCopies sets the hashes of files, and removes the peers that do not return their copies. A gateway decrypts one whole copy of
+// each file and a random chunk of each further one. A file's key depends on its ID and size, so this proves both.
+func (r *recovery) verifyCopies(ctx context.Context, volumeID uint64, files []*wire.FoundFile) {
+	filesByPeer := map[uint64][]*wire.FoundFile{}
+	for _, file := range files {
+		for _, peerID := range file.PeerIds {
+			filesByPeer[peerID] = append(filesByPeer[peerID], file)
+		}
+		file.PeerIds = nil
+	}
+	// The map's random order spreads the whole reads over the peers.
+	for peerID, listed := range filesByPeer {
+		for _, batch := range splitBatches(listed) {
+			needsHash := slices.ContainsFunc(batch, func(file *wire.FoundFile) bool { return file.Sha256 == nil })
+			request := &wire.CopyFilesRequest{VolumeId: volumeID, Files: listEntries(batch), ComputesSha256: needsHash, SamplesChunk: !needsHash}
+			response := r.readCopies(ctx, peerID, request)
+			for _, file := range batch {
+				switch generation := file.Entry.Generation; {
+				case seqset.Set(response.GetGenerations()).Contains(generation):
+					if file.PeerIds = append(file.PeerIds, peerID); needsHash {
+						file.Sha256 = response.Sha256[generation]
+					}
+				default:
+					r.recordPeerFailure(peerID, fmt.Errorf("file %x was not verified: %s", file.Entry.FileId, response.GetFailure()))
+				}
+			}
+		}
+	}
+}
+
+// readCopies returns the result of a gateway's verification of one peer's copies. It has no generation if the call failed.
+func (r *recovery) readCopies(ctx context.Context, peerID uint64, request *wire.CopyFilesRequest) *wire.CopyFilesResponse {
+	request.SourcePeerIds = []uint64{peerID}
+	response, err := wire.CopyFiles.Call(ctx, r.getGateway(peerID, request.Files...), request)
+	if err != nil {
+		return &wire.CopyFilesResponse{Failure: err.Error()}
+	}
+	return response
+}
+
+// getGateway returns a gateway of a peer, with a timeout that suffices to read files from it.
+func (r *recovery) getGateway(peerID uint64, files ...*wire.FileEntry) link.Caller {
+	address, isOnline := r.view.GetGateway(peerID)
+	if !isOnline {
+		return link.CallerFunc(func(context.Context, link.Request) (link.Response, error) {
+			return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %016x is offline", peerID)
+		})
+	}
+	timeout := r.timeout
+	for _, file := range files {
+		timeout += time.Duration(min(file.SealedSize/minVerifyRate, 1<<24)) * time.Second
+	}
+	return timeoutCaller{r.pool.Get(address), timeout}
 }

@@ -1,10 +1,8 @@
 package operator
 
 import (
-	"cmp"
 	"context"
-	"slices"
-	"sort"
+	"math"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -12,36 +10,41 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// newListingPeer lists tombstones in pages. With repeatsPage it answers every request with the first page.
-func newListingPeer(tombstones []*wire.FileEntry, repeatsPage bool) link.Caller {
-	const pageSize = 4096
+func newListingPeer(listPage func(afterGeneration uint64) *wire.ListFilesResponse) link.Caller {
 	mux := link.NewMux()
 	wire.ListFiles.Handle(mux, func(_ context.Context, request *wire.ListFilesRequest) (*wire.ListFilesResponse, error) {
-		remaining := tombstones
-		if !repeatsPage {
-			remaining = tombstones[sort.Search(len(tombstones), func(index int) bool { return tombstones[index].Generation > request.AfterGeneration }):]
-		}
-		return &wire.ListFilesResponse{RemovedFiles: remaining[:min(len(remaining), pageSize)], More: len(remaining) > pageSize}, nil
+		return listPage(request.AfterGeneration), nil
 	})
 	return mux
 }
 
-func TestListingLimitExcludesOnlyValidMACs(t *testing.T) {
-	const volumeID, deleteCount = 7, maxListedFiles + 10
-	key, fileID := &crypt.Key{1}, crypt.FileID{1}
-	var deleted []*wire.FileEntry
-	for generation := range uint64(deleteCount) {
-		deleted = append(deleted, &wire.FileEntry{FileId: fileID[:], Generation: generation + 1})
+func makeEntry(number byte, generation uint64) *wire.FileEntry {
+	fileID := crypt.FileID{number}
+	return &wire.FileEntry{FileId: fileID[:], Generation: generation, SealedSize: crypt.ComputeSealedSize(100)}
+}
+
+func TestListingContinuesAfterPageOfTombstones(t *testing.T) {
+	peer := newListingPeer(func(afterGeneration uint64) *wire.ListFilesResponse {
+		if afterGeneration < 5 {
+			return &wire.ListFilesResponse{RemovedFiles: []*wire.FileEntry{makeEntry(1, 5)}, More: true}
+		}
+		return &wire.ListFilesResponse{Files: []*wire.FileEntry{makeEntry(2, 6)}}
+	})
+	if claims, _, err := listClaims(t.Context(), peer, 1); err != nil || len(claims) != 1 || claims[crypt.FileID{2}].generation != 6 {
+		t.Errorf("listClaims returned %v and %v; expected only generation 6", claims, err)
 	}
-	tombstones := wire.AppendTombstoneMACs(key, volumeID, deleted)[deleteCount-1:]
-	slices.SortFunc(tombstones, func(left, right *wire.FileEntry) int { return cmp.Compare(left.Generation, right.Generation) })
-	if claims, _, err := listClaims(t.Context(), newListingPeer(tombstones, false), key, volumeID); err != nil || len(claims) != len(tombstones) {
-		t.Errorf("listClaims returned %d claims and %v; expected %d", len(claims), err, len(tombstones))
-	}
-	if _, _, err := listClaims(t.Context(), newListingPeer(tombstones, false), &crypt.Key{2}, volumeID); err == nil {
-		t.Error("listClaims accepted more than maxListedFiles invalid MACs")
-	}
-	if _, _, err := listClaims(t.Context(), newListingPeer(tombstones, true), key, volumeID); err == nil {
-		t.Error("listClaims accepted a listing that repeats its first page")
+}
+
+func TestInvalidListingsAreRefused(t *testing.T) {
+	for name, page := range map[string]*wire.ListFilesResponse{
+		"endless":         {Files: []*wire.FileEntry{makeEntry(1, 1)}, More: true},
+		"zero generation": {Files: []*wire.FileEntry{makeEntry(1, 0)}},
+		"high generation": {Files: []*wire.FileEntry{makeEntry(1, math.MaxUint64)}},
+		"short file ID":   {Files: []*wire.FileEntry{{FileId: []byte{1}, Generation: 1, SealedSize: 100}}},
+		"negative size":   {Files: []*wire.FileEntry{{FileId: makeEntry(1, 1).FileId, Generation: 1, SealedSize: -1}}},
+	} {
+		if _, _, err := listClaims(t.Context(), newListingPeer(func(uint64) *wire.ListFilesResponse { return page }), 1); err == nil {
+			t.Errorf("listClaims accepted the listing %q", name)
+		}
 	}
 }

@@ -1,38 +1,80 @@
 package operator
 
+// The steps of a recovery that concern whole shards.
+
 import (
 	"context"
-	"encoding/hex"
+	"fmt"
+	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// listDigests returns the hashes of the verified claims of batch, by generation.
-func (e *evidence) listDigests(batch []claim) map[uint64][]byte {
-	digests := map[uint64][]byte{}
-	for _, c := range batch {
-		if digest := e.digests[c.generation]; len(digest) > 0 {
-			digests[c.generation] = digest
+// forgetLostFiles removes the records of the files from before the loss that fsck reports as lost.
+func (r *recovery) forgetLostFiles(ctx context.Context) error {
+	for shard := range r.shardCount {
+		request := &wire.CheckShardRequest{Shard: shard, MaxFindings: MaxFindings}
+		for isLast := false; !isLast; {
+			page, err := wire.CheckShard.Call(ctx, r.getShardLeader(shard), request)
+			if err == nil {
+				err = r.forgetFindings(ctx, shard, page.Findings)
+			}
+			if err != nil {
+				return fmt.Errorf("forget the lost files of shard %d: %w", shard, err)
+			}
+			if len(page.Findings) == MaxFindings {
+				last := page.Findings[MaxFindings-1]
+				request.AfterVolumeId, request.AfterGeneration = last.VolumeId, last.File.Generation
+			} else {
+				request.FirstVolumeId, isLast = page.NextVolumeId, page.NextVolumeId == 0
+			}
 		}
 	}
-	return digests
+	return nil
 }
 
-// finishShard makes the calls that earlier releases of the coordinators lack.
-func (r *recovery) finishShard(ctx context.Context, shard uint32) error {
-	if !r.directory.HasCatalogVersion(wire.CatalogVersion3) {
-		return nil
-	}
-	if r.IgnoresExpiredPeers {
-		if _, err := wire.IgnoreExpiredPeers.Call(ctx, r.getShardLeader(shard), &wire.ShardRequest{Shard: shard}); err != nil {
-			return err
+func (r *recovery) forgetFindings(ctx context.Context, shard uint32, findings []*wire.Finding) error {
+	generationsByVolume := map[uint64][]uint64{}
+	for _, finding := range findings {
+		if slices.Contains(finding.Problems, wire.ProblemLost) {
+			generationsByVolume[finding.VolumeId] = append(generationsByVolume[finding.VolumeId], finding.File.Generation)
 		}
 	}
-	if r.OnFile == nil {
-		return nil
+	for volumeID, generations := range generationsByVolume {
+		forgotten, err := wire.ForgetFiles.Call(ctx, r.getShardLeader(shard), &wire.ForgetFilesRequest{Shard: shard, VolumeId: volumeID, Generations: generations})
+		if err != nil {
+			return err
+		}
+		r.report.ForgottenFiles += int64(len(forgotten.Generations))
 	}
-	return r.reportRecordedFiles(ctx, shard)
+	return nil
+}
+
+// recordProgress tells each shard which of peerIDs have no unrecorded copy, and whether the recovery ends. statuses are from the run's start.
+func (r *recovery) recordProgress(ctx context.Context, statuses []*wire.RecoveryStatus, peerIDs []uint64) error {
+	for _, outcome := range r.outcomes {
+		if outcome >= peerFailed {
+			r.report.PeersFailed++
+		}
+	}
+	inventoriedIDs := slices.DeleteFunc(peerIDs, func(peerID uint64) bool { return r.outcomes[peerID] != peerInventoried })
+	r.report.IsFinished = true
+	for shard, status := range statuses {
+		progress := &wire.RecoveryProgress{
+			Shard: uint32(shard), RollbackTimeMs: status.History.GetRollbackTimeMs(), InventoriedPeerIds: inventoriedIDs,
+			AreFilesRecovered: r.Finishes && (r.IsForced || r.report.IsComplete()),
+		}
+		status, err := wire.FinishRecovery.Call(ctx, r.getShardLeader(progress.Shard), progress)
+		if err == nil && r.OnFile != nil {
+			err = r.reportRecordedFiles(ctx, progress.Shard)
+		}
+		if err != nil {
+			return fmt.Errorf("record the progress of shard %d: %w", shard, err)
+		}
+		r.report.AwaitedPeers = max(r.report.AwaitedPeers, status.AwaitedPeerCount)
+		r.report.IsFinished = r.report.IsFinished && !status.History.GetMayLackFiles()
+	}
+	return nil
 }
 
 // reportRecordedFiles includes the files of commands whose responses were lost, in this run or an interrupted one.
@@ -42,15 +84,15 @@ func (r *recovery) reportRecordedFiles(ctx context.Context, shard uint32) error 
 		if err != nil || len(page.Files) == 0 {
 			return err
 		}
-		for _, file := range page.Files {
-			size, err := crypt.ComputePlainSize(file.SealedSize)
+		for _, recorded := range page.Files {
+			file, err := describeFile(recorded.FileId, recorded.Sha256, recorded.SealedSize)
 			if err == nil {
-				err = r.OnFile(RecoveredFile{SHA256: hex.EncodeToString(file.Sha256), Size: size, FileID: hex.EncodeToString(file.FileId)})
+				err = r.OnFile(file)
 			}
 			if err != nil {
 				return err
 			}
-			request.AfterFileId = file.FileId
+			request.AfterFileId = recorded.FileId
 		}
 	}
 }

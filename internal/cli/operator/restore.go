@@ -30,8 +30,6 @@ type Backup struct {
 	ClosedBuckets []string
 	file          *os.File
 	content       *io.SectionReader
-	// witnessInstanceIDs identify the gateways' processes that had Directory.
-	witnessInstanceIDs []uint64
 }
 
 // OpenBackup reads and verifies a whole backup file. The caller must call Close.
@@ -62,7 +60,7 @@ func (b *Backup) verifyContent(key crypt.Key) error {
 		return nil
 	})
 	if err == nil {
-		b.Summary, b.Directory, b.witnessInstanceIDs = summarizeBackup(header, recordBytes), header.Directory, header.WitnessInstanceIds
+		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
 	}
 	return err
 }
@@ -97,9 +95,6 @@ func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(
 func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup *Backup, waitTimeout time.Duration) error {
 	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
 	directory.Version++
-	if backup != nil {
-		s.repeatReadmissions(ctx, directory, backup)
-	}
 	now := time.Now()
 	directory = s.mergeGatewayDirectories(ctx, directory, backup, now)
 	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: now.UnixMilli(), HasBackup: backup != nil}

@@ -68,6 +68,7 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 	next.Credentials = slices.DeleteFunc(next.Credentials, func(credential *wire.Credential) bool {
 		return credential.AccessKey == request.RemoveAccessKey || credential.AccessKey == request.AddCredential.GetAccessKey()
 	})
+	resumeCredentials(next, request)
 	if request.AddCredential != nil {
 		next.Credentials = append(next.Credentials, request.AddCredential)
 	}

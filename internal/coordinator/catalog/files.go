@@ -147,6 +147,9 @@ func (t *shardTransaction) createVolume(volumeID uint64, peerIDs []uint64) Resul
 }
 
 func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result {
+	if t.isUploadOfDeletedCopy(command) {
+		return reject(link.CodeNotFound, "a client has deleted the content since the accepted loss")
+	}
 	file := t.readFile(command.FileId)
 	var replaced *catalogpb.FileRecord
 	if pending := GetPendingReplacement(file, t.getVolume); pending != nil && pending.VolumeId == command.VolumeId {
@@ -248,6 +251,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 		return reject(link.CodeAborted, "recovery may have replaced generation %d of the file", command.Expected.Generation)
 	}
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
+		t.recordAbsentDelete(command, file)
 		return Result{}
 	}
 	if expected := command.Expected; expected != nil {

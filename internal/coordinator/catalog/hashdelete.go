@@ -13,6 +13,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+const prefixHashDelete = 'k' // file ID -> HashDeleteRecord
+
 // recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
 // says nothing about the references of a lost history.
 func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
@@ -33,7 +35,7 @@ func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference
 
 func hasBound(record *catalogpb.HashDeleteRecord) bool { return record.RollbackTimeMs != 0 }
 
-// forgetHashDeletes follows a restore, or a rollback that a gateway has proved. The lost history then need not descend
+// forgetHashDeletes follows a rollback or a restore of a state before catalog version 4. The lost history then need not descend
 // from this state, and if it knew of no rollback, the records' numbers do not order its uploads.
 func (t *shardTransaction) forgetHashDeletes() {
 	t.fail(t.batch.DeleteRange(makeKey(prefixHashDelete), makeKey(prefixHashDelete+1), nil))
@@ -93,19 +95,35 @@ func IsDeletedSinceRollback(reader pebble.Reader, meta *catalogpb.ShardMeta, fil
 	return found && (!hasBound(record) || record.RollbackTimeMs == meta.History.GetRollbackTimeMs() || record.TermId == meta.History.GetTermId()), err
 }
 
-// mayBeReplacedByRecovery reports whether the generation that a delete by hash expects is gone although no client need
-// have deleted it. Such a delete must start again, because the content may remain under another generation.
-func (t *shardTransaction) mayBeReplacedByRecovery(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) bool {
-	expected, isCommitted := command.Expected, file.State == catalogpb.FileRecord_STATE_COMMITTED
-	switch {
-	case expected.GetGeneration() == 0, isCommitted && expected.VolumeId == file.VolumeId && expected.Generation == file.Generation:
-		return false
-	case isCommitted && file.IsReacknowledged:
-		return true
-	case !t.meta.History.GetMayLackFiles():
+// recordAbsentDelete is recordClientDelete for a file that is not committed, and that an offline peer may still have.
+func (t *shardTransaction) recordAbsentDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
+	history := t.meta.History
+	if !t.hasCatalogVersion4() || len(command.Reference) > 0 || history.GetRollbackTimeMs() == 0 {
+		return
+	}
+	record := &catalogpb.HashDeleteRecord{RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId, GenerationBase: t.meta.GenerationBase}
+	if HasGeneration(file) {
+		// The pending upload may be committed after this delete.
+		record.GenerationBase = min(record.GenerationBase, file.Generation-1)
+	}
+	t.write(makeIDKey(prefixHashDelete, command.FileId), record)
+}
+
+// isFoundCopyDeleted reports whether a delete by hash followed the upload of an unrecorded copy. One since the last loss covers
+// every generation, because a peer can list any.
+func isFoundCopyDeleted(reader pebble.Reader, meta *catalogpb.ShardMeta, fileID []byte, generation uint64) (bool, error) {
+	if isDeleted, err := IsDeletedSinceRollback(reader, meta, fileID); isDeleted || err != nil {
+		return isDeleted, err
+	}
+	bound, err := ReadDeleteBound(reader, fileID)
+	return bound != nil && generation <= bound.Generation, err
+}
+
+func (t *shardTransaction) isUploadOfDeletedCopy(command *catalogpb.CommitUpload) bool {
+	if command.FoundGeneration == 0 {
 		return false
 	}
-	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.FileId)
+	isDeleted, err := isFoundCopyDeleted(t.batch, t.meta, command.FileId, command.FoundGeneration)
 	t.fail(err)
-	return !isDeleted
+	return isDeleted
 }

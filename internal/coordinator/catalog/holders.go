@@ -70,7 +70,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		// An upload may have come to rely on an active holder since the decision. An expired one receives no
 		// writes, and is dropped only after its files were verified on other holders.
 		isCurrent := holder.State == HolderExpired || volume.Version == command.ExpectedVersion
-		isAllowed = holder.HasCopies() && isCurrent && isRedundant(volume, &holder)
+		isAllowed = holder.HasCopies() && isCurrent && t.isRedundant(volume, &holder)
 		holder.Dropping, holder.Owed = true, ""
 	case catalogpb.ChangeHolder_CHANGE_FINISH_DROP:
 		isAllowed, isRemoved = holder.Dropping, true
@@ -103,11 +103,11 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 }
 
 // isRedundant reports whether each live file of which a holder has bytes is on record at another active holder.
-func isRedundant(volume *Volume, holder *Holder) bool {
+func (t *shardTransaction) isRedundant(volume *Volume, holder *Holder) bool {
 	uncovered := volume.ListCopies(holder).Union(holder.Corrupt)
 	for _, other := range volume.Holders {
 		if other.Placement != holder.Placement && other.IsWritable() {
-			uncovered = uncovered.Intersect(listIrreplaceable(holder, &other))
+			uncovered = uncovered.Intersect(t.listIrreplaceable(holder, &other))
 		}
 	}
 	return uncovered.IsEmpty()

@@ -46,6 +46,8 @@ type Result struct {
 	Placement uint32
 	// Recovery counts what a RecoverVolume command changed.
 	Recovery *wire.RecoverVolumeResponse
+	// Generations are those that AdoptFiles or ForgetFiles changed.
+	Generations []uint64
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
 	// Marks are those of the command, including all commands of a CommandBatch.
@@ -139,7 +141,11 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 	case *catalogpb.ShardCommand_RaiseCopyLimit:
 		t.meta.CopyLimit = max(t.meta.CopyLimit, command.RaiseCopyLimit)
 	case *catalogpb.ShardCommand_RaiseCatalogVersion:
-		t.meta.CatalogVersion = max(t.meta.CatalogVersion, command.RaiseCatalogVersion)
+		t.raiseCatalogVersion(command.RaiseCatalogVersion)
+	case *catalogpb.ShardCommand_AdoptFiles:
+		result = t.adoptFiles(command.AdoptFiles)
+	case *catalogpb.ShardCommand_ForgetFiles:
+		result = t.forgetFiles(command.ForgetFiles)
 	case *catalogpb.ShardCommand_AcknowledgeFile:
 		result = t.acknowledgeFile(command.AcknowledgeFile)
 	case *catalogpb.ShardCommand_UpdateCopies:

@@ -120,7 +120,7 @@ func (t *shardTransaction) evictCopies(command *catalogpb.EvictCopies) Result {
 	evicted = holder.SelectReserved(evicted.Intersect(seqset.Set(command.Generations)))
 	needed := volume.ListCopies(holder).Union(holder.Corrupt)
 	if verified := volume.FindPeer(command.VerifiedPeerId); verified != nil && verified != holder && verified.IsWritable() {
-		needed = listIrreplaceable(holder, verified)
+		needed = t.listIrreplaceable(holder, verified)
 	} else if command.VerifiedPeerId != 0 {
 		needed = volume.Live
 	}

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -12,12 +9,29 @@ func (t *shardTransaction) hasCatalogVersion3() bool {
 	return t.meta.CatalogVersion >= wire.CatalogVersion3
 }
 
-// RaiseShardVersion gives the shard state in an indexed batch the catalog version of a restored directory.
-func RaiseShardVersion(batch *pebble.Batch, directory *wire.Directory) error {
-	t, meta := transaction{batch: batch}, &catalogpb.ShardMeta{}
-	if directory.HasCatalogVersion(wire.CatalogVersion3) && t.read(makeKey(prefixMeta), meta) {
-		meta.CatalogVersion = max(meta.CatalogVersion, wire.CatalogVersion3)
-		t.write(makeKey(prefixMeta), meta)
+// hasCatalogVersion4 ends the rules of the files frozen_*.go.
+func (t *shardTransaction) hasCatalogVersion4() bool {
+	return t.meta.CatalogVersion >= wire.CatalogVersion4
+}
+
+func (t *shardTransaction) raiseCatalogVersion(version uint32) {
+	if version >= wire.CatalogVersion4 && !t.hasCatalogVersion4() {
+		t.convertUnfinishedRecovery()
 	}
-	return t.err
+	t.meta.CatalogVersion = max(t.meta.CatalogVersion, version)
+}
+
+// convertUnfinishedRecovery makes the recovery of an earlier release that of an accepted loss. Its unconfirmed copies are
+// unrecorded ones, which the next run of holdfast recover adopts.
+func (t *shardTransaction) convertUnfinishedRecovery() {
+	if history := t.meta.History; history != nil {
+		history.MayLackNames = false
+		t.fail(scanRecords(t.batch, prefixUnrecorded, func([]byte, *wire.Empty) error {
+			history.MayLackFiles = true
+			return nil
+		}))
+	}
+	for _, prefix := range []byte{prefixUnrecorded, prefixSeenPeer, prefixTermEnd} {
+		t.fail(t.batch.DeleteRange(makeKey(prefix), makeKey(prefix+1), nil))
+	}
 }

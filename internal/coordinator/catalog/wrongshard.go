@@ -19,18 +19,6 @@ const maxCountedWrongShardFiles = 4096
 
 var errCountComplete = errors.New("the count has reached its limit")
 
-func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeRequest) Result {
-	outcome := &wire.RecoverVolumeResponse{}
-	for _, entry := range command.UnconfirmedFiles {
-		if t.isWithinDeleteBound(entry) {
-			outcome.DeletedUnconfirmedFiles = append(outcome.DeletedUnconfirmedFiles, entry)
-		} else {
-			t.recordUnconfirmedCopy(command, entry)
-		}
-	}
-	return Result{Recovery: outcome}
-}
-
 // CountWrongShardCopies adds to counts, by peer ID, the copies in other shards' volumes of files that are not committed.
 func CountWrongShardCopies(reader pebble.Reader, shard uint32, counts map[uint64]int64) error {
 	fileCount := 0

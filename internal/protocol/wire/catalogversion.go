@@ -18,6 +18,8 @@ const (
 	CatalogVersion2 uint32 = 2
 	// CatalogVersion3 has the commands and fields that a program of version 2 would reject or ignore.
 	CatalogVersion3 uint32 = 3
+	// CatalogVersion4 has a catalog that never goes back in time, and none of the rules that reconciled one.
+	CatalogVersion4 uint32 = 4
 	// CurrentCatalogVersion is the highest version that this program implements.
 	CurrentCatalogVersion = CatalogVersion3
 )

@@ -289,6 +289,8 @@ type Directory struct {
 	RegistrationIds map[string]uint64 `protobuf:"bytes,60,rep,name=registration_ids,json=registrationIds,proto3" json:"registration_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// A restore without a backup took settings.shard_count from the operator, so a file's copies may be in another shard's volume.
 	IsShardCountUnverified bool `protobuf:"varint,70,opt,name=is_shard_count_unverified,json=isShardCountUnverified,proto3" json:"is_shard_count_unverified,omitempty"`
+	// An accepted loss may include the revocation of these credentials, so they authorize nothing until they are resumed.
+	SuspendedCredentials []*Credential `protobuf:"bytes,130,rep,name=suspended_credentials,json=suspendedCredentials,proto3" json:"suspended_credentials,omitempty"`
 	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
 	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
@@ -456,6 +458,13 @@ func (x *Directory) GetIsShardCountUnverified() bool {
 		return x.IsShardCountUnverified
 	}
 	return false
+}
+
+func (x *Directory) GetSuspendedCredentials() []*Credential {
+	if x != nil {
+		return x.SuspendedCredentials
+	}
+	return nil
 }
 
 func (x *Directory) GetBucketRetentionMs() map[string]int64 {
@@ -875,10 +884,12 @@ type UpdateDirectoryRequest struct {
 	RaiseEpochTimeMs int64 `protobuf:"varint,42,opt,name=raise_epoch_time_ms,json=raiseEpochTimeMs,proto3" json:"raise_epoch_time_ms,omitempty"`
 	// When not zero, the request succeeds without effect if one with this ID has changed the directory, whatever
 	// expected_version is. It needs catalog version 3.
-	OperationId   uint64           `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	SetRetention  *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// Makes suspended credentials valid again.
+	ResumeAccessKeys []string         `protobuf:"bytes,130,rep,name=resume_access_keys,json=resumeAccessKeys,proto3" json:"resume_access_keys,omitempty"`
+	SetRetention     *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -1035,6 +1046,13 @@ func (x *UpdateDirectoryRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetResumeAccessKeys() []string {
+	if x != nil {
+		return x.ResumeAccessKeys
+	}
+	return nil
 }
 
 func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
@@ -1410,7 +1428,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xcd\v\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\x9e\f\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1431,7 +1449,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x12C\n" +
 	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x12X\n" +
 	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x129\n" +
-	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12`\n" +
+	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12O\n" +
+	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12`\n" +
 	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -1477,7 +1496,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb3\a\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe2\a\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1498,7 +1517,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
 	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\x12-\n" +
 	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\x12!\n" +
-	"\foperation_id\x18+ \x01(\x06R\voperationId\x12D\n" +
+	"\foperation_id\x18+ \x01(\x06R\voperationId\x12-\n" +
+	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12D\n" +
 	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\"b\n" +
 	"\x0fRetentionChange\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12&\n" +
@@ -1575,23 +1595,24 @@ var file_wire_directory_proto_depIdxs = []int32{
 	18, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
 	19, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
-	20, // 8: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
-	7,  // 9: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 10: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 11: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	6,  // 12: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 13: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	12, // 14: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 15: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	11, // 16: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
-	15, // 17: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	21, // 18: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	14, // 19: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 8: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
+	20, // 9: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	7,  // 10: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 11: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 12: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 13: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 14: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	12, // 15: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 16: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	11, // 17: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
+	15, // 18: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	21, // 19: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	14, // 20: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

@@ -736,7 +736,7 @@ type RecoveryProgress struct {
 	// Peers whose packs have nothing more that can be recorded.
 	InventoriedPeerIds []uint64 `protobuf:"fixed64,3,rep,packed,name=inventoried_peer_ids,json=inventoriedPeerIds,proto3" json:"inventoried_peer_ids,omitempty"`
 	AreNamesRecovered  bool     `protobuf:"varint,4,opt,name=are_names_recovered,json=areNamesRecovered,proto3" json:"are_names_recovered,omitempty"`
-	// Only the leader sets it.
+	// Ends the recovery.
 	AreFilesRecovered bool `protobuf:"varint,5,opt,name=are_files_recovered,json=areFilesRecovered,proto3" json:"are_files_recovered,omitempty"`
 	// Peers that a gateway has seen. A request that has them does not end the run. It needs catalog version 3.
 	SeenPeerIds   []uint64 `protobuf:"fixed64,20,rep,packed,name=seen_peer_ids,json=seenPeerIds,proto3" json:"seen_peer_ids,omitempty"`

@@ -4,7 +4,6 @@ import "github.com/selwyn-commons/holdfast/internal/protocol/link"
 
 // Methods that a shard's leader serves to holdfast recover.
 var (
-	ListRecoveredFiles = link.Method[ListRecoveredFilesRequest, ListRecoveredFilesResponse]{ID: 173, Name: "ListRecoveredFiles"}
 	// IgnoreExpiredPeers ends a recovery's wait for the peers that are expired now.
 	IgnoreExpiredPeers = link.Method[ShardRequest, Empty]{ID: 174, Name: "IgnoreExpiredPeers"}
 )

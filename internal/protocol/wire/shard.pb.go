@@ -755,8 +755,10 @@ type CommitUploadRequest struct {
 	// As in ChangeName, or zero. The upload changes nothing if it would undo a delete by hash with a later operation_ms.
 	// It needs catalog version 3.
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not zero, the content is from an unrecorded copy of this generation. The commit fails if a delete by hash covers that.
+	FoundGeneration uint64 `protobuf:"varint,130,opt,name=found_generation,json=foundGeneration,proto3" json:"found_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitUploadRequest) Reset() {
@@ -841,6 +843,13 @@ func (x *CommitUploadRequest) GetRequestKey() []byte {
 func (x *CommitUploadRequest) GetSilentSinceMs() int64 {
 	if x != nil {
 		return x.SilentSinceMs
+	}
+	return 0
+}
+
+func (x *CommitUploadRequest) GetFoundGeneration() uint64 {
+	if x != nil {
+		return x.FoundGeneration
 	}
 	return 0
 }
@@ -1910,7 +1919,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\anetwork\x18\x05 \x01(\x05R\anetwork\x12\x19\n" +
 	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
 	"\vverify_only\x18\a \x01(\bR\n" +
-	"verifyOnly\"\x88\x02\n" +
+	"verifyOnly\"\xb4\x02\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -1924,7 +1933,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\treference\x18\x06 \x01(\fR\treference\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12&\n" +
-	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"\x84\x01\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12*\n" +
+	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\"\x84\x01\n" +
 	"\x14CommitUploadResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +

@@ -811,6 +811,8 @@ type ShardCommand struct {
 	//	*ShardCommand_RaiseCopyLimit
 	//	*ShardCommand_RaiseCatalogVersion
 	//	*ShardCommand_AcknowledgeFile
+	//	*ShardCommand_AdoptFiles
+	//	*ShardCommand_ForgetFiles
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -997,6 +999,24 @@ func (x *ShardCommand) GetAcknowledgeFile() *wire.GenerationRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetAdoptFiles() *wire.AdoptFilesRequest {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_AdoptFiles); ok {
+			return x.AdoptFiles
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetForgetFiles() *wire.ForgetFilesRequest {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_ForgetFiles); ok {
+			return x.ForgetFiles
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -1068,6 +1088,14 @@ type ShardCommand_AcknowledgeFile struct {
 	AcknowledgeFile *wire.GenerationRequest `protobuf:"bytes,61,opt,name=acknowledge_file,json=acknowledgeFile,proto3,oneof"`
 }
 
+type ShardCommand_AdoptFiles struct {
+	AdoptFiles *wire.AdoptFilesRequest `protobuf:"bytes,130,opt,name=adopt_files,json=adoptFiles,proto3,oneof"`
+}
+
+type ShardCommand_ForgetFiles struct {
+	ForgetFiles *wire.ForgetFilesRequest `protobuf:"bytes,131,opt,name=forget_files,json=forgetFiles,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -1099,6 +1127,10 @@ func (*ShardCommand_RaiseCopyLimit) isShardCommand_Command() {}
 func (*ShardCommand_RaiseCatalogVersion) isShardCommand_Command() {}
 
 func (*ShardCommand_AcknowledgeFile) isShardCommand_Command() {}
+
+func (*ShardCommand_AdoptFiles) isShardCommand_Command() {}
+
+func (*ShardCommand_ForgetFiles) isShardCommand_Command() {}
 
 // CommandBatch applies commands in order. Each is accepted or rejected by itself.
 type CommandBatch struct {
@@ -1258,8 +1290,10 @@ type CommitUpload struct {
 	RequestKey []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// As in holdfast.wire.CommitUploadRequest. It needs catalog version 3.
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in holdfast.wire.CommitUploadRequest.
+	FoundGeneration uint64 `protobuf:"varint,130,opt,name=found_generation,json=foundGeneration,proto3" json:"found_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitUpload) Reset() {
@@ -1351,6 +1385,13 @@ func (x *CommitUpload) GetRequestKey() []byte {
 func (x *CommitUpload) GetSilentSinceMs() int64 {
 	if x != nil {
 		return x.SilentSinceMs
+	}
+	return 0
+}
+
+func (x *CommitUpload) GetFoundGeneration() uint64 {
+	if x != nil {
+		return x.FoundGeneration
 	}
 	return 0
 }
@@ -2235,7 +2276,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\xd8\x05\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\xd8\x05\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2311,7 +2352,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12\x1a\n" +
 	"\bunmarked\x18\v \x01(\fR\bunmarked\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\fR\arefused\"\xb3\b\n" +
+	"\arefused\x18\x14 \x01(\fR\arefused\"\xc2\t\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2330,7 +2371,10 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	" \x01(\v2\x1e.holdfast.catalog.PurgeRecordsH\x00R\fpurgeRecords\x12*\n" +
 	"\x10raise_copy_limit\x18\x14 \x01(\rH\x00R\x0eraiseCopyLimit\x124\n" +
 	"\x15raise_catalog_version\x18< \x01(\rH\x00R\x13raiseCatalogVersion\x12M\n" +
-	"\x10acknowledge_file\x18= \x01(\v2 .holdfast.wire.GenerationRequestH\x00R\x0facknowledgeFileB\t\n" +
+	"\x10acknowledge_file\x18= \x01(\v2 .holdfast.wire.GenerationRequestH\x00R\x0facknowledgeFile\x12D\n" +
+	"\vadopt_files\x18\x82\x01 \x01(\v2 .holdfast.wire.AdoptFilesRequestH\x00R\n" +
+	"adoptFiles\x12G\n" +
+	"\fforget_files\x18\x83\x01 \x01(\v2!.holdfast.wire.ForgetFilesRequestH\x00R\vforgetFilesB\t\n" +
 	"\acommand\"J\n" +
 	"\fCommandBatch\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\x82\x02\n" +
@@ -2342,7 +2386,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
 	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\x124\n" +
-	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xc6\x02\n" +
+	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xf2\x02\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2355,7 +2399,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rsynced_groups\x18\a \x03(\x05R\fsyncedGroups\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12&\n" +
-	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"J\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12*\n" +
+	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\"J\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -2489,10 +2534,12 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*wire.HistoryCommand)(nil),         // 26: holdfast.wire.HistoryCommand
 	(*wire.NameCommand)(nil),            // 27: holdfast.wire.NameCommand
 	(*wire.GenerationRequest)(nil),      // 28: holdfast.wire.GenerationRequest
-	(*wire.FileVersion)(nil),            // 29: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 30: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 31: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 32: holdfast.wire.Observation
+	(*wire.AdoptFilesRequest)(nil),      // 29: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),     // 30: holdfast.wire.ForgetFilesRequest
+	(*wire.FileVersion)(nil),            // 31: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 32: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 33: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 34: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	23, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
@@ -2514,21 +2561,23 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	15, // 16: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
 	16, // 17: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
 	28, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	7,  // 19: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	29, // 20: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	29, // 21: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 22: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 23: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	22, // 24: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	30, // 25: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	31, // 26: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 27: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	32, // 28: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	29, // 19: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	30, // 20: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	7,  // 21: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	31, // 22: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	31, // 23: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 24: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	18, // 25: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	22, // 26: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	32, // 27: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	33, // 28: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	21, // 29: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	34, // 30: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2553,6 +2602,8 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_RaiseCopyLimit)(nil),
 		(*ShardCommand_RaiseCatalogVersion)(nil),
 		(*ShardCommand_AcknowledgeFile)(nil),
+		(*ShardCommand_AdoptFiles)(nil),
+		(*ShardCommand_ForgetFiles)(nil),
 	}
 	file_catalog_catalog_proto_msgTypes[18].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),

@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// RestoreRoot gives the root state in batch, from a backup or from SeedRoot, the restored cluster's directory.
+func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
+	t := transaction{batch: batch}
+	t.write(makeKey(prefixDirectory), directory)
+	return t.err
+}
+
+// RestoreShard moves the shard state in an indexed batch, from a backup or from SeedShard, to a new epoch.
+func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) error {
+	t := &shardTransaction{transaction: transaction{batch: batch}, meta: &catalogpb.ShardMeta{}}
+	t.read(makeKey(prefixMeta), t.meta)
+	if err := checkFormatVersion(t.meta.FormatVersion); err != nil {
+		return err
+	}
+	if !t.hasCatalogVersion4() {
+		t.forgetHashDeletes()
+	}
+	t.raiseCatalogVersion(wire.CatalogVersion4)
+	lossTimeMs := max(restoreTime.UnixMilli(), t.meta.History.GetRollbackTimeMs()+1)
+	t.meta.Epoch, t.meta.RestoreTimeMs, t.meta.History = epoch, lossTimeMs, &wire.ShardHistory{RollbackTimeMs: lossTimeMs, MayLackFiles: true}
+	t.clearRecoveryTables()
+	t.skipLostNumbers(restoreTime)
+	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
+		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
+		t.restoreVolume(volume)
+		t.write(key, volume.encode())
+		return t.err
+	})
+	if err != nil {
+		return err
+	}
+	t.flush()
+	return t.err
+}
+
+// pinFile gives a committed file a hash reference, because it may have references that the backup lacks.
+func (t *shardTransaction) pinFile(fileID []byte) {
+	if file := t.readFile(fileID); file.State == catalogpb.FileRecord_STATE_COMMITTED {
+		file.HasHashReference = true
+		t.write(makeFileKey(fileID), file)
+	}
+}
+
+// pinIfNameIsLost keeps the file of an unconfirmed reference from before the restore. The sweep finds no name for the
+// reference, but the name may have been acknowledged after the backup.
+func (t *shardTransaction) pinIfNameIsLost(entry *wire.FileReference) {
+	if wire.GetReferenceTime(entry.Reference) < t.meta.RestoreTimeMs && t.read(makeUnconfirmedKey(entry.Reference), &wire.FileReference{}) {
+		t.pinFile(entry.FileId)
+	}
+}
+
+// FindMissingReferences returns those of references that no committed file has.
+func FindMissingReferences(reader pebble.Reader, references []*wire.FileReference) (missing []*wire.MissingReference, err error) {
+	for index, entry := range references {
+		found, err := readRecord(reader, makeReferenceKey(entry.FileId, entry.Reference), &wire.Empty{})
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			continue
+		}
+		file, err := ReadFile(reader, entry.FileId)
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, &wire.MissingReference{Index: uint32(index), HasFile: file.State == catalogpb.FileRecord_STATE_COMMITTED})
+	}
+	return missing, nil
+}
+
+// restoreVolume cancels the work that was in progress in the rolled-back state, whose outcome only the peers know.
+func (t *shardTransaction) restoreVolume(volume *Volume) {
+	released := volume.Pending
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		holder.Unremoved = holder.Unremoved.Subtract(volume.Live.Union(volume.Pending)) // An evicted copy may be needed by now.
+		released = released.Union(holder.Unremoved)
+	}
+	for generation := range released.All() {
+		fileID := t.readManifestEntry(volume.ID, generation).FileId
+		if file := t.readFile(fileID); file.VolumeId == volume.ID && file.Generation == generation {
+			t.markUnfinished(fileID, file)
+		}
+	}
+	volume.Unknown, volume.Pending, volume.Inherited = volume.Unknown.Union(volume.Pending), "", volume.Live
+	t.skipEarlierNumbers(volume)
+	volume.Holders = slices.DeleteFunc(volume.Holders, func(holder Holder) bool { return holder.State == HolderStaged })
+	for index := range volume.Holders {
+		// The peer may have dropped the old placement, or received a later one.
+		volume.LastPlacement++
+		volume.Holders[index].Placement, volume.Holders[index].Dropping = volume.LastPlacement, false
+	}
+}
+
+// GetRecoveryState returns the generations of a volume, which need not exist, that RecoverVolume may change.
+func (s *Shard) GetRecoveryState(volumeID uint64) (unknown, inherited seqset.Set) {
+	meta := s.GetMeta()
+	// Every generation of a purged volume is dead, although it has no record either.
+	if !isRecoverable(meta, volumeID) || s.IsVolumePurged(volumeID) && s.GetVolume(volumeID) == nil {
+		return "", ""
+	}
+	volume := cmp.Or(s.GetVolume(volumeID), &Volume{})
+	return volume.listUnrecorded(meta.GenerationBase), volume.Inherited.Intersect(volume.Live)
+}
+
+// isRecoverable reports whether a lost history may have written to a volume.
+func isRecoverable(meta *catalogpb.ShardMeta, volumeID uint64) bool {
+	isCurrent := IsOfCurrentTerm(meta, volumeID) || meta.History == nil && wire.GetVolumeTag(volumeID) == meta.Epoch
+	return meta.GenerationBase > 0 && wire.GetVolumeShard(volumeID) == meta.Shard && !isCurrent
+}
+
+// ListVolumeIDs returns the IDs of at most limit volumes, in ascending order from firstID.
+func ListVolumeIDs(reader pebble.Reader, firstID uint64, limit int) (volumeIDs []uint64, err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: makeKey(prefixVolume, firstID), UpperBound: makeKey(prefixVolume + 1)})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid() && len(volumeIDs) < limit; iterator.Next() {
+		volumeIDs = append(volumeIDs, binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return volumeIDs, iterator.Close()
+}
+
+// ListRestoredFiles returns the live generations of volume that were issued before the last rollback in meta.
+func ListRestoredFiles(meta *catalogpb.ShardMeta, volume *Volume) seqset.Set {
+	// An upload of known content removes a generation from Inherited, but leaves its slots.
+	files := volume.Inherited
+	if timeMs := meta.History.GetRollbackTimeMs(); timeMs != 0 {
+		files = files.Union(seqset.Range(0, computeGenerationBase(time.UnixMilli(timeMs))+1))
+	}
+	return files.Intersect(volume.Live)
+}
+
+// pinIfInherited gives a hash reference to a file from before a rollback. Uploading known content or copying a name
+// leaves no trace on the peers, so any such file may have references that the shard has lost.
+func (t *shardTransaction) pinIfInherited(file *catalogpb.FileRecord) (isPinned bool) {
+	isPinned = t.meta.History != nil && t.getVolume(file.VolumeId).Inherited.Contains(file.Generation)
+	file.HasHashReference = file.HasHashReference || isPinned
+	return isPinned
+}
+
+// resumeCredentials applies a request to the credentials that an accepted loss has suspended.
+func resumeCredentials(directory *wire.Directory, request *wire.UpdateDirectoryRequest) {
+	directory.SuspendedCredentials = slices.DeleteFunc(directory.SuspendedCredentials, func(credential *wire.Credential) bool {
+		switch {
+		case credential.AccessKey == request.RemoveAccessKey:
+			directory.RevokedAccessKeys = append(directory.RevokedAccessKeys, credential.AccessKey)
+		case slices.Contains(request.ResumeAccessKeys, credential.AccessKey):
+			directory.Credentials = append(directory.Credentials, credential)
+		default:
+			return false
+		}
+		return true
+	})
+}
