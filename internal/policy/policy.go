@@ -51,6 +51,10 @@ func (s Settings) Validate() error {
 	return nil
 }
 
+// GetUrgentFloor returns the number of reachable copies below which a file is at risk, and waits for a bounded time only.
+// Between it and Floor, a file is repaired only to replace copies that are probably lost.
+func (s Settings) GetUrgentFloor() int { return min(s.Floor, RequiredGroupCount) }
+
 // PeerIndex identifies a peer within one Population. AddPeer assigns consecutive indexes from 0.
 type PeerIndex int32
 

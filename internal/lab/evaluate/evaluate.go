@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,49 +24,37 @@ const (
 	// baselineTarget is Carbonite's target. Initial copies beyond it count as repair.
 	baselineTarget = 8
 	// A trace continues for hindsightDays after the run, to show which departures were permanent.
-	hindsightDays = 30
-	// habitChangeDay starts the week in which a scenario's peers change their habits.
-	habitChangeDay = 28
+	hindsightDays   = 30
+	minStorageScale = 0.01
+
+	baselineCarbonite, baselineLimitedCarbonite = "carbonite", "limited-carbonite"
 )
-
-type scenario struct {
-	name            string
-	days, peerCount int
-	// rooflineIntervalHours is coprime to 24 and 7, so that the samples cover all hours and weekdays.
-	rooflineIntervalHours int
-	habitChangeShare      float64
-	// reportsLastQuarter selects the steady state instead of the whole run.
-	reportsLastQuarter bool
-}
-
-// scenarios are in ascending order of their running time.
-var scenarios = []scenario{
-	{name: "60-days", days: 60, peerCount: 4000, rooflineIntervalHours: 43},
-	{name: "habit-change", days: 60, peerCount: 4000, rooflineIntervalHours: 43, habitChangeShare: 0.3},
-	{name: "1-year", days: 365, peerCount: 1000, rooflineIntervalHours: 89, reportsLastQuarter: true},
-	{name: "3-years", days: 1095, peerCount: 1000, rooflineIntervalHours: 269, reportsLastQuarter: true},
-}
-
-// ListScenarios returns the valid values of Options.Scenarios.
-func ListScenarios() (names []string) {
-	for _, current := range scenarios {
-		names = append(names, current.name)
-	}
-	return names
-}
 
 // Options are the parameters of Run.
 type Options struct {
-	Model     simulate.Options
-	Scenarios []string
+	Model simulate.Options
+	// Run simulates every combination of these.
+	Scenarios, Populations, Disasters []string
+	// Baselines may be empty. BaselineFloor and BaselineRepairDelay move them along their own trade-off curve.
+	Baselines           []string
+	BaselineFloor       int
+	BaselineRepairDelay time.Duration
 	// PeerCount, unless 0, replaces each scenario's own.
 	PeerCount, SeedCount int
-	UsesTuningSeeds      bool
+	// StorageScale multiplies the archive's size and every quota.
+	StorageScale    float64
+	UsesTuningSeeds bool
 }
 
-// NewDefaultOptions returns every scenario with one evaluation seed, and the archive's reads after a 50% cache.
+// ListBaselines returns the valid values of Options.Baselines.
+func ListBaselines() []string { return []string{baselineCarbonite, baselineLimitedCarbonite} }
+
+// NewDefaultOptions returns every scenario on two populations with one evaluation seed, and the archive's reads after a 50% cache.
 func NewDefaultOptions() Options {
-	options := Options{Model: simulate.NewDefaultOptions(), Scenarios: ListScenarios(), SeedCount: 1}
+	options := Options{
+		Model: simulate.NewDefaultOptions(), Scenarios: ListScenarios(), Populations: []string{trace.UplinksTiered, trace.UplinksSlow},
+		Disasters: []string{noDisaster}, Baselines: ListBaselines(), BaselineFloor: policy.RequiredGroupCount, SeedCount: 1, StorageScale: 1,
+	}
 	options.Model.ReadBytesPerSecond = 1_000_000
 	return options
 }
@@ -75,26 +64,18 @@ func (o *Options) Validate() error {
 	if o.SeedCount < 1 || o.SeedCount > maxSeedCount {
 		return fmt.Errorf("seed count is %d; expected 1 to %d", o.SeedCount, maxSeedCount)
 	}
-	if len(o.Scenarios) == 0 {
-		return fmt.Errorf("scenarios is empty; expected some of %q", ListScenarios())
+	if !(o.StorageScale >= minStorageScale && o.StorageScale <= 1) {
+		return fmt.Errorf("storage scale is %v; expected %v to 1", o.StorageScale, minStorageScale)
 	}
-	for _, name := range o.Scenarios {
-		index := slices.Index(ListScenarios(), name)
-		if index < 0 {
-			return fmt.Errorf("scenario is %q; expected one of %q", name, ListScenarios())
-		}
-		if err := o.describeTrace(scenarios[index]).Validate(); err != nil {
-			return err
-		}
+	err := cmp.Or(validateNames("scenario", o.Scenarios, ListScenarios()), validateNames("population", o.Populations, ListPopulations()),
+		validateNames("disaster", o.Disasters, ListDisasters()), o.Model.Validate())
+	if baseline := o.describeBaseline(baselineCarbonite); len(o.Baselines) > 0 {
+		err = cmp.Or(err, validateNames("baseline", o.Baselines, ListBaselines()), baseline.Validate())
 	}
-	return o.Model.Validate()
-}
-
-func (o *Options) describeTrace(current scenario) trace.GenerateOptions {
-	return trace.GenerateOptions{
-		PeerCount: cmp.Or(o.PeerCount, current.peerCount), Days: current.days + hindsightDays,
-		HabitChangeShare: current.habitChangeShare, HabitChangeDay: habitChangeDay,
+	for _, c := range o.listCases() {
+		err = cmp.Or(err, c.description.Validate())
 	}
+	return err
 }
 
 func (o *Options) listCases() (cases []*Case) {
@@ -102,30 +83,40 @@ func (o *Options) listCases() (cases []*Case) {
 	if o.UsesTuningSeeds {
 		firstSeed = firstTuningSeed
 	}
-	for _, current := range scenarios {
-		if !slices.Contains(o.Scenarios, current.name) {
-			continue
-		}
-		for _, uplinks := range []string{trace.UplinksTiered, trace.UplinksSlow} {
-			for offset := range uint64(o.SeedCount) {
-				cases = append(cases, &Case{scenario: current, Scenario: current.name, Uplinks: uplinks, Seed: firstSeed + offset})
+	for _, scenario := range selectChoices(scenarios, o.Scenarios) {
+		for _, disaster := range selectChoices(disasters, o.Disasters) {
+			for _, population := range selectChoices(populations, o.Populations) {
+				description := population.value
+				description.PeerCount, description.Days = cmp.Or(o.PeerCount, scenario.value.peerCount), scenario.value.days+hindsightDays
+				description.HabitChangeShare, description.HabitChangeDay = scenario.value.habitChangeShare, habitChangeDay
+				for offset := range uint64(o.SeedCount) {
+					description.Seed = firstSeed + offset
+					cases = append(cases, &Case{
+						Scenario: scenario.name, Disaster: disaster.name, Population: population.name, Seed: description.Seed,
+						Uplinks: cmp.Or(description.Uplinks, trace.UplinksTiered), scenario: scenario.value, addDisaster: disaster.value, description: description,
+					})
+				}
 			}
 		}
 	}
 	return cases
 }
 
-// Run simulates each scenario with both uplink populations and every seed, one run per core.
+func (o *Options) describeBaseline(name string) simulate.Options {
+	model := o.Model
+	model.SelectPolicy(policy.NameCarbonite)
+	model.Settings.Target, model.Settings.Floor, model.RepairDelay = baselineTarget, o.BaselineFloor, o.BaselineRepairDelay
+	if name == baselineLimitedCarbonite {
+		model.Settings.Spare = max(o.Model.Settings.Target+o.Model.Settings.Spare-baselineTarget, 0)
+	}
+	return model
+}
+
+// Run simulates each case with the policy and with each baseline, one run per core.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	limited := options.Model
-	limited.Settings.Name, limited.Settings.Target = policy.NameCarbonite, baselineTarget
-	limited.Settings.Spare = max(options.Model.Settings.Target+options.Model.Settings.Spare-baselineTarget, 0)
-	unlimited := limited
-	unlimited.SelectPolicy(policy.NameCarbonite)
-
 	report := &Report{Cases: options.listCases()}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -137,14 +128,19 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			})
 		}
 		startRun(options.Model, &c.Holdfast)
-		startRun(unlimited, &c.Carbonite)
-		startRun(limited, &c.LimitedCarbonite)
+		for name, result := range map[string]**simulate.Report{baselineCarbonite: &c.Carbonite, baselineLimitedCarbonite: &c.LimitedCarbonite} {
+			if slices.Contains(options.Baselines, name) {
+				startRun(options.describeBaseline(name), result)
+			}
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	for _, c := range report.Cases {
-		c.RepairRatio = c.computeRepairRatio(options.Model.Settings.Target)
+		if c.Carbonite != nil {
+			c.RepairRatio = c.computeRepairRatio(options.Model.Settings.Target)
+		}
 	}
 	return report, nil
 }
@@ -153,11 +149,16 @@ func (o *Options) simulateCase(ctx context.Context, c *Case, model simulate.Opti
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	description := o.describeTrace(c.scenario)
-	description.Seed, description.Uplinks = c.Seed, c.Uplinks
+	description := c.description
 	model.EndDay, model.RooflineIntervalHours, model.IsSerial = c.scenario.days, c.scenario.rooflineIntervalHours, true
-	model.Logger = model.Logger.With("scenario", c.Scenario, "uplinks", c.Uplinks, "seed", c.Seed, "policy", model.Settings.Name)
-	report, err := simulate.Run(ctx, trace.Generate(description), model)
+	model.Logger = model.Logger.With("scenario", c.Scenario, "disaster", c.Disaster, "population", c.Population, "seed", c.Seed, "policy", model.Settings.Name)
+	c.addDisaster(&description, &model)
+	source := trace.Generate(description)
+	model.BytesPerPeer = int64(o.StorageScale * float64(model.BytesPerPeer))
+	for index := range source.Peers {
+		source.Peers[index].CapacityBytes = int64(o.StorageScale * float64(source.Peers[index].CapacityBytes))
+	}
+	report, err := simulate.Run(ctx, source, model)
 	if err != nil {
 		return nil, err
 	}

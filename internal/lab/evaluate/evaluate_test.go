@@ -11,7 +11,8 @@ import (
 )
 
 func newSmallOptions() Options {
-	options := Options{Model: simulate.NewDefaultOptions(), Scenarios: []string{"habit-change"}, PeerCount: 40, SeedCount: 1, UsesTuningSeeds: true}
+	options := NewDefaultOptions()
+	options.Scenarios, options.PeerCount, options.UsesTuningSeeds = []string{"habit-change"}, 40, true
 	options.Model.BytesPerPeer, options.Model.Step = 2e9, 5*time.Minute
 	return options
 }

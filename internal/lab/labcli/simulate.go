@@ -40,8 +40,12 @@ arguments give equal results. Policies other than holdfast run without the copy 
 		if peerCount < 0 || peerCount > maxPeerCount {
 			return cliutil.UsageErrorf("peers is %d; expected 0 to %d", peerCount, maxPeerCount)
 		}
-		if !flags.Changed("spare") {
-			options.SelectPolicy(options.Settings.Name)
+		given := options.Settings
+		if options.SelectPolicy(given.Name); flags.Changed("spare") {
+			options.Settings.Spare = given.Spare
+		}
+		if flags.Changed("floor") {
+			options.Settings.Floor = given.Floor
 		}
 		source, err := prepareSimulation(command, &options, traceDirectory)
 		if err != nil {
@@ -98,6 +102,8 @@ func addScenarioFlags(flags *pflag.FlagSet, scenario *simulate.Scenario) {
 	flags.StringVar(&scenario.OutageISP, "outage-isp", "", `ISP whose peers lose their connections, or "largest"`)
 	flags.StringVar(&scenario.OutageTimeZone, "outage-time-zone", "", `UTC offset in hours whose peers lose their connections, or "largest"`)
 	flags.Float64SliceVar(&scenario.OutageDays, "outage-days", nil, "days since the trace's start at which an outage begins, such as 20.5,30")
+	flags.Float64Var(&scenario.DepartureShare, "departure-share", 0, "fraction of peers that leave permanently within one hour")
+	flags.Float64Var(&scenario.DepartureDay, "departure-day", 0, "days since the trace's start at which that hour begins")
 	addDisruptionFlags(flags, scenario)
 }
 

@@ -42,6 +42,11 @@ func newTraceGenerateCommand() *cobra.Command {
 	flags.StringVar(&options.Uplinks, "uplinks", trace.UplinksTiered, "uplink population: tiered (5 to 500 Mbit/s, median 20) or slow (log-normal, median 15)")
 	flags.Float64Var(&options.HabitChangeShare, "habit-change-share", 0, "fraction of peers that get a new routine within one week")
 	flags.IntVar(&options.HabitChangeDay, "habit-change-day", 21, "first day of that week")
+	flags.Float64Var(&options.AbsenceReduction, "absence-reduction", 0, "fraction by which routine absences are shortened; 0.35 puts 70% of the members online")
+	flags.Float64Var(&options.IrregularAbsenceReduction, "irregular-absence-reduction", 0, "further such fraction for the peers without a daily habit")
+	flags.Float64Var(&options.LifetimeShape, "lifetime-shape", 0, "Weibull shape of memberships, heavy-tailed below 1 (default: exponential)")
+	flags.Float64Var(&options.CappedShare, "capped-share", 0, "fraction of peers with a monthly traffic cap of 200 GB to 1 TB")
+	flags.Float64Var(&options.QuietHoursShare, "quiet-hours-share", 0, "fraction of peers that are offline from 18:00 to 23:00")
 	flags.StringVar(&outputDirectory, "output-directory", "", "directory that receives peers.csv and sessions.csv")
 	cliutil.RequireFlags(command, "output-directory")
 	return command

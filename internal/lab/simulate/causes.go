@@ -1,10 +1,6 @@
 package simulate
 
-import (
-	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/policy"
-)
+import "time"
 
 // longAbsence separates holidays and faults from the absences of a daily routine.
 const longAbsence = 18 * time.Hour
@@ -32,38 +28,29 @@ func (b *RepairBreakdown) addScaled(other *RepairBreakdown, factor float64) {
 	b.Destroyed += factor * other.Destroyed
 }
 
-// isCopyDestroyed reports whether the peer is offline, and the trace never shows it again with its current disk.
-func (s *simulation) isCopyDestroyed(index policy.PeerIndex) bool {
-	sessions := s.trace.Peers[index].Sessions[s.peers[index].nextSession:]
-	return !s.peers[index].isOnline && (len(sessions) == 0 || sessions[0].Wiped)
-}
-
 // findCause returns the total to which a repair of the volume that starts now belongs.
 func (h *shard) findCause(id int32) *float64 {
 	s, v := h.simulation, &h.volumes[id]
-	cause, existingCount := &h.totals.breakdown.Routine, int16(0)
-	for _, index := range v.holders {
-		if s.isCopyDestroyed(index) {
-			continue
-		}
-		existingCount++
-		if p := &s.peers[index]; !p.isOnline && s.trace.Peers[index].Sessions[p.nextSession].Start-p.onlineUntil > longAbsence {
-			cause = &h.totals.breakdown.LongAbsence
-		}
-	}
-	if existingCount < v.maxCopyCount {
+	if h.countExistingCopies(id) < v.maxCopyCount {
 		return &h.totals.breakdown.Replacement
 	}
-	return cause
+	for _, index := range v.holders {
+		p := &s.peers[index]
+		if p.isOnline || s.isCopyDestroyed(index) {
+			continue
+		}
+		absenceEnd := s.trace.Duration
+		if sessions := s.trace.Peers[index].Sessions[p.nextSession:]; len(sessions) > 0 {
+			absenceEnd = sessions[0].Start
+		}
+		if absenceEnd-p.onlineUntil > longAbsence {
+			return &h.totals.breakdown.LongAbsence
+		}
+	}
+	return &h.totals.breakdown.Routine
 }
 
 // recordCopyCount updates the volume's maxCopyCount after a write.
 func (h *shard) recordCopyCount(id int32) {
-	v, existingCount := &h.volumes[id], int16(0)
-	for _, index := range v.holders {
-		if !h.simulation.isCopyDestroyed(index) {
-			existingCount++
-		}
-	}
-	v.maxCopyCount = max(v.maxCopyCount, existingCount)
+	h.volumes[id].maxCopyCount = max(h.volumes[id].maxCopyCount, h.countExistingCopies(id))
 }

@@ -34,10 +34,11 @@ type ComparedRun struct {
 	*Report
 }
 
-// SelectPolicy sets Settings.Name. Every policy but policy.NameHoldfast runs without the copy limit.
+// SelectPolicy sets Settings.Name. Every policy but policy.NameHoldfast runs without the copy limit, and with a floor of
+// at most three, because it does not wait below floor.
 func (o *Options) SelectPolicy(name string) {
 	if o.Settings.Name = name; name != policy.NameHoldfast {
-		o.Settings.Spare = UnlimitedSpare
+		o.Settings.Spare, o.Settings.Floor = UnlimitedSpare, o.Settings.GetUrgentFloor()
 	}
 }
 
@@ -51,9 +52,12 @@ func Compare(ctx context.Context, source *trace.Trace, options Options) (*Compar
 		variant.Logger = options.Logger.With("policy", name, "floor", floor, "delay", delay)
 		variants = append(variants, variant)
 	}
-	floor := options.Settings.Floor
+	addVariant(policy.NameHoldfast, options.Settings.Floor, 0)
+	floor := options.Settings.GetUrgentFloor()
 	for _, name := range ListPolicies() {
-		addVariant(name, floor, 0)
+		if name != policy.NameHoldfast {
+			addVariant(name, floor, 0)
+		}
 	}
 	for _, delay := range carboniteDelays[1:] {
 		addVariant(policy.NameCarbonite, floor, delay)

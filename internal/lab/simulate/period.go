@@ -1,6 +1,10 @@
 package simulate
 
-import "github.com/selwyn-commons/holdfast/internal/lab/stats"
+import (
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/stats"
+)
 
 // PeriodReport summarizes consecutive hours. Means are weighted by the archive's size, and extremes omit the fill.
 type PeriodReport struct {
@@ -22,6 +26,23 @@ type PeriodReport struct {
 	// RepairLowerBound is the rate at which Floor copies of each file are destroyed, in percent of stored bytes per day.
 	RepairLowerBound float64 `json:"repair_lower_bound_percent_per_day"`
 
+	// These count the copies that exist in hindsight, once a day. CopyCountShares[i] is the share of files with i copies.
+	ExpectedLossPPM    float64   `json:"expected_loss_ppm"`
+	LowCopyShare       float64   `json:"low_copy_share"`
+	MeanExistingCopies float64   `json:"mean_existing_copies"`
+	CopyCountShares    []float64 `json:"copy_count_shares"`
+
+	// These count the copies that the policy sees as reachable, once an hour.
+	BelowFloorFileHours int64   `json:"below_floor_file_hours"`
+	BelowThreeFileHours int64   `json:"below_three_file_hours"`
+	BelowFloorShare     float64 `json:"below_floor_share"`
+	BelowThreeShare     float64 `json:"below_three_share"`
+
+	// OnlineShare is the mean number of online peers divided by the number of members.
+	OnlineShare          float64 `json:"online_share"`
+	EveningHour          int     `json:"evening_hour"`
+	EveningRepairPercent float64 `json:"evening_repair_percent"`
+
 	MeanCountedCopies              float64 `json:"mean_counted_copies"`
 	StablePeerStorageShare         float64 `json:"stable_peer_storage_share"`
 	ReportedStablePeerStorageShare float64 `json:"reported_stable_peer_storage_share"`
@@ -30,12 +51,19 @@ type PeriodReport struct {
 
 func (s *simulation) summarizePeriod(hours []HourReport) (r PeriodReport) {
 	var sum totals
+	var belowFloorCount, belowThreeCount int64
 	var readRate, stableReadRate, countedCopies, volumeCount, rooflineCount float64
 	for _, hour := range hours {
 		sum.add(&hour.totals)
 		readRate, stableReadRate = readRate+hour.readRate, stableReadRate+hour.stableReadRate
 		countedCopies, volumeCount = countedCopies+hour.countedCopies, volumeCount+hour.volumeCount
+		belowFloorCount, belowThreeCount = belowFloorCount+hour.belowFloorCount, belowThreeCount+hour.belowThreeCount
+		r.OnlineShare += stats.DivideOrZero(hour.OnlinePeers, s.memberCount*len(hours))
 	}
+	r.BelowFloorFileHours, r.BelowFloorShare = belowFloorCount*s.countFilesPerVolume(), stats.DivideOrZero(float64(belowFloorCount), volumeCount)
+	r.BelowThreeFileHours, r.BelowThreeShare = belowThreeCount*s.countFilesPerVolume(), stats.DivideOrZero(float64(belowThreeCount), volumeCount)
+	r.summarizeDurability(hours)
+	r.summarizeEvening(s.omitFill(hours))
 	for _, hour := range s.omitFill(hours) {
 		r.WorstHourUnavailablePPM = max(r.WorstHourUnavailablePPM, hour.UnavailablePPM)
 		r.WorstHourLowUplinkPPM = max(r.WorstHourLowUplinkPPM, hour.LowUplinkPPM)
@@ -68,4 +96,18 @@ func (s *simulation) summarizePeriod(hours []HourReport) (r PeriodReport) {
 // maximum to mean anything.
 func (s *simulation) omitFill(hours []HourReport) []HourReport {
 	return hours[min(max(int(s.fillEnd.Hours())-hours[0].Hour, 0), len(hours)):]
+}
+
+func (r *PeriodReport) summarizeEvening(hours []HourReport) {
+	var departureCounts, repairPercents, sampleCounts [24]float64
+	for index, hour := range hours {
+		departureCounts[hour.Hour%24] += float64(hours[max(index-1, 0)].OnlinePeers - hour.OnlinePeers)
+		repairPercents[hour.Hour%24] += hour.RepairPercent
+		sampleCounts[hour.Hour%24]++
+	}
+	r.EveningHour = slices.Index(departureCounts[:], slices.Max(departureCounts[:]))
+	for offset := range eveningHourCount {
+		hour := (r.EveningHour + offset) % 24
+		r.EveningRepairPercent += stats.DivideOrZero(repairPercents[hour], sampleCounts[hour])
+	}
 }

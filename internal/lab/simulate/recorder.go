@@ -88,6 +88,11 @@ func (s *simulation) recordStep() {
 			outage.UnavailablePPM += unavailablePPM * float64(s.options.Step) / float64(length)
 			outage.PeakUnavailablePPM = max(outage.PeakUnavailablePPM, unavailablePPM)
 			outage.RepairPercent += repairPercent
+			outage.currentHourPPM += unavailablePPM * s.options.Step.Hours()
+			outage.WorstHourUnavailablePPM = max(outage.WorstHourUnavailablePPM, outage.currentHourPPM)
+			if s.now%time.Hour == 0 {
+				outage.currentHourPPM = 0
+			}
 			if unavailablePPM > recoveredPPM {
 				outage.RecoverySeconds = elapsed.Seconds()
 			}
@@ -125,20 +130,27 @@ func (s *simulation) recordHour() {
 	r.readRate += hour.readRate
 	hour.StableStorageShare, hour.ReportedStableStorageShare = stats.DivideOrZero(stableBytes, countedBytes), stats.DivideOrZero(reportedStableBytes, countedBytes)
 	hour.countedCopies, hour.volumeCount = countedBytes/float64(s.options.VolumeBytes), float64(volumeCount)
-	belowFloorCount := 0
 	for _, current := range s.shards {
-		for _, id := range current.repairQueue {
-			if int(current.counters[id].reachableCount) < current.settings.Floor {
-				belowFloorCount++
+		for _, counters := range current.counters {
+			if int(counters.reachableCount) < current.settings.Floor {
+				hour.belowFloorCount++
+			}
+			if counters.reachableCount < policy.RequiredGroupCount {
+				hour.belowThreeCount++
 			}
 		}
 		hour.countedCopies -= float64(len(current.transfers))
 	}
-	hour.BelowFloorPercent = 100 * stats.DivideOrZero(belowFloorCount, volumeCount)
-	r.hours = append(r.hours, hour)
+	hour.BelowFloorPercent = 100 * stats.DivideOrZero(hour.belowFloorCount, int64(volumeCount))
 	if s.now%day == 0 || s.now == s.end {
 		s.runShards((*shard).auditCopyCounts)
+		hour.copyHistogram = s.sampleCopyCounts()
 	}
+	r.hours = append(r.hours, hour)
+}
+
+func (s *simulation) countFilesPerVolume() int64 {
+	return max(s.options.VolumeBytes/archive.MeanFileSize, 1)
 }
 
 // auditCopyCounts recounts every volume's copies. Those of rejoining holders do not count until they are reconciled.
@@ -168,7 +180,7 @@ func (s *simulation) buildReport() *Report {
 		Outages:          r.outages, Hours: r.hours,
 	}
 	report.CopiesWrittenPerFile = stats.DivideOrZero(report.WrittenBytes, report.StoredBytes)
-	filesPerVolume := max(s.options.VolumeBytes/archive.MeanFileSize, 1)
+	filesPerVolume := s.countFilesPerVolume()
 	for _, current := range s.shards {
 		refusedCount += current.refusedCount
 		report.MaxCountedCopies = max(report.MaxCountedCopies, current.maxCountedCopies)
@@ -185,20 +197,5 @@ func (s *simulation) buildReport() *Report {
 		}
 	}
 	report.UploadsRefusedPercent = 100 * stats.DivideOrZero(refusedCount, refusedCount+volumeCount)
-	report.summarizeEvening(s.omitFill(r.hours))
 	return report
-}
-
-func (r *Report) summarizeEvening(hours []HourReport) {
-	var departureCounts, repairPercents, sampleCounts [24]float64
-	for index, hour := range hours {
-		departureCounts[hour.Hour%24] += float64(hours[max(index-1, 0)].OnlinePeers - hour.OnlinePeers)
-		repairPercents[hour.Hour%24] += hour.RepairPercent
-		sampleCounts[hour.Hour%24]++
-	}
-	r.EveningHour = slices.Index(departureCounts[:], slices.Max(departureCounts[:]))
-	for offset := range eveningHourCount {
-		hour := (r.EveningHour + offset) % 24
-		r.EveningRepairPercent += stats.DivideOrZero(repairPercents[hour], sampleCounts[hour])
-	}
 }

@@ -18,24 +18,26 @@ type transfer struct {
 // startRepairs presents the queued volumes to the policy, and starts the transfers that it returns.
 func (h *shard) startRepairs() {
 	s := h.simulation
+	step := int32(s.now / s.options.Step)
+	for _, id := range h.waitingByStep[step] {
+		if h.counters[id].dueStep == step {
+			h.queueVolume(id)
+		}
+	}
+	delete(h.waitingByStep, step)
 	h.candidates = h.candidates[:0]
-	h.repairQueue = slices.DeleteFunc(h.repairQueue, func(id int32) bool {
+	for _, id := range h.repairQueue {
 		counters := &h.counters[id]
 		if counters.reachableCount >= h.stopAt {
-			counters.isQueued = false
-			return true
-		}
-		if counters.waitSteps > 0 {
-			counters.waitSteps--
-			return false
+			counters.needsRepair, counters.isQueued = false, false
+			continue
 		}
 		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay {
 			h.candidates = append(h.candidates, policy.Volume{
 				ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders, BelowFloorSince: v.belowFloorSince,
 			})
 		}
-		return false
-	})
+	}
 	planRepairs := h.planner.PlanRepairs
 	if h.settings.Name == NameOracle {
 		planRepairs = h.planOracleRepairs
@@ -51,10 +53,12 @@ func (h *shard) startRepairs() {
 		}
 	}
 	for _, candidate := range h.candidates {
-		if candidate.WaitUntil > s.now {
-			h.counters[candidate.ID].waitSteps = uint16((candidate.WaitUntil - s.now - 1) / s.options.Step)
+		if counters := &h.counters[candidate.ID]; candidate.WaitUntil > s.now {
+			counters.isQueued, counters.dueStep = false, int32((candidate.WaitUntil-1)/s.options.Step)+1
+			h.waitingByStep[counters.dueStep] = append(h.waitingByStep[counters.dueStep], int32(candidate.ID))
 		}
 	}
+	h.repairQueue = slices.DeleteFunc(h.repairQueue, func(id int32) bool { return !h.counters[id].isQueued })
 }
 
 func (h *shard) forgetOfflineHolders(id int32) {

@@ -22,12 +22,10 @@ type Report struct {
 	LostFiles             int64   `json:"lost_files"`
 	UploadsRefusedPercent float64 `json:"uploads_refused_percent"`
 
-	EveningHour          int     `json:"evening_hour"`
-	EveningRepairPercent float64 `json:"evening_repair_percent"`
-	RepairBytes          int64   `json:"repair_bytes"`
-	WrittenBytes         int64   `json:"written_bytes"`
-	StartedRepairs       int     `json:"started_repairs"`
-	CompletedRepairs     int     `json:"completed_repairs"`
+	RepairBytes      int64 `json:"repair_bytes"`
+	WrittenBytes     int64 `json:"written_bytes"`
+	StartedRepairs   int   `json:"started_repairs"`
+	CompletedRepairs int   `json:"completed_repairs"`
 
 	CopiesWrittenPerFile float64 `json:"copies_written_per_file"`
 	MaxCountedCopies     int     `json:"max_counted_copies"`
@@ -56,21 +54,27 @@ type HourReport struct {
 	RooflineBytesPerSecond     float64 `json:"roofline_bytes_per_s,omitempty"`
 	LateReadPPM                float64 `json:"late_read_ppm,omitempty"`
 
-	totals                     totals
-	readRate, stableReadRate   float64
-	countedCopies, volumeCount float64
+	totals                           totals
+	readRate, stableReadRate         float64
+	countedCopies, volumeCount       float64
+	belowFloorCount, belowThreeCount int64
+	// copyHistogram is sampled in the last hour of each day, and of the run.
+	copyHistogram copyHistogram
 }
 
 // OutageReport describes the duration of one injected outage.
 type OutageReport struct {
-	StartDay           float64 `json:"start_day"`
-	PeerCount          int     `json:"peer_count"`
-	UnavailablePPM     float64 `json:"unavailable_ppm"`
-	PeakUnavailablePPM float64 `json:"peak_unavailable_ppm"`
-	RepairPercent      float64 `json:"repair_percent"`
+	StartDay                float64 `json:"start_day"`
+	PeerCount               int     `json:"peer_count"`
+	UnavailablePPM          float64 `json:"unavailable_ppm"`
+	PeakUnavailablePPM      float64 `json:"peak_unavailable_ppm"`
+	WorstHourUnavailablePPM float64 `json:"worst_hour_unavailable_ppm"`
+	RepairPercent           float64 `json:"repair_percent"`
 	// RecoverySeconds is the time from the outage's start until at most 100 ppm of files stay unreachable. It equals
 	// the outage's length if only the peers' return achieves that.
 	RecoverySeconds float64 `json:"recovery_s"`
+
+	currentHourPPM float64
 }
 
 // WriteSummary writes the report without its hours.
@@ -92,6 +96,9 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	}
 	fmt.Fprintf(&text, "Copies       %.2f written per file, %.2f counted on average, %d at most; %d files over the limit\n",
 		r.CopiesWrittenPerFile, r.MeanCountedCopies, r.MaxCountedCopies, r.OverLimitFiles)
+	fmt.Fprintf(&text, "Durability   in the last quarter, %.2f copies exist; %.3f%% of files have at most %d; losing %.0f%% of the peers would destroy %.0f ppm\n",
+		r.LastQuarter.MeanExistingCopies, 100*r.LastQuarter.LowCopyShare, maxLowCopyCount, 100*massDepartureShare, r.LastQuarter.ExpectedLossPPM)
+	fmt.Fprintf(&text, "Waiting      %.2f%% of file-time below floor, %.2f%% below three reachable copies\n", 100*r.BelowFloorShare, 100*r.BelowThreeShare)
 	fmt.Fprintf(&text, "Stable 5%%    %.1f%% of bytes, %.1f%% of reads\n", 100*r.StablePeerStorageShare, 100*r.StablePeerReadShare)
 	fmt.Fprintf(&text, "Limits       %d peers over quota; %.2f%% of reads beyond an uplink\n", r.PeersOverQuota, 100*r.ExcessReadShare)
 	for _, outage := range r.Outages {

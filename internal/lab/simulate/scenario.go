@@ -22,6 +22,8 @@ type Scenario struct {
 	// An outage of OutageHours starts at each of OutageDays, which are days since the trace's start.
 	OutageDays  []float64
 	OutageHours float64
+	// DepartureShare is the fraction of peers that leave permanently within the hour that starts at DepartureDay.
+	DepartureShare, DepartureDay float64
 	// StripLabels is the fraction of peers that declare nothing. CorruptLabels is the fraction that declare the labels
 	// of a random other peer.
 	StripLabels, CorruptLabels float64
@@ -36,6 +38,10 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("outage days are %v; an outage needs both its days and an ISP or time zone", s.OutageDays)
 	case !(s.OutageHours > 0 && s.OutageHours <= 10_000):
 		return fmt.Errorf("outage hours is %v; expected more than 0 and at most 10000", s.OutageHours)
+	case !(s.DepartureShare >= 0 && s.DepartureShare <= 1):
+		return fmt.Errorf("departure share is %v; expected 0 to 1", s.DepartureShare)
+	case (s.DepartureShare > 0) != (s.DepartureDay != 0):
+		return fmt.Errorf("departure share is %v and departure day is %v; a mass departure needs both", s.DepartureShare, s.DepartureDay)
 	case !(s.StripLabels >= 0 && s.CorruptLabels >= 0 && s.StripLabels+s.CorruptLabels <= 1):
 		return fmt.Errorf("strip labels is %v and corrupt labels is %v; expected fractions whose sum is at most 1", s.StripLabels, s.CorruptLabels)
 	}
@@ -51,6 +57,9 @@ func (s *Scenario) apply(source *trace.Trace, seed uint64) (*trace.Trace, int, e
 			return nil, 0, fmt.Errorf("outage day is %v; expected 0 to the trace's %.2f days", startDay, source.Duration.Hours()/24)
 		}
 	}
+	if !(s.DepartureDay >= 0 && s.DepartureDay < source.Duration.Hours()/24) {
+		return nil, 0, fmt.Errorf("departure day is %v; expected 0 to the trace's %.2f days", s.DepartureDay, source.Duration.Hours()/24)
+	}
 	isSelected, err := s.buildSelector(source)
 	if err != nil {
 		return nil, 0, err
@@ -64,6 +73,10 @@ func (s *Scenario) apply(source *trace.Trace, seed uint64) (*trace.Trace, int, e
 			for _, startDay := range s.OutageDays {
 				peer.RemoveInterval(convertDays(startDay), convertDays(startDay)+s.getOutageLength())
 			}
+		}
+		// A peer that joins later is not a member yet.
+		if start := convertDays(s.DepartureDay); s.DepartureShare > 0 && random.Float64() < s.DepartureShare && len(peer.Sessions) > 0 && peer.Sessions[0].Start < start {
+			peer.RemoveInterval(start+time.Duration(random.Int64N(int64(time.Hour))), source.Duration)
 		}
 		switch draw := random.Float64(); {
 		case draw < s.StripLabels:

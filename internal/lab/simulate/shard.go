@@ -11,7 +11,7 @@ import (
 // volume is one volume's record. Its counters are separate, because every arrival and departure updates them.
 type volume struct {
 	holders []policy.PeerIndex
-	// belowFloorSince is valid while the volume is in the shard's repair queue.
+	// belowFloorSince is valid while needsRepair is set.
 	belowFloorSince time.Duration
 	isTransferring  bool
 	// maxCopyCount is the largest number of copies that have existed at once.
@@ -23,9 +23,10 @@ type volumeCounters struct {
 	onlineCount, reachableCount int16
 	// onlineUplinkUnits is the sum of the online holders' uplinkUnits.
 	onlineUplinkUnits int32
-	isQueued          bool
-	// waitSteps is the number of steps for which the policy need not see the volume again.
-	waitSteps uint16
+	// needsRepair is set from startBelow reachable copies to stopAt. isQueued is set while the volume is in repairQueue.
+	needsRepair, isQueued bool
+	// dueStep is the step at which the policy must see the volume again, if no holder changes before it.
+	dueStep int32
 }
 
 type loadChange struct {
@@ -63,7 +64,7 @@ type shard struct {
 	planner    *policy.Planner
 	random     *rand.Rand
 	settings   policy.Settings
-	// A volume enters the repair queue below startBelow reachable copies, and leaves it at stopAt.
+	// The policy sees a volume from when it has fewer than startBelow reachable copies until it has stopAt.
 	startBelow, stopAt int16
 
 	volumes       []volume
@@ -73,6 +74,8 @@ type shard struct {
 	transfers     []transfer
 	rejoining     []int32
 	loadChanges   []loadChange
+	// waitingByStep lists the volumes by their dueStep. Entries for an earlier dueStep are not removed.
+	waitingByStep map[int32][]int32
 
 	unavailableCount, lowUplinkCount, refusedCount int
 	integratedUntil                                time.Duration
@@ -94,6 +97,7 @@ func newShard(s *simulation, index int) *shard {
 		planner:       policy.NewPlanner(s.population, s.options.Seed*uint64(shardCount)+uint64(index), shardCount),
 		random:        rand.New(rand.NewPCG(s.options.Seed, uint64(index))),
 		volumesByPeer: make([][]int32, len(s.peers)), overLimitVolumes: map[int32]bool{}, integratedUntil: s.start,
+		waitingByStep: map[int32][]int32{},
 	}
 }
 
@@ -176,10 +180,16 @@ func (h *shard) applySeenChange(current change) {
 
 func (h *shard) adjustReachableCount(id int32, delta int16) {
 	counters := &h.counters[id]
-	counters.waitSteps = 0
-	if counters.reachableCount += delta; counters.reachableCount < h.startBelow && !counters.isQueued {
-		counters.isQueued, h.volumes[id].belowFloorSince = true, h.simulation.now
-		h.repairQueue = append(h.repairQueue, id)
+	if counters.reachableCount += delta; counters.reachableCount < h.startBelow && !counters.needsRepair {
+		counters.needsRepair, h.volumes[id].belowFloorSince = true, h.simulation.now
+	}
+	h.queueVolume(id)
+}
+
+// queueVolume has the next planning round consider the volume, if it needs repair.
+func (h *shard) queueVolume(id int32) {
+	if counters := &h.counters[id]; counters.needsRepair && !counters.isQueued {
+		counters.isQueued, h.repairQueue = true, append(h.repairQueue, id)
 	}
 }
 

@@ -39,6 +39,7 @@ type peer struct {
 	leftAt time.Duration
 	// These are in bytes per second.
 	uplink, readRate, idleRate float64
+	budget                     trafficBudget
 	// usedBytes includes staged transfers.
 	usedBytes     int64
 	nextSession   int32
@@ -80,6 +81,9 @@ type simulation struct {
 	undetected []change
 	// trueChanges and seenChanges are those of the current step.
 	trueChanges, seenChanges []change
+
+	cappedPeers      []policy.PeerIndex
+	budgetsUpdatedAt time.Duration
 
 	router   readRouter
 	recorder recorder
@@ -136,12 +140,14 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	}
 	s.finalVolumeCount, s.events = int(volumeCount), modified.ListEvents()
 	for _, p := range modified.Peers {
-		s.population.AddPeer(convertPeer(&p))
-		state := peer{uplink: float64(max(p.UplinkBytesPerSecond, 1)), uplinkUnits: int32(min(max(p.UplinkBytesPerSecond/uplinkUnit, 1), requiredUplinkUnits))}
+		if index := s.population.AddPeer(convertPeer(&p)); p.MonthlyTrafficBytes > 0 {
+			s.cappedPeers = append(s.cappedPeers, index)
+		}
+		state := peer{uplink: float64(max(p.UplinkBytesPerSecond, 1)), budget: trafficBudget{sustainedRate: float64(computeSustainedRate(p.MonthlyTrafficBytes))}}
 		if count := len(p.Sessions); count > 0 && p.Sessions[count-1].End+minPermanentAbsence <= source.Duration {
 			state.leftAt = p.Sessions[count-1].End
 		}
-		state.idleRate = state.uplink
+		state.idleRate, state.uplinkUnits = state.uplink, computeUplinkUnits(state.uplink)
 		s.peers = append(s.peers, state)
 	}
 	s.router = readRouter{weights: make([]float64, len(s.peers)), demands: make([]float64, len(s.peers))}
@@ -157,10 +163,17 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 }
 
 func convertPeer(p *trace.Peer) policy.PeerSpec {
-	return policy.PeerSpec{TimeZoneMinutes: p.TimeZoneMinutes, HasTimeZone: p.HasTimeZone, Network: p.ISP, CapacityBytes: p.CapacityBytes}
+	return policy.PeerSpec{
+		TimeZoneMinutes: p.TimeZoneMinutes, HasTimeZone: p.HasTimeZone, Network: p.ISP, CapacityBytes: p.CapacityBytes,
+		UplinkBytesPerSecond: computeSustainedRate(p.MonthlyTrafficBytes),
+	}
 }
 
-// reportUplinks gives the policy the measurement of each online peer that has none yet. Peers declare no uplink limit.
+func computeUplinkUnits(uplink float64) int32 {
+	return int32(min(max(uplink/uplinkUnit, 1), requiredUplinkUnits))
+}
+
+// reportUplinks gives the policy the measurement of each online peer that has none yet.
 func (s *simulation) reportUplinks() {
 	for index := range s.peers {
 		if p := &s.peers[index]; p.isOnline && !p.hasMeasuredUplink {
@@ -201,6 +214,7 @@ func (s *simulation) runStep() {
 	}
 	s.runShards((*shard).runStep)
 	s.mergeLoads()
+	s.updateBudgets()
 	s.recordStep()
 	if s.now%time.Hour == 0 {
 		s.markStablePeers()
@@ -281,20 +295,26 @@ func (s *simulation) countDueVolumes() int {
 	return int(math.Round(share * float64(s.finalVolumeCount)))
 }
 
-// mergeLoads applies the shards' writes and removals to the disks. A peer that is nearly full stops accepting.
+// mergeLoads applies the shards' writes and removals to the disks.
 func (s *simulation) mergeLoads() {
 	volumeBytes := s.options.VolumeBytes
 	for _, current := range s.shards {
 		for _, load := range current.loadChanges {
 			p, capacity := &s.peers[load.peer], s.trace.Peers[load.peer].CapacityBytes
 			p.usedBytes += int64(load.volumeCount) * volumeBytes
-			if capacity > 0 {
-				p.exceededQuota = p.exceededQuota || p.usedBytes > capacity
-				s.population.SetAccepting(load.peer, p.usedBytes+min(reserveVolumes*volumeBytes, max(capacity/4, volumeBytes)) <= capacity)
-			}
+			p.budget.spentBytes += float64(int64(max(load.volumeCount, 0)) * volumeBytes)
+			p.exceededQuota = p.exceededQuota || capacity > 0 && p.usedBytes > capacity
+			s.updateAccepting(load.peer)
 		}
 		current.loadChanges = current.loadChanges[:0]
 	}
+}
+
+// updateAccepting tells the policy that a peer accepts new data, unless its disk or its traffic budget is nearly used up.
+func (s *simulation) updateAccepting(index policy.PeerIndex) {
+	p, capacity, volumeBytes := &s.peers[index], s.trace.Peers[index].CapacityBytes, s.options.VolumeBytes
+	hasCapacity := capacity <= 0 || p.usedBytes+min(reserveVolumes*volumeBytes, max(capacity/4, volumeBytes)) <= capacity
+	s.population.SetAccepting(index, hasCapacity && !p.budget.isReadOnly)
 }
 
 // advanceTransfers runs the transfers until the next step. Those from one source share what reads leave of its uplink.
@@ -313,6 +333,7 @@ func (s *simulation) advanceTransfers() {
 		end := min(s.now+s.options.Step, source.onlineUntil, s.peers[t.plan.Destination].onlineUntil)
 		sentBytes := min(rate*max(end-s.now, 0).Seconds(), t.remainingBytes)
 		t.remainingBytes -= sentBytes
+		source.budget.spentBytes += sentBytes
 		owner.totals.repairBytes += sentBytes
 	})
 	visitTransfers(func(_ *shard, t *transfer) { s.peers[t.source].outgoingCount = 0 })

@@ -36,7 +36,7 @@ func (g *generator) drawActivity(kind peerKind, zoneHours float64) []interval {
 		return g.drawAlternatingActivity(7*hoursPerDay, 0.2)
 	case irregularPeer:
 		sessionHours := g.drawLogNormal(6.2, 0.35)
-		return g.drawAlternatingActivity(sessionHours, sessionHours*g.drawLogNormal(0.4, 0.4))
+		return g.drawAlternatingActivity(sessionHours, (1-g.options.IrregularAbsenceReduction)*sessionHours*g.drawLogNormal(0.4, 0.4))
 	}
 	return g.drawHabitualActivity(zoneHours)
 }

@@ -57,7 +57,7 @@ func parseTrace(directory string, peersInput, sessionsInput io.Reader, seed uint
 }
 
 func (t *Trace) parsePeers(path string, input io.Reader, seed uint64) (indexByID map[string]int, err error) {
-	rows, err := newTable(path, input, []string{"peer_id"}, []string{"time_zone", "isp", "capacity_gb", "uplink_mbit_s"})
+	rows, err := newTable(path, input, []string{"peer_id"}, []string{"time_zone", "isp", "capacity_gb", "uplink_mbit_s", "monthly_traffic_gb"})
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +81,9 @@ func (t *Trace) parsePeers(path string, input io.Reader, seed uint64) (indexByID
 		}
 		if rows.getText("uplink_mbit_s") != "" {
 			peer.UplinkBytesPerSecond = int64(math.Round(bytesPerMegabit * rows.parseNumber("uplink_mbit_s", 1e-3, 1e6)))
+		}
+		if rows.getText("monthly_traffic_gb") != "" {
+			peer.MonthlyTrafficBytes = int64(math.Round(bytesPerGB * rows.parseNumber("monthly_traffic_gb", 1, 1e6)))
 		}
 		indexByID[peer.ID] = len(t.Peers)
 		t.Peers = append(t.Peers, peer)
@@ -158,12 +161,16 @@ func writeFile(path string, writeRows func(*csv.Writer)) error {
 }
 
 func (t *Trace) writePeers(writer *csv.Writer) {
-	_ = writer.Write([]string{"peer_id", "time_zone", "isp", "capacity_gb", "uplink_mbit_s"})
+	_ = writer.Write([]string{"peer_id", "time_zone", "isp", "capacity_gb", "uplink_mbit_s", "monthly_traffic_gb"})
 	for _, peer := range t.Peers {
+		monthlyTraffic := ""
+		if peer.MonthlyTrafficBytes > 0 {
+			monthlyTraffic = formatNumber(float64(peer.MonthlyTrafficBytes) / bytesPerGB)
+		}
 		_ = writer.Write([]string{
 			peer.ID, peer.FormatTimeZone(), peer.ISP,
 			formatNumber(float64(peer.CapacityBytes) / bytesPerGB),
-			formatNumber(float64(peer.UplinkBytesPerSecond) / bytesPerMegabit),
+			formatNumber(float64(peer.UplinkBytesPerSecond) / bytesPerMegabit), monthlyTraffic,
 		})
 	}
 }

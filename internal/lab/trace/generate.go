@@ -17,6 +17,13 @@ const (
 	meanMembershipHours = 300 * hoursPerDay
 	meanWipeHours       = 600 * hoursPerDay
 
+	// membershipBurnInHours of turnover give the initial members the tenures of a steady state.
+	membershipBurnInHours              = 100 * meanMembershipHours
+	minLifetimeShape, maxLifetimeShape = 0.3, 3
+
+	minMonthlyTrafficGB, maxMonthlyTrafficGB = 200, 1000
+	quietStartHour, quietEndHour             = 18, 23
+
 	networksPerZone        = 6
 	meanHoursBetweenOutage = 30 * hoursPerDay
 	medianOutageHours      = 1.5
@@ -26,9 +33,12 @@ const (
 	publicHolidayAwayShare         = 0.15
 	meanHoursBetweenVacations      = 150 * hoursPerDay
 	medianVacationHours            = 4 * hoursPerDay
+)
 
-	missingLabelShare = 0.04
-	wrongLabelShare   = 0.02
+// Each label of a generated trace is missing or wrong for these shares of the peers.
+const (
+	MissingLabelShare = 0.04
+	WrongLabelShare   = 0.02
 )
 
 var (
@@ -53,6 +63,14 @@ type GenerateOptions struct {
 	// starts on HabitChangeDay.
 	HabitChangeShare float64
 	HabitChangeDay   int
+	// AbsenceReduction is the fraction by which each routine absence is shortened. IrregularAbsenceReduction applies in
+	// addition to the peers without a daily habit.
+	AbsenceReduction, IrregularAbsenceReduction float64
+	// LifetimeShape, unless 0, is the shape of Weibull-distributed memberships. Below 1, newcomers leave sooner than others.
+	LifetimeShape float64
+	// CappedShare is the fraction of peers with a monthly traffic cap, and QuietHoursShare of those with quiet hours. The
+	// smaller set is a subset of the larger one.
+	CappedShare, QuietHoursShare float64
 }
 
 // Validate returns an error that names the first option that is out of range.
@@ -65,13 +83,21 @@ func (o GenerateOptions) Validate() error {
 		return fmt.Errorf("peers is %d; expected 1 to %d for %d days", o.PeerCount, maxPeerDays/o.Days, o.Days)
 	case o.Uplinks != "" && o.Uplinks != UplinksTiered && o.Uplinks != UplinksSlow:
 		return fmt.Errorf("uplinks is %q; expected %q or %q", o.Uplinks, UplinksTiered, UplinksSlow)
-	case !(o.HabitChangeShare >= 0 && o.HabitChangeShare <= 1):
+	case !isFraction(o.HabitChangeShare):
 		return fmt.Errorf("habit change share is %v; expected 0 to 1", o.HabitChangeShare)
 	case o.HabitChangeShare > 0 && (o.HabitChangeDay < 0 || o.HabitChangeDay >= o.Days):
 		return fmt.Errorf("habit change day is %d; expected 0 to %d", o.HabitChangeDay, o.Days-1)
+	case !isFraction(o.AbsenceReduction) || !isFraction(o.IrregularAbsenceReduction):
+		return fmt.Errorf("absence reduction is %v and irregular absence reduction is %v; expected 0 to 1", o.AbsenceReduction, o.IrregularAbsenceReduction)
+	case o.LifetimeShape != 0 && !(o.LifetimeShape >= minLifetimeShape && o.LifetimeShape <= maxLifetimeShape):
+		return fmt.Errorf("lifetime shape is %v; expected %v to %v", o.LifetimeShape, minLifetimeShape, maxLifetimeShape)
+	case !isFraction(o.CappedShare) || !isFraction(o.QuietHoursShare):
+		return fmt.Errorf("capped share is %v and quiet hours share is %v; expected 0 to 1", o.CappedShare, o.QuietHoursShare)
 	}
 	return nil
 }
+
+func isFraction(value float64) bool { return value >= 0 && value <= 1 }
 
 // Generate returns a synthetic trace of the archive's churn that starts on a Monday at 00:00 UTC.
 // Equal options give equal traces. The trace has no peers if PeerCount or Days is below 1.
@@ -92,7 +118,7 @@ func Generate(options GenerateOptions) *Trace {
 	// joinHours is a queue. Each member that leaves before the end appends its replacement.
 	joinHours := slices.Repeat([]float64{0}, max(options.PeerCount, 0))
 	for index := 0; index < len(joinHours); index++ {
-		membership := interval{joinHours[index], joinHours[index] + meanMembershipHours*g.random.ExpFloat64()}
+		membership := interval{joinHours[index], joinHours[index] + g.drawMembershipHours(index < options.PeerCount)}
 		if membership.end < g.endHour {
 			joinHours = append(joinHours, membership.end)
 		}
@@ -147,21 +173,53 @@ func (g *generator) generatePeer(id string, membership interval) Peer {
 			}
 		}
 	}
-	peer.Sessions = subtractSessions(convertIntervals(activity), convertIntervals(absences))
+	absences = append(absences, g.drawLimits(&peer, float64(zoneMinutes[zone])/60)...)
+	peer.Sessions = subtractSessions(shortenAbsences(convertIntervals(activity), g.options.AbsenceReduction), convertIntervals(absences))
 	g.markWipes(peer.Sessions)
 	return peer
 }
 
+// drawMembershipHours returns the time until a member leaves. An initial member joined before the trace's start.
+func (g *generator) drawMembershipHours(isInitial bool) float64 {
+	shape := g.options.LifetimeShape
+	if shape == 0 {
+		return meanMembershipHours * g.random.ExpFloat64()
+	}
+	hours := 0.0
+	if isInitial {
+		hours = -membershipBurnInHours
+	}
+	for hours <= 0 {
+		hours += meanMembershipHours / math.Gamma(1+1/shape) * math.Pow(g.random.ExpFloat64(), 1/shape)
+	}
+	return hours
+}
+
+// drawLimits sets the peer's traffic cap, and returns its quiet periods.
+func (g *generator) drawLimits(peer *Peer, zoneHours float64) (quietPeriods []interval) {
+	if g.options.CappedShare == 0 && g.options.QuietHoursShare == 0 {
+		return nil
+	}
+	draw := g.random.Float64()
+	if draw < g.options.CappedShare {
+		peer.MonthlyTrafficBytes = (minMonthlyTrafficGB + g.random.Int64N(maxMonthlyTrafficGB-minMonthlyTrafficGB+1)) * bytesPerGB
+	}
+	for midnight := -hoursPerDay - zoneHours; draw < g.options.QuietHoursShare && midnight < g.endHour; midnight += hoursPerDay {
+		quietPeriods = append(quietPeriods, interval{midnight + quietStartHour, midnight + quietEndHour})
+	}
+	return quietPeriods
+}
+
 // declareLabels sets the labels that the volunteer declares. Each may be missing or drawn independently of the truth.
 func (g *generator) declareLabels(peer *Peer, zone, network int) {
-	if draw := g.random.Float64(); draw >= missingLabelShare {
+	if draw := g.random.Float64(); draw >= MissingLabelShare {
 		peer.TimeZoneMinutes, peer.HasTimeZone = zoneMinutes[zone], true
-		if draw < missingLabelShare+wrongLabelShare {
+		if draw < MissingLabelShare+WrongLabelShare {
 			peer.TimeZoneMinutes = zoneMinutes[(zone+1+g.random.IntN(len(zoneMinutes)-1))%len(zoneMinutes)]
 		}
 	}
-	if draw := g.random.Float64(); draw >= missingLabelShare {
-		if draw < missingLabelShare+wrongLabelShare {
+	if draw := g.random.Float64(); draw >= MissingLabelShare {
+		if draw < MissingLabelShare+WrongLabelShare {
 			network = (network + 1 + g.random.IntN(networksPerZone-1)) % networksPerZone
 		}
 		peer.ISP = formatGeneratedISP(zone, network)

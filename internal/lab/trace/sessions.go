@@ -44,6 +44,14 @@ func subtractSessions(sessions, absences []Session) (result []Session) {
 	return result
 }
 
+// shortenAbsences starts each session earlier, in place, by a fraction of the absence before it.
+func shortenAbsences(sessions []Session, fraction float64) []Session {
+	for index := 1; index < len(sessions); index++ {
+		sessions[index].Start -= time.Duration(fraction * float64(sessions[index].Start-sessions[index-1].End)).Round(time.Second)
+	}
+	return normalizeSessions(sessions)
+}
+
 // rotateSessions delays sessions by shift, repeats them every period, and returns the part within [0, duration).
 func rotateSessions(sessions []Session, shift, period, duration time.Duration) []Session {
 	rotated := make([]Session, 0, len(sessions)+1)

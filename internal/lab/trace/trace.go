@@ -29,7 +29,9 @@ type Peer struct {
 	ISP                  string
 	CapacityBytes        int64
 	UplinkBytesPerSecond int64
-	Sessions             []Session
+	// MonthlyTrafficBytes is the volunteer's traffic cap, or 0.
+	MonthlyTrafficBytes int64
+	Sessions            []Session
 }
 
 // Session is the online interval [Start, End), measured from the trace's start.
