@@ -103,7 +103,7 @@ func (p *Population) learnFromOutage(o outage) {
 	case isZone:
 		p.assignZone(evidences, zone, zones)
 	case isTooLarge:
-		p.assignZone(evidences, p.labels.addLearnedZone(), zones)
+		p.assignZone(evidences, p.labels.internZone(o.formatName()), zones)
 	case networkFailure.getShareOf(total) >= minNamingShare:
 		p.assignNetwork(evidences, network, networks, true)
 	default:
@@ -111,7 +111,7 @@ func (p *Population) learnFromOutage(o outage) {
 		network, networkFailure = findLargestFailure(suspects, dominantShare)
 		isConfirmed := networkFailure.getShareOf(total) >= minNamingShare
 		if !isConfirmed {
-			network = p.labels.addLearnedNetwork()
+			network = p.labels.internNetwork(learnedNetworkPrefix + o.formatName())
 		}
 		p.assignNetwork(evidences, network, networks, isConfirmed)
 	}

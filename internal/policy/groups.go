@@ -13,14 +13,14 @@ const (
 	// minLearnedGroupCount is the number of groups below which learning combines none. It is one more than uploads
 	// need, so that they continue while one group is offline.
 	minLearnedGroupCount = RequiredGroupCount + 1
-	// evidenceLifetime is the time after which a learned label lapses, unless another outage confirms it. It equals
-	// the retention of the stored history, so a restarted coordinator learns the same labels.
-	evidenceLifetime = 56 * day
+	// evidenceLifetime is the time after which a learned label lapses, unless another outage confirms it. It covers
+	// an outage that recurs once a year.
+	evidenceLifetime = 400 * day
 
 	// Prefixes keep the names of declared, undeclared and learned networks distinct.
 	declaredNetworkPrefix = "/"
 	ownNetworkPrefix      = "#"
-	learnedNetworkPrefix  = "~outage-"
+	learnedNetworkPrefix  = "~"
 	declaredZonePrefix    = "UTC"
 )
 
@@ -128,12 +128,9 @@ func (t *labelTable) internNetwork(name string) int32 {
 	return internName(name, t.networkByName, &t.networkNames)
 }
 
-func (t *labelTable) addLearnedZone() int32 {
-	return t.internZone(fmt.Sprint("outage-", len(t.zoneNames)))
-}
-
-func (t *labelTable) addLearnedNetwork() int32 {
-	return t.internNetwork(fmt.Sprint(learnedNetworkPrefix, len(t.networkNames)))
+// formatName returns the outage's start and length, which identify it in every Population.
+func (o outage) formatName() string {
+	return fmt.Sprintf("outage-%s-%dm", time.Unix(0, 0).UTC().Add(o.start.first).Format("20060102T1504"), (o.end.first-o.start.first)/time.Minute)
 }
 
 func (t *labelTable) isDeclaredZone(zone int32) bool {
@@ -163,9 +160,9 @@ func (t *labelTable) formatGroupName(factors Factors) string {
 // learnGroups recomputes every peer's factors from its declaration, the outages and its daily pattern. It runs once a
 // day and after each outage. If the result has too few groups, the declarations apply instead.
 func (p *Population) learnGroups() {
+	p.hasStaleFactors = false
 	for index := range p.peers {
-		labels := &p.peers[index].labels
-		for _, learned := range [...]*learnedLabel{&labels.learnedZone, &labels.learnedNetwork, &labels.excludedZone, &labels.suspectedNetwork} {
+		for _, learned := range p.peers[index].labels.listLearned() {
 			if p.now-learned.time > evidenceLifetime {
 				*learned = noLearnedLabel
 			}

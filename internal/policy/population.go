@@ -32,6 +32,9 @@ type Population struct {
 	calibration calibration
 	weekend     weekend
 
+	// hasStaleFactors is set from a change by SetLearnedLabels until the next learnGroups.
+	hasStaleFactors bool
+
 	// candidates lists the online peers that accept new data.
 	candidates                                         []PeerIndex
 	candidateGroups, candidateZones, candidateNetworks distinctCounter
@@ -183,7 +186,7 @@ func (p *Population) Advance(now time.Duration) {
 			p.learnWeekend()
 		}
 	}
-	if now/day != previous/day {
+	if now/day != previous/day || p.hasStaleFactors {
 		p.learnGroups()
 	}
 }

@@ -22,7 +22,7 @@ const (
 	ModelSaveInterval = 6 * time.Hour
 	// modelVersion must increase when the policy derives other values from the same history.
 	// TestModelVersionMatchesThePolicy detects such a change.
-	modelVersion = 2
+	modelVersion = 3
 )
 
 // History is the root group's record of the peers.
@@ -46,9 +46,10 @@ type savedModel struct {
 
 // modelOrigin is everything but the observations that a model depends on.
 type modelOrigin struct {
-	version, epoch uint32
-	historyVersion uint64
-	settings       policy.Settings
+	version, epoch   uint32
+	historyVersion   uint64
+	departureTimeout time.Duration
+	policyName       string
 }
 
 // SaveModel brings the model file up to date, if it is ModelSaveInterval behind the history.
@@ -59,14 +60,16 @@ func (h History) SaveModel() error {
 
 // replayObservations returns a roster that has only a table, as of the last observation.
 func (h History) replayObservations() (*Roster, error) {
-	origin := modelOrigin{modelVersion, h.Root.Directory.Epoch, h.Root.Meta.HistoryVersion, ConvertSettings(h.Root.Directory.Settings)}
+	settings := ConvertSettings(h.Root.Directory.Settings)
+	origin := modelOrigin{modelVersion, h.Root.Directory.Epoch, h.Root.Meta.HistoryVersion, settings.DepartureTimeout, settings.Name}
 	model, err := h.readModel(origin)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			h.Logger.Info("replaying all uptime history", "path", h.ModelPath, "reason", err)
 		}
-		model = &savedModel{origin: origin, population: policy.NewPopulation(origin.settings)}
+		model = &savedModel{origin: origin, population: policy.NewPopulation(settings)}
 	}
+	model.population.SetRedundancy(settings.Target, settings.Spare, settings.Floor)
 	r := &Roster{table: Table{Population: model.population, Now: model.now, indexes: map[uint64]policy.PeerIndex{}}}
 	for _, peerID := range model.peerIDs {
 		r.addRow(peerID, policy.PeerIndex(len(r.table.Peers)))
@@ -87,6 +90,7 @@ func (h History) replayObservations() (*Roster, error) {
 		r.observeAll(observation.UnknownPeerIds, policy.Unknown)
 		r.observeAll(observation.OfflinePeerIds, policy.Offline)
 		r.observeAll(observation.OnlinePeerIds, policy.Online)
+		r.table.restoreLearnedLabels(observation)
 	})
 	if err != nil {
 		return nil, err

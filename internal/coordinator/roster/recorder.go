@@ -31,7 +31,7 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 		peer.State = policy.StateUnknown
 		unobserved[peerID] = peer
 	}
-	if err := recorder.record(lastObservation, unobserved); err != nil {
+	if err := recorder.record(lastObservation, unobserved, nil); err != nil {
 		return err
 	}
 	// The history is stored in time order, and the previous leader's clock may have been ahead of this one.
@@ -40,16 +40,17 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 	for nextCheckpoint := time.Duration(0); ; {
 		var now time.Duration
 		var peers map[uint64]Peer
+		var labels labelsByPeer
 		r.Read(func(table *Table) {
 			if now = table.Now; now >= nextCheckpoint {
-				nextCheckpoint = now + checkpointInterval
+				nextCheckpoint, labels = now+checkpointInterval, table.listLearnedLabels()
 				for _, peer := range table.Peers {
 					changes.Put(peer.ID, peer)
 				}
 			}
 			peers = changes.Take()
 		})
-		if err := recorder.record(now+clockOffset, peers); err != nil {
+		if err := recorder.record(now+clockOffset, peers, labels); err != nil {
 			return err
 		}
 		if !syncutil.Sleep(ctx, max(minRecordInterval, r.ConvertToRealTime(recordInterval, maxRecordInterval))) {
@@ -64,8 +65,9 @@ type recorder struct {
 	specs map[uint64]*wire.PeerSpec
 }
 
-// record commits the states of peers. It commits an empty observation too, which extends the observed time.
-func (r *recorder) record(now time.Duration, peers map[uint64]Peer) error {
+// record commits the states of peers, and their labels unless those are nil.
+// It commits an empty observation too, which extends the observed time.
+func (r *recorder) record(now time.Duration, peers map[uint64]Peer, labels labelsByPeer) error {
 	observation, peerCount := &wire.Observation{PolicyMs: now.Milliseconds()}, 0
 	for _, peer := range peers {
 		if peer.Spec != r.specs[peer.ID] {
@@ -81,11 +83,11 @@ func (r *recorder) record(now time.Duration, peers map[uint64]Peer) error {
 			observation.OfflinePeerIds = append(observation.OfflinePeerIds, peer.ID)
 		}
 		if peerCount++; peerCount%maxPeersPerObservation == 0 {
-			if err := r.commit(observation); err != nil {
+			if err := r.commit(labels.addToObservation(observation)); err != nil {
 				return err
 			}
 			observation = &wire.Observation{PolicyMs: now.Milliseconds()}
 		}
 	}
-	return r.commit(observation)
+	return r.commit(labels.addToObservation(observation))
 }

@@ -1232,8 +1232,11 @@ type Observation struct {
 	OnlinePeerIds  []uint64      `protobuf:"fixed64,3,rep,packed,name=online_peer_ids,json=onlinePeerIds,proto3" json:"online_peer_ids,omitempty"`
 	OfflinePeerIds []uint64      `protobuf:"fixed64,4,rep,packed,name=offline_peer_ids,json=offlinePeerIds,proto3" json:"offline_peer_ids,omitempty"`
 	UnknownPeerIds []uint64      `protobuf:"fixed64,5,rep,packed,name=unknown_peer_ids,json=unknownPeerIds,proto3" json:"unknown_peer_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in the daily observation of every peer. learned_labels then has all labels of the listed peers.
+	HasLearnedLabels bool            `protobuf:"varint,170,opt,name=has_learned_labels,json=hasLearnedLabels,proto3" json:"has_learned_labels,omitempty"`
+	LearnedLabels    []*LearnedLabel `protobuf:"bytes,171,rep,name=learned_labels,json=learnedLabels,proto3" json:"learned_labels,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Observation) Reset() {
@@ -1301,6 +1304,89 @@ func (x *Observation) GetUnknownPeerIds() []uint64 {
 	return nil
 }
 
+func (x *Observation) GetHasLearnedLabels() bool {
+	if x != nil {
+		return x.HasLearnedLabels
+	}
+	return false
+}
+
+func (x *Observation) GetLearnedLabels() []*LearnedLabel {
+	if x != nil {
+		return x.LearnedLabels
+	}
+	return nil
+}
+
+// LearnedLabel is a policy.LearnedLabel, and the peers that have it.
+type LearnedLabel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	PolicyMs      int64                  `protobuf:"varint,3,opt,name=policy_ms,json=policyMs,proto3" json:"policy_ms,omitempty"`
+	PeerIds       []uint64               `protobuf:"fixed64,4,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LearnedLabel) Reset() {
+	*x = LearnedLabel{}
+	mi := &file_wire_directory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LearnedLabel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LearnedLabel) ProtoMessage() {}
+
+func (x *LearnedLabel) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LearnedLabel.ProtoReflect.Descriptor instead.
+func (*LearnedLabel) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LearnedLabel) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *LearnedLabel) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LearnedLabel) GetPolicyMs() int64 {
+	if x != nil {
+		return x.PolicyMs
+	}
+	return 0
+}
+
+func (x *LearnedLabel) GetPeerIds() []uint64 {
+	if x != nil {
+		return x.PeerIds
+	}
+	return nil
+}
+
 type PeerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
@@ -1311,7 +1397,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1409,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1422,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -1365,7 +1451,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1463,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1476,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -1533,13 +1619,20 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06_spareB\b\n" +
 	"\x06_floor\"9\n" +
 	"\x0eProgramVersion\x12'\n" +
-	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\"\xd7\x01\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\"\xcb\x02\n" +
 	"\vObservation\x12\x1b\n" +
 	"\tpolicy_ms\x18\x01 \x01(\x03R\bpolicyMs\x12/\n" +
 	"\x05peers\x18\x02 \x03(\v2\x19.holdfast.wire.PeerRecordR\x05peers\x12&\n" +
 	"\x0fonline_peer_ids\x18\x03 \x03(\x06R\ronlinePeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x04 \x03(\x06R\x0eofflinePeerIds\x12(\n" +
-	"\x10unknown_peer_ids\x18\x05 \x03(\x06R\x0eunknownPeerIds\"R\n" +
+	"\x10unknown_peer_ids\x18\x05 \x03(\x06R\x0eunknownPeerIds\x12-\n" +
+	"\x12has_learned_labels\x18\xaa\x01 \x01(\bR\x10hasLearnedLabels\x12C\n" +
+	"\x0elearned_labels\x18\xab\x01 \x03(\v2\x1b.holdfast.wire.LearnedLabelR\rlearnedLabels\"n\n" +
+	"\fLearnedLabel\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tpolicy_ms\x18\x03 \x01(\x03R\bpolicyMs\x12\x19\n" +
+	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\"R\n" +
 	"\n" +
 	"PeerRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12+\n" +
@@ -1561,7 +1654,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1578,25 +1671,26 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Redundancy)(nil),             // 12: holdfast.wire.Redundancy
 	(*ProgramVersion)(nil),         // 13: holdfast.wire.ProgramVersion
 	(*Observation)(nil),            // 14: holdfast.wire.Observation
-	(*PeerRecord)(nil),             // 15: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 16: holdfast.wire.ImportHistoryRequest
-	nil,                            // 17: holdfast.wire.Directory.PeerReadmissionCountsEntry
-	nil,                            // 18: holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	nil,                            // 19: holdfast.wire.Directory.RegistrationIdsEntry
-	nil,                            // 20: holdfast.wire.Directory.BucketRetentionMsEntry
-	(*PeerSpec)(nil),               // 21: holdfast.wire.PeerSpec
+	(*LearnedLabel)(nil),           // 15: holdfast.wire.LearnedLabel
+	(*PeerRecord)(nil),             // 16: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 17: holdfast.wire.ImportHistoryRequest
+	nil,                            // 18: holdfast.wire.Directory.PeerReadmissionCountsEntry
+	nil,                            // 19: holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	nil,                            // 20: holdfast.wire.Directory.RegistrationIdsEntry
+	nil,                            // 21: holdfast.wire.Directory.BucketRetentionMsEntry
+	(*PeerSpec)(nil),               // 22: holdfast.wire.PeerSpec
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
 	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
 	5,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
 	6,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	17, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
-	18, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	18, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
+	19, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
-	19, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
+	20, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
 	6,  // 8: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
-	20, // 9: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	21, // 9: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
 	7,  // 10: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
 	0,  // 11: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
 	3,  // 12: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
@@ -1605,14 +1699,15 @@ var file_wire_directory_proto_depIdxs = []int32{
 	12, // 15: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
 	3,  // 16: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
 	11, // 17: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
-	15, // 18: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	21, // 19: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	14, // 20: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 18: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	15, // 19: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
+	22, // 20: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	14, // 21: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1631,7 +1726,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
