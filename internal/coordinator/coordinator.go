@@ -65,8 +65,6 @@ type coordinator struct {
 	exportBarriers exportBarrierTable
 	// fillSemaphore limits the filling of indexes to one core, because it follows a failover.
 	fillSemaphore *semaphore.Weighted
-	// confirmedReplicas maps a group's ID to a confirmedReplica, once this process has had a confirmed history of it.
-	confirmedReplicas sync.Map
 	// unreachedGatewayCount is the greatest recent number of lost gateways, for wire.CoordinatorStatus.
 	unreachedGatewayCount atomic.Uint32
 

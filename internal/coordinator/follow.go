@@ -168,7 +168,6 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	defer worker.Wait()
 	if group.ID() == wire.RootGroup {
 		worker.Go(func() { c.raiseCatalogVersion(ctx) })
-		worker.Go(func() { c.recordEpochTime(ctx, group) })
 	} else {
 		worker.Go(func() { c.maintainIndex(ctx, group) })
 	}

@@ -52,10 +52,6 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	if err := checkShardOfRequest(request, request.Shard, leader.Settings.ShardCount); err != nil {
 		return nil, err
 	}
-	if request.AcceptsUnconfirmed && response.Deleted != nil && !leader.WaitForConfirmation() {
-		response.IsUnconfirmed = true
-		return response, nil
-	}
 	if err := leader.ConfirmFileAbsence(request.FileId); err != nil {
 		return nil, err
 	}

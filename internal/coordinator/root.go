@@ -116,7 +116,6 @@ func (c *coordinator) bootstrap(_ context.Context, request *wire.BootstrapReques
 		if err != nil {
 			return nil, err
 		}
-		c.confirmNewReplica(groupID)
 	}
 	return &wire.Empty{}, nil
 }

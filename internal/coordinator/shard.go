@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
-	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
@@ -15,10 +14,7 @@ import (
 
 func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookUpFile)
-	mux.WrapHandler(wire.Lookup.ID, c.checkEpoch)
 	wire.ListReplicaDeadCopies.Handle(mux, c.listReplicaDeadCopies)
-	mux.WrapHandler(wire.ListReplicaDeadCopies.ID, c.checkEpoch)
-	wire.ShareConfirmation.Handle(mux, c.shareConfirmation)
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
@@ -28,7 +24,6 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.DeleteFile, (*shardleader.Leader).DeleteFile)
 	handleOnLeader(c, mux, wire.WatchDeletes, (*shardleader.Leader).WatchDeletes)
 	handleOnLeader(c, mux, wire.ListDeadCopies, (*shardleader.Leader).ListDeadCopies)
-	handleOnLeader(c, mux, wire.AcknowledgeFile, (*shardleader.Leader).AcknowledgeFile)
 	handleOnLeader(c, mux, wire.ListCopies, listCopies)
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
 	handleOnLeader(c, mux, wire.GetNames, c.getNames)
@@ -80,7 +75,6 @@ func handleOnLeader[Request, Response any, Pointer interface {
 		}
 		return handler(leader, ctx, request)
 	})
-	mux.WrapHandler(method.ID, c.exchangePositions)
 }
 
 func (c *coordinator) makeRedirect(shard uint32) error {
@@ -97,26 +91,16 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	shard := wire.GetGroupShard(group.ID())
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never returns an error.
-	_, root := c.getRoot()
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
-		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, HasCatalogVersion: c.hasCatalogVersion,
-		ListGateways: c.listGateways, Key: &c.config.Cluster.Key, IsShardCountUnverified: root.Directory.GetIsShardCountUnverified(),
+		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
 	redirecting := make(chan struct{})
 	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); close(redirecting) })
-	var worker sync.WaitGroup
-	defer worker.Wait()
-	worker.Go(func() { c.exchangeConfirmations(ctx, group, leader) })
 	leader.Run(ctx)
 	<-redirecting
-}
-
-func (c *coordinator) listGateways() []string {
-	_, root := c.getRoot()
-	return root.Directory.GetGatewayAddresses()
 }
 
 // getLeader returns nil unless this coordinator leads the shard.

@@ -14,13 +14,6 @@ const (
 	versionTimeout      = 5 * time.Second
 )
 
-// hasCatalogVersion reports whether leaders may propose the commands of version. A root replica that lags can only
-// underestimate the cluster's version, so this needs no quorum.
-func (c *coordinator) hasCatalogVersion(version uint32) bool {
-	_, root := c.getRoot()
-	return root.Directory.HasCatalogVersion(version)
-}
-
 // raiseCatalogVersion runs on the root group's leader until the cluster has this program's catalog version, or ctx ends.
 func (c *coordinator) raiseCatalogVersion(ctx context.Context) {
 	for previousReason := ""; ; {

@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
 func TestLargeBacklogIsScannedInSeveralCalls(t *testing.T) {
 	// No machine visits this many volumes within scanBudget.
 	const volumeCount = 500_000
 	m := &maintenance{working: make(map[*volumeState]struct{}, volumeCount)}
-	volume := &catalog.Volume{}
+	volume := &catalog.Volume{Pending: seqset.Of(1)}
 	for range volumeCount {
 		m.working[&volumeState{volume: volume, work: &volumeWork{}}] = struct{}{}
 	}

@@ -52,7 +52,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 	volume := state.volume
 	hasTooManyHolders := len(volume.Holders)-volume.CountUnexpired() > maxExpiredHolders
 	plan.excess = state.excess
-	plan.canPurge = m.isUpgraded && !state.isPurged && (volume.IsUnused() || !volume.ListPurgeable().IsEmpty())
+	plan.canPurge = !state.isPurged && (volume.IsUnused() || !volume.ListPurgeable().IsEmpty())
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		peer := m.peers[holder.PeerID]
@@ -62,7 +62,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			if !isTransferring {
 				plan.orders = append(plan.orders, cleanupStep{m.fenceTransfer, holder})
 			}
-		case m.mayHaveReturned(holder, &peer.Peer) && (m.isUpgraded || !peer.IsOnline()):
+		case m.mayHaveReturned(holder, &peer.Peer):
 			plan.orders = append(plan.orders, cleanupStep{m.rejoinHolder, holder})
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {
@@ -70,7 +70,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			}
 		case holder.Dropping:
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
-		case !holder.Unremoved.IsEmpty(), !holder.Unmarked.IsEmpty():
+		case !holder.Unremoved.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
 		}
 		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring {
@@ -79,7 +79,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 		// A peer that refuses files would be chosen for them again after its drop.
 		if isEmptyHolder(state, holder) && holder.Unremoved.IsEmpty() && (holder.Refused.IsEmpty() || peer.Releasing) {
 			plan.emptyHolders = append(plan.emptyHolders, holder)
-		} else if files := m.listUnusedSlots(state, holder); !files.IsEmpty() && m.canEvictUnusedSlots() {
+		} else if files := m.listUnusedSlots(state, holder); !files.IsEmpty() {
 			plan.unusedSlots = append(plan.unusedSlots, unusedSlots{holder, files})
 		}
 	}
@@ -232,14 +232,11 @@ func (l *Leader) forgetHolder(ctx context.Context, volume *catalog.Volume, holde
 	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
 }
 
-// removeFiles orders a holder to remove its evicted copies and its dead generations, and to store the marks that it lacks.
-// No order waits for another's success.
+// removeFiles orders a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
 func (l *Leader) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
-	// On a full disk, the removal frees the space for the marks.
 	deadErr := l.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
-	markErr := l.deliverMarks(ctx, volume, holder)
-	return errors.Join(markErr, deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
+	return errors.Join(deadErr, l.removeEvictedCopies(ctx, volume, holder, evicted))
 }
 
 // removeEvictedCopies sends the order for those of the evicted files that pass the guard. The others keep their slots,
@@ -249,15 +246,7 @@ func (l *Leader) removeEvictedCopies(ctx context.Context, volume *catalog.Volume
 		return nil
 	}
 	key := makeHolderKey(volume, holder)
-	if err := l.adoptPeerMarks(ctx, key, evicted); err != nil {
-		return err
-	}
-	earlierMarks, err := l.listEarlierMarks(ctx, key, evicted)
-	if err != nil {
-		return err
-	}
 	verdict, err := l.guardRemoval(ctx, key, evicted)
-	verdict.needed = verdict.needed.Union(seqset.Of(slices.Collect(maps.Keys(earlierMarks))...))
 	if permitted := evicted.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
 		err = l.sendRemoval(ctx, volume, holder, permitted, &verdict)
 		l.maintenance.evidence.noteOrderResult(key, err)
@@ -278,16 +267,6 @@ func (l *Leader) sendRemoval(ctx context.Context, volume *catalog.Volume, holder
 		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Placement: holder.Placement}
 		if verdict != nil {
 			request.Surplus, request.OrderToken = true, verdict.orderToken
-		} else {
-			if files, err = l.excludeMarkedFiles(ctx, holderKey{volume.ID, holder.PeerID}, files); err != nil {
-				return err
-			}
-			earlierMACs, err := l.makeEarlierMACs(volume, holder, files)
-			if err != nil {
-				return err
-			}
-			request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)
-			request.Files = append(request.Files, earlierMACs...)
 		}
 		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), request)

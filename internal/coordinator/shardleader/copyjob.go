@@ -22,7 +22,7 @@ const (
 	// A batch is the unit of resumption, and the most that a cancelled transfer can overstate its bytes by.
 	maxBatchFiles = 256
 	maxBatchBytes = 4 << 20
-	// maxRemovalFiles keeps an order's tombstones and MACs within the reserve of a peer whose disk is full. Peers of
+	// maxRemovalFiles keeps an order's tombstones within the reserve of a peer whose disk is full. Peers of
 	// earlier releases commit all of an order or none.
 	maxRemovalFiles = 500
 	unlimitedBytes  = math.MaxInt64
@@ -96,11 +96,6 @@ func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles 
 // limit, does not keep the others from being copied.
 func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
 	var skipped seqset.Set
-	if job.destination.PeerID != 0 {
-		l.adoptSourceMarks(ctx, job)
-		skipped, firstFailure = l.adoptOverwrittenMarks(ctx, job)
-		defer l.recordRefusals(ctx, job)
-	}
 	for attempt := 1; ; attempt++ {
 		volume := l.getVolume(job.volumeID)
 		remaining := job.listNeededFiles().Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)

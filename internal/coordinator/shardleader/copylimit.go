@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -10,7 +9,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // listExcess returns the files that have more slots than the copy limit.
@@ -56,10 +54,7 @@ func (l *Leader) reserveSlots(ctx context.Context, volumeID, peerID uint64, file
 		// The volume's other uploads have lost the same holders.
 		files = files.Union(volume.Pending)
 	}
-	command := &catalogpb.AddHolder{VolumeId: volumeID, PeerId: peerID, Staged: isStaged}
-	if l.HasCatalogVersion(wire.CatalogVersion2) {
-		command.Generations = []byte(files)
-	}
+	command := &catalogpb.AddHolder{VolumeId: volumeID, PeerId: peerID, Staged: isStaged, Generations: []byte(files)}
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AddHolder{AddHolder: command}})
 	return result.Placement, err
 }
@@ -67,7 +62,7 @@ func (l *Leader) reserveSlots(ctx context.Context, volumeID, peerID uint64, file
 // evictEmptySlots commits the eviction of those of a placement's slots of files for which no bytes are on record.
 func (l *Leader) evictEmptySlots(ctx context.Context, volumeID uint64, placement uint32, files seqset.Set) error {
 	// Every slot is in excess of a SlotCount of 0.
-	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files), KeepsOwed: l.HasCatalogVersion(wire.CatalogVersion3)}
+	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files), KeepsOwed: true}
 	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: command}})
 	return err
 }
@@ -121,16 +116,8 @@ func (l *Leader) mayHaveReturned(holder *catalog.Holder, peer *roster.Peer) bool
 
 // rejoinHolder gives an expired holder its earlier slots, unless its peer is absent.
 func (l *Leader) rejoinHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	change := catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS
-	switch {
-	case l.confirmAbsence(ctx, holder.PeerID):
+	if l.confirmAbsence(ctx, holder.PeerID) {
 		return nil
-	case !l.HasCatalogVersion(wire.CatalogVersion2):
-		return errUpgradeNeeded
-	case !l.HasCatalogVersion(wire.CatalogVersion3):
-		change = catalogpb.ChangeHolder_CHANGE_REJOIN
 	}
-	return ignoreConflict(l.changeHolder(ctx, volume, holder.Placement, change))
+	return ignoreConflict(l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS))
 }
-
-var errUpgradeNeeded = errors.New("holders are reconciled only after every coordinator is upgraded")

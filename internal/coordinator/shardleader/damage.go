@@ -7,7 +7,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // failedRecheck is the state of a peer when a copy that it lists as intact last failed its second verification.
@@ -17,11 +16,7 @@ type failedRecheck struct {
 }
 
 // reconcileDamage brings Holder.Corrupt into agreement with a peer's inventory, in which listed has the intact copies by volume.
-// Without catalog version 3 only a write clears that set, so a peer's own finding is not added to it.
 func (l *Leader) reconcileDamage(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
-	if !l.HasCatalogVersion(wire.CatalogVersion3) {
-		return nil
-	}
 	listContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	var rechecks []*catalogpb.CopyUpdate

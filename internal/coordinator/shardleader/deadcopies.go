@@ -49,13 +49,12 @@ func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map
 func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
 	return l.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
 		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
-		files, err := l.excludeMarkedFiles(ctx, holderKey{volumeID, peerID}, files)
 		for batch := range slices.Chunk(files, maxRemovalFiles) {
-			if err == nil {
-				_, err = wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch})
+			if _, err := wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch}); err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	})
 }
 

@@ -1,7 +1,6 @@
 package shardleader
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,9 +26,6 @@ func (l *Leader) beginDrop(ctx context.Context, volume *catalog.Volume, holder *
 		if err := l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}); err != nil {
 			return err
 		}
-	}
-	if _, err := l.guardRetainedUploads(ctx, key); err != nil {
-		return err
 	}
 	verdict, err := l.guardRemoval(ctx, key, volume.Live)
 	current := l.getVolume(volume.ID)
@@ -64,10 +60,6 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	} else if isStale {
 		return l.revokeDrop(ctx, volume, holder)
 	}
-	absentUploads, err := l.guardRetainedUploads(ctx, key)
-	if err != nil {
-		return cmp.Or(l.revokeDrop(ctx, volume, holder), err)
-	}
 	verdict, err := l.guardRemoval(ctx, key, volume.Live)
 	if err != nil {
 		return err
@@ -77,7 +69,7 @@ func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder 
 	}
 	// The peer refuses the drop if it has bytes that the guard has not covered, or a copy from a late append.
 	unrecorded := verdict.listed.Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
-	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded)).Union(absentUploads)
+	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded))
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}
@@ -98,7 +90,7 @@ func (l *Leader) isReleaseStale(ctx context.Context, volume *catalog.Volume, hol
 	key, recorded := makeHolderKey(volume, holder), listDroppedFiles(volume, holder)
 	var releaseTime time.Time
 	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { releaseTime, entry.releaseTime = entry.releaseTime, time.Time{} })
-	if recorded.IsEmpty() || time.Since(releaseTime) <= evidenceLifetime || !l.HasCatalogVersion(wire.CatalogVersion3) {
+	if recorded.IsEmpty() || time.Since(releaseTime) <= evidenceLifetime {
 		return false, nil
 	}
 	intact, damaged, err := l.listStoredFiles(ctx, key)
@@ -112,12 +104,6 @@ func listDroppedFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set
 
 // revokeDrop makes a dropping holder's copies count again. First the peer raises its placement, so that it refuses a delayed order.
 func (l *Leader) revokeDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	change := catalogpb.ChangeHolder_CHANGE_REVOKE_DROP
-	if !l.HasCatalogVersion(wire.CatalogVersion3) {
-		if change = catalogpb.ChangeHolder_CHANGE_CANCEL_DROP; holder.Missing != volume.Live {
-			return newNeededBytesError(makeHolderKey(volume, holder), listDroppedFiles(volume, holder))
-		}
-	}
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	request := &wire.PlacementRequest{VolumeId: volume.ID, Placement: holder.Placement + 1}
@@ -125,5 +111,5 @@ func (l *Leader) revokeDrop(ctx context.Context, volume *catalog.Volume, holder 
 		return fmt.Errorf("fence the drop of volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
 	}
 	// The new placement number causes an inventory.
-	return l.changeHolder(ctx, volume, holder.Placement, change)
+	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REVOKE_DROP)
 }

@@ -26,12 +26,8 @@ type fileSlot struct {
 	isSuspect, isCorrupt bool
 	// isVerified is set once the job has read the copy back.
 	isVerified bool
-	// isEmptyAfterRollback is set for a slot of listEmptyRestoredSlots.
-	isEmptyAfterRollback bool
 	// isUnwritten is set for a slot of listUnwrittenSlots, unless the job frees a slot for a repair.
 	isUnwritten bool
-	// isUnmarkable is set for a peer of listUnmarkablePeers that accepts no writes, so that its copy cannot confirm an upload.
-	isUnmarkable bool
 }
 
 // getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
@@ -86,10 +82,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
 			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
 			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
-
-			isEmptyAfterRollback: splitBy(j.listEmptyRestoredSlots(volume, holder)),
-			isUnwritten:          !j.isForRepair && splitBy(j.listUnwrittenSlots(volume, holder)),
-			isUnmarkable:         !peer.Accepting && slices.Contains(j.unmarkablePeerIDs, peer.ID),
+			isUnwritten: !j.isForRepair && splitBy(j.listUnwrittenSlots(volume, holder).Union(j.listEmptyRestoredSlots(volume, holder))),
 		})
 	}
 	return files, slots
@@ -133,20 +126,18 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 // isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
 // It is also false for a slot that is known to be empty.
 func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
-	return !slot.isEmptyAfterRollback && !slot.isUnwritten && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
+	return !slot.isUnwritten && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
 }
 
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
-// If readable copies in three groups remain, the upload needs an eviction only for an excess, or if too few of them can be marked.
+// If readable copies in three groups remain, the upload needs an eviction only for an excess.
 // Otherwise three groups must not fit in the copy limit, and the eviction must bring them closer.
 func (j *trimJob) canReplaceCopy(table *roster.Table, slots, others []fileSlot) bool {
 	// A holder that failed the upload but returned its copy has not lost its group.
 	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
 	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
-		canConfirm := func(slot fileSlot) bool { return isIntact(slot) && !slot.isUnmarkable }
-		hasExcess := len(filterSlots(slots, j.isSlotConfirmed)) > j.Settings.GetCopyLimit()
-		return hasExcess || countSlotGroups(table, slots, canConfirm) < wire.AcknowledgementGroups
+		return len(filterSlots(slots, j.isSlotConfirmed)) > j.Settings.GetCopyLimit()
 	}
 	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)
 	return groupCount+freeCount < wire.AcknowledgementGroups && countSlotGroups(table, others, isWorking) == groupCount

@@ -152,7 +152,7 @@ func (l *Leader) takeInventory(ctx context.Context, peerID uint64, volumeIDs []u
 			}
 		}
 	}
-	l.history.noteInventory(peerID, listed, !response.IsIncomplete && !l.mayHaveWrongShardCopies(orderContext, peerID))
+	l.history.noteInventory(peerID, listed, !response.IsIncomplete)
 	var losses, claims []*catalogpb.CopyUpdate
 	for _, volume := range volumes {
 		placement, lost, claimed := compareInventory(volume, peerID, listed[volume.ID])

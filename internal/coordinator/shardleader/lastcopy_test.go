@@ -56,20 +56,13 @@ func (s *simulation) listIntactDiskCopies(file *simulatedFile) []uint64 {
 	})
 }
 
-// runWithEachRelease runs a test with current programs, with peers of release 1, and with a coordinator of catalog version 2.
+// runWithEachRelease runs a test with current peers, and with those of release 1.
 func runWithEachRelease(t *testing.T, cluster layout, run func(*simulation)) {
 	t.Helper()
 	for name, prepare := range map[string]func(*simulation){
 		"current": func(*simulation) {},
 		"peers of release 1": func(s *simulation) {
 			s.editPeers(func(peer *mockPeer) { peer.isFirstRelease = true }, s.ListOnlinePeers()...)
-		},
-		"catalog version 2": func(s *simulation) {
-			s.configureTerm = func(_ context.Context, config *Config) {
-				config.HasCatalogVersion = func(version uint32) bool { return version <= wire.CatalogVersion2 }
-			}
-			s.stopLeader()
-			s.startLeader()
 		},
 	} {
 		t.Run(name, func(t *testing.T) { runSimulation(t, cluster, func(s *simulation) { prepare(s); run(s) }) })

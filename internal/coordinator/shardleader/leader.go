@@ -25,7 +25,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/policy"
-	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -55,14 +54,6 @@ type Config struct {
 	Network  Network
 	Settings *wire.Settings
 	Logger   *slog.Logger
-	// HasCatalogVersion reports whether every replica implements a catalog version. nil means the current version.
-	HasCatalogVersion func(version uint32) bool
-	// ListGateways returns the addresses of the registered gateways. With nil, the history needs no confirmation.
-	ListGateways func() []string
-	// IsShardCountUnverified is the directory's field, which is constant within an epoch.
-	IsShardCountUnverified bool
-	// Key authenticates the positions that peers keep. With nil, no peer is a witness.
-	Key *crypt.Key
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -75,6 +66,8 @@ type Leader struct {
 	random *rand.Rand
 	leases *leaseTable
 	names  *nameLeases
+	// termID is random, and identifies this Leader in the catalog.
+	termID uint64
 	// term is the context of Run, and is set before hasStarted is closed.
 	term       context.Context
 	hasStarted chan struct{}
@@ -84,16 +77,9 @@ type Leader struct {
 	growSemaphore chan struct{}
 	maintenance   *maintenance
 	history       *historyMonitor
-	marks         markingGroup
-	witnesses     *witnessTable
 	status        atomic.Pointer[wire.ShardStatus]
 	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
-	// markFailures has the IDs of the peers that have made an acknowledgement fail, and have been part of none since.
-	// Each value is whether the peer accepted writes at that failure.
-	markFailures sync.Map
-	// hashDeletes has the references, as strings, and the uploadKeys that are being removed for a delete by hash.
-	hashDeletes sync.Map
 	// replacements merges the evictions that uploads of one file wait for.
 	replacements singleflight.Group
 	// unwrittenSlots is locked after mutex and the roster.
@@ -112,22 +98,17 @@ type Leader struct {
 
 // New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
 func New(config Config) *Leader {
-	if config.HasCatalogVersion == nil {
-		config.HasCatalogVersion = func(version uint32) bool { return version <= wire.CurrentCatalogVersion }
-	}
 	config.Settings = adoptCopyLimit(config.Settings, config.Shard.GetMeta().CopyLimit)
 	l := &Leader{
 		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, growingVolumes: map[uint64]int{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
-	l.witnesses, l.Group, l.Network = newWitnessTable(config.ListGateways, config.Key != nil), guardedGroup{config.Group, l}, guardedNetwork{config.Network, l}
 	l.Roster.Read(func(table *roster.Table) {
 		l.planner = policy.NewPlanner(table.Population, l.random.Uint64(), int(l.Settings.ShardCount))
 	})
-	l.marks = markingGroup{l.Group, l, config.Network}
-	l.Group = l.marks
 	l.maintenance = newMaintenance(l)
+	l.termID = max(l.random.Uint64(), 1)
 	l.history = newHistoryMonitor(l)
 	return l
 }
@@ -135,12 +116,9 @@ func New(config Config) *Leader {
 // Run maintains the shard's volumes until ctx ends, and returns once its tasks and its changes of objects have.
 func (l *Leader) Run(ctx context.Context) {
 	l.term = ctx
-	l.history.beginTerm(ctx)
-	l.raiseCopyLimit(ctx)
-	l.raiseShardVersion(ctx)
+	l.beginTerm(ctx)
 	close(l.hasStarted)
 	l.maintenance.tasks.Go(func() { l.history.run(ctx) })
-	l.maintenance.tasks.Go(func() { l.runPeerWitnesses(ctx) })
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.

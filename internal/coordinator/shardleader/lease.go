@@ -130,20 +130,9 @@ func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRe
 
 // DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
 func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	if request.PrecedesHashDelete {
-		l.hashDeletes.Store(string(request.Reference), true)
-		defer l.hashDeletes.Delete(string(request.Reference))
-	}
-	wrongShardCopies, err := l.listWrongShardCopies(request)
-	if err != nil {
-		return nil, err
-	}
 	response, err := l.removeReference(ctx, request)
 	if err != nil {
 		return nil, err
-	}
-	if len(wrongShardCopies) > 0 && response.Found && !response.IsRepeated {
-		l.removeWrongShardCopies(ctx, wrongShardCopies)
 	}
 	// A retry finds nothing to delete, but the first attempt's delete may still be on its way to the gateways.
 	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {
@@ -157,9 +146,6 @@ func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest
 
 // WatchDeletes passes deletes to a gateway and renews its lease.
 func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
-	if err := l.history.checkWatchPosition(ctx, request); err != nil {
-		return nil, err
-	}
 	meta := l.Shard.GetMeta()
 	isCursorValid := request.Epoch == meta.Epoch && request.DeleteCount <= meta.DeleteCount
 	if isCursorValid {
@@ -175,7 +161,7 @@ func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesReq
 	l.leases.renew(request.GatewayId)
 	response := &wire.WatchDeletesResponse{
 		Epoch: meta.Epoch, DeleteCount: l.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
-		HistoryPosition: l.history.encodePosition(), TombstoneVersion: l.getTombstoneVersion(),
+		TombstoneVersion: l.getTombstoneVersion(),
 	}
 	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
 		return response, nil

@@ -92,8 +92,6 @@ type maintenance struct {
 	nextRepairRun  time.Time
 	// onlineCount is the number of online peers at the last call of applyChanges.
 	onlineCount int
-	// isUpgraded reports that the commands of catalog version 2 may be proposed.
-	isUpgraded bool
 
 	volumes map[uint64]*volumeState
 	// volumeList holds the same volumes in a stable order, and peerList the same peers.
@@ -132,19 +130,8 @@ func newMaintenance(leader *Leader) *maintenance {
 	for _, volume := range volumes {
 		m.putVolume(volume)
 	}
-	m.noteUpgrade()
 	m.applyChanges()
 	return m
-}
-
-// noteUpgrade resumes the work that waited for catalog version 2.
-func (m *maintenance) noteUpgrade() {
-	if !m.isUpgraded && m.HasCatalogVersion(wire.CatalogVersion2) {
-		m.isUpgraded = true
-		for _, state := range m.volumes {
-			m.dirty[state] = struct{}{}
-		}
-	}
 }
 
 func (m *maintenance) run(ctx context.Context) {
@@ -168,7 +155,6 @@ func (m *maintenance) run(ctx context.Context) {
 			m.startInventories(ctx)
 			m.startVolumeTasks(ctx)
 		case <-sweepTicker.C:
-			m.noteUpgrade()
 			m.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
 			m.queuePeriodicInventories()
 			m.evidence.deleteUnusedEntries()

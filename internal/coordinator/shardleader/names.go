@@ -3,8 +3,6 @@ package shardleader
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,16 +27,7 @@ func (l *Leader) ApplyName(ctx context.Context, request *wire.ApplyNameRequest) 
 	if err := l.checkDeadline(cmp.Or(change.GetDeadline(), request.Command.GetSetBucket().GetDeadline())); err != nil {
 		return nil, err
 	}
-	if added := request.Command.GetAddReference(); added != nil && !request.IsRepair {
-		if err := l.waitForMarkableHolder(ctx, added.FileId); err != nil {
-			return nil, err
-		}
-	}
-	result, err := l.proposeName(ctx, request.Command)
-	if request.IsRepair && errors.Is(err, errTooFewMarks) {
-		return result, nil
-	}
-	return result, err
+	return l.proposeName(ctx, request.Command)
 }
 
 func (l *Leader) proposeName(ctx context.Context, command *wire.NameCommand) (*wire.NameResult, error) {
@@ -119,20 +108,13 @@ func (l *Leader) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*
 	response, err := readCurrentState(ctx, l.Group, request.Keys, catalog.GetNames)
 	if err == nil {
 		response.Cursor, response.LeaderTime = cursor, l.readClock()
-		if slices.ContainsFunc(response.Values, func(value []byte) bool { return len(value) == 0 }) {
-			response.MayLackNames = l.mayLackNames()
-		}
 	}
 	return response, err
 }
 
 // ScanNames reads a page of a name table linearizably.
 func (l *Leader) ScanNames(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
-	response, err := readCurrentState(ctx, l.Group, request, catalog.ScanNames)
-	if err == nil && request.ChecksHistory {
-		response.MayLackNames = l.mayLackNames()
-	}
-	return response, err
+	return readCurrentState(ctx, l.Group, request, catalog.ScanNames)
 }
 
 func readCurrentState[Request, Response any](ctx context.Context, group Group, request Request,

@@ -106,7 +106,7 @@ func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeer
 		return nil, link.Errorf(link.CodeUnavailable, "shard %d has used all of its %d volume IDs", meta.Shard, wire.MaxVolumeCounter)
 	}
 	volume := &openVolume{
-		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(l.history.termID), l.nextVolumeCounter),
+		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(l.termID), l.nextVolumeCounter),
 		onlineCount: table.Population.CountOnline(), pendingBytes: map[string]int64{},
 	}
 	for attempt := 0; attempt == 0 || attempt < maxSelectionAttempts && volume.lateCount > 0; attempt++ {
@@ -122,9 +122,7 @@ func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeer
 			volume.peerIDs, volume.lateCount = peerIDs, lateCount
 		}
 	}
-	if l.HasCatalogVersion(wire.CatalogVersion2) {
-		volume.unknownPeerIDs = l.selectUnknownHolders(table, int(l.Settings.Target)-len(volume.peerIDs))
-	}
+	volume.unknownPeerIDs = l.selectUnknownHolders(table, int(l.Settings.Target)-len(volume.peerIDs))
 	l.nextVolumeCounter++
 	l.openVolumes = append(l.openVolumes, volume)
 	return volume, nil

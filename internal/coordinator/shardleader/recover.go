@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,18 +30,11 @@ func (l *Leader) RecoverVolume(ctx context.Context, request *wire.RecoverVolumeR
 			return nil, link.Errorf(link.CodeInvalid, "generations of peer %016x: %v", copies.PeerId, err)
 		}
 	}
-	if err := l.requireHistoryCommands(); err != nil {
-		return nil, err
-	}
-	l.history.beginTerm(ctx)
+	l.waitForTerm()
 	if err := l.describePreviousHolders(request); err != nil {
 		return nil, err
 	}
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RecoverVolume{RecoverVolume: request}})
-	if err == nil && result.Recovery.RecoveredCount > 0 && !l.Shard.GetMeta().History.GetMayLackFiles() {
-		// The operator found the files before this leader did.
-		err = l.history.recordRollback(ctx, nil)
-	}
 	if err == nil && result.Recovery.DeletedCount > 0 {
 		err = l.leases.waitForGateways(ctx, l.Shard.GetMeta().DeleteCount)
 	}
@@ -50,9 +44,6 @@ func (l *Leader) RecoverVolume(ctx context.Context, request *wire.RecoverVolumeR
 // GetRecoveryStatus returns the state of the shard's last rollback.
 func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (status *wire.RecoveryStatus, err error) {
 	if err := l.Group.ConfirmLeadership(ctx); err != nil {
-		return nil, err
-	}
-	if err := l.witnesses.requireConfirmation(); err != nil {
 		return nil, err
 	}
 	status = &wire.RecoveryStatus{History: l.Shard.GetMeta().History, UnrecordedCopyCounts: l.history.countUnrecordedCopies()}
@@ -71,9 +62,6 @@ func (l *Leader) countWrongShardCopies(counts map[uint64]int64) error {
 func (l *Leader) FinishRecovery(ctx context.Context, request *wire.RecoveryProgress) (*wire.RecoveryStatus, error) {
 	progress := &wire.RecoveryProgress{RollbackTimeMs: request.RollbackTimeMs, InventoriedPeerIds: request.InventoriedPeerIds, AreNamesRecovered: true}
 	if len(request.SeenPeerIds) > 0 {
-		if !l.HasCatalogVersion(wire.CatalogVersion3) {
-			return nil, link.Errorf(link.CodeUnavailable, "this coordinator has not learned of catalog version %d yet", wire.CatalogVersion3)
-		}
 		progress.SeenPeerIds, progress.AreNamesRecovered = request.SeenPeerIds, false
 		return &wire.RecoveryStatus{}, l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: progress}})
 	}
@@ -106,15 +94,6 @@ func (l *Leader) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volum
 	if holder == nil {
 		return nil
 	}
-	if err := l.adoptPeerMarks(ctx, holderKey{volume.ID, holder.PeerID}, volume.ListCopies(holder)); err != nil {
-		return err
-	}
-	if dead := volume.ListDead(); !dead.IsEmpty() && catalog.MayPrecedeLostAcknowledgement(l.Shard.GetMeta(), volume.ID, &wire.FileEntry{}) {
-		isDead := func(entry *wire.FileEntry) bool { return dead.Contains(entry.Generation) }
-		if _, err := l.protectMarkedCopies(ctx, holderKey{volume.ID, holder.PeerID}, isDead); err != nil {
-			return err
-		}
-	}
 	unknown, _ := l.Shard.GetRecoveryState(volume.ID)
 	if unknown.IsEmpty() {
 		return nil
@@ -131,6 +110,40 @@ func (l *Leader) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volum
 		}
 		if listed, err := seqset.Parse(inventory.Generations); err != nil || !listed.Intersect(unknown).IsEmpty() {
 			return fmt.Errorf("peer %016x has files of volume %016x that holdfast recover has not recorded", holder.PeerID, volume.ID)
+		}
+	}
+	return nil
+}
+
+// ConfirmFileAbsence fails with CodeUnavailable if the shard may have lost the record of a file that it lacks.
+func (l *Leader) ConfirmFileAbsence(fileID []byte) error {
+	mayLackFiles := l.Shard.GetMeta().History.GetMayLackFiles()
+	return l.Group.View(func(reader pebble.Reader) error {
+		if !mayLackFiles {
+			if hasCopy, err := catalog.HasUnconfirmedCopy(reader, fileID); !hasCopy {
+				return err
+			}
+			return link.Errorf(link.CodeUnavailable, "holdfast recover found the file on too few peers; run it again, or with --min-copies 1")
+		}
+		if isDeleted, err := catalog.IsDeletedSinceRollback(reader, l.Shard.GetMeta(), fileID); isDeleted || err != nil {
+			return err
+		}
+		return link.Errorf(link.CodeUnavailable, "the catalog went back in time, and holdfast recover has not inventoried every peer that it awaits")
+	})
+}
+
+// describePreviousHolders sets the fields of request with which recovery transfers slots.
+func (l *Leader) describePreviousHolders(request *wire.RecoverVolumeRequest) error {
+	request.TargetCount, request.OfflinePeerIds = 0, nil
+	request.TargetCount = l.Settings.Target
+	isDescribed := map[uint64]bool{}
+	for _, entry := range slices.Concat(request.Files, request.UnconfirmedFiles) {
+		file, err := l.readFile(entry.FileId)
+		if err != nil {
+			return err
+		}
+		if !isDescribed[file.VolumeId] {
+			isDescribed[file.VolumeId], request.OfflinePeerIds = true, l.appendOfflineHolders(request.OfflinePeerIds, file.VolumeId)
 		}
 	}
 	return nil

@@ -93,7 +93,7 @@ func (m *maintenance) listRemainingHolders(volume *catalog.Volume, includesLeavi
 // planReleaseStep returns the next step, or an error that says why none is possible now.
 func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holder, progress *volumeRelease) (releaseStep, error) {
 	volume := state.volume
-	if volume.Pending != m.listRetainedUploads(volume) || !m.listWrittenFiles(volume.ID, volume.Pending, uploadTimeout).IsEmpty() {
+	if !volume.Pending.IsEmpty() {
 		return releaseStep{}, fmt.Errorf("an upload is writing to volume %016x", volume.ID)
 	}
 	maps.DeleteFunc(progress.verified, func(placement uint32, result verification) bool {

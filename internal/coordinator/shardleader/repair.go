@@ -302,7 +302,7 @@ func (l *Leader) activate(ctx context.Context, job *copyJob) error {
 // excludeStagedFiles has a job's destination remove the unneeded files and those that were deleted during the transfer,
 // because a peer activates every staged file that has no tombstone.
 func (l *Leader) excludeStagedFiles(ctx context.Context, job *copyJob, unneeded seqset.Set) error {
-	if !unneeded.IsEmpty() && l.HasCatalogVersion(wire.CatalogVersion2) {
+	if !unneeded.IsEmpty() {
 		if err := l.evictEmptySlots(ctx, job.volumeID, job.destination.Placement, unneeded); ignoreConflict(err) != nil {
 			return err
 		}

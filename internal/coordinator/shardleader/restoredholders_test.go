@@ -14,9 +14,7 @@ func TestHolderAbsentSinceRollbackJustifiesNoEviction(t *testing.T) {
 		time.Sleep(4 * policyDay) // The clock is virtual.
 		s.requireReadable(3, file)
 		s.setOnline(false, absentID)
-		position := s.restartUnconfirmed("gateway")
-		position.ChangeCount++
-		s.reportPosition("gateway", position)
+		s.acceptLoss(s.saveShard())
 		s.setOnline(true, expiredID)
 		time.Sleep(policyHour)
 		if copies := s.listReadableCopies(file); len(copies) != 3 {

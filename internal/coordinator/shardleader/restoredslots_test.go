@@ -11,9 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
-	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -21,9 +19,7 @@ import (
 func (s *simulation) moveFileAfterBackup() (file *simulatedFile, backup []byte, formerIDs, holderIDs []uint64) {
 	file = s.uploadFiles(1, volumeFileSize)[0]
 	formerIDs = s.listDiskCopies(file)
-	s.stopLeader()
-	backup = slices.Clone(s.group.batch.Repr())
-	s.startLeader()
+	backup = s.saveShard()
 	s.moveAllCopies(file)
 	s.setLeaving(false, formerIDs...)
 	if holderIDs = s.listDiskCopies(file); len(formerIDs) != 3 || len(holderIDs) != 3 {
@@ -32,41 +28,11 @@ func (s *simulation) moveFileAfterBackup() (file *simulatedFile, backup []byte, 
 	return file, backup, formerIDs, holderIDs
 }
 
-// rollBackShard replaces the shard's state with backup while offlineIDs are offline, and reports the lost position.
-func (s *simulation) rollBackShard(backup []byte, offlineIDs []uint64) {
-	position := s.leader.Load().GetPosition()
-	s.stopLeader()
-	s.setOnline(false, offlineIDs...)
-	saved := s.db.NewBatch()
-	s.require(saved.SetRepr(backup))
-	s.group = &memoryGroup{shard: catalog.NewShard(), batch: s.db.NewIndexedBatch()}
-	s.require(s.group.batch.Apply(saved, nil))
-	s.require(s.group.shard.Load(s.group.batch))
-	s.configureTerm = func(_ context.Context, config *Config) {
-		config.ListGateways = func() []string { return []string{"gateway"} }
-	}
-	s.startLeader()
-	s.reportPosition("gateway", position)
-	if !s.group.shard.GetMeta().History.GetMayLackFiles() {
-		s.t.Fatal("the shard recorded no rollback")
-	}
-}
-
-// recoverCopies records the copies of holderIDs, as holdfast recover does.
-func (s *simulation) recoverCopies(file *simulatedFile, holderIDs []uint64) {
-	request := &wire.RecoverVolumeRequest{VolumeId: file.volumeID}
-	for _, peerID := range holderIDs {
-		request.Copies = append(request.Copies, &wire.PeerCopies{PeerId: peerID, Generations: []byte(seqset.Of(file.generation))})
-	}
-	_, err := s.leader.Load().RecoverVolume(s.t.Context(), request)
-	s.require(err)
-}
-
 // restoreEmptySlots returns a file whose restored holders formerIDs are inventoried without a copy, and then offline.
 // Its copies are on holderIDs, which are offline too.
 func (s *simulation) restoreEmptySlots() (file *simulatedFile, formerIDs, holderIDs []uint64) {
 	file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
-	s.rollBackShard(backup, holderIDs)
+	s.acceptLoss(backup, holderIDs...)
 	time.Sleep(policyHour) // The clock is virtual.
 	if recorded := s.listRecordedCopies(file); len(recorded) != 0 {
 		s.t.Fatalf("the catalog lists copies on %v; expected the inventories to show none", recorded)
@@ -85,9 +51,9 @@ func TestEmptyRestoredSlotsJustifyNoEviction(t *testing.T) {
 			}
 		}
 		s.setOnline(true, holderIDs...)
-		s.recoverCopies(file, holderIDs)
 		requireCopies("the recovery")
-		s.reportPosition("gateway", s.restartUnconfirmed("gateway"))
+		s.stopLeader()
+		s.startLeader()
 		requireCopies("an election")
 		s.setOnline(true, formerIDs...)
 		requireCopies("the former holders' return")
@@ -130,14 +96,10 @@ func TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit(t *testing.T) {
 		s.setOnline(false, expiredID)
 		time.Sleep(4 * policyDay) // The clock is virtual.
 		s.requireReadable(3, file)
-		position := s.leader.Load().GetPosition()
-		s.stopLeader()
 		s.configureTerm = func(_ context.Context, config *Config) {
-			config.Network, config.ListGateways = copyLosingNetwork{config.Network, s, &isActive}, func() []string { return []string{"gateway"} }
+			config.Network = copyLosingNetwork{config.Network, s, &isActive}
 		}
-		s.startLeader()
-		position.ChangeCount++
-		s.reportPosition("gateway", position)
+		s.acceptLoss(s.saveShard())
 		time.Sleep(policyHour)
 		isActive.Store(true)
 		s.loseFile(true, file, repairedID)
@@ -157,9 +119,8 @@ func TestHoldersThatLeftAfterBackupBlockNoRepair(t *testing.T) {
 	var symptom error
 	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
 		file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
-		s.rollBackShard(backup, formerIDs)
+		s.acceptLoss(backup, formerIDs...)
 		s.loseCopies(true, holderIDs[0])
-		s.recoverCopies(file, holderIDs[1:])
 		time.Sleep(policyDay) // The clock is virtual.
 		if copies := s.listReadableCopies(file); len(copies) < 2 {
 			s.t.Fatalf("readable copies are on %v; expected at least 2", copies)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -35,7 +34,7 @@ func (l *Leader) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopie
 
 // getTombstoneVersion returns the value of wire.WatchDeletesResponse.
 func (l *Leader) getTombstoneVersion() uint64 {
-	return l.history.termID + l.Shard.GetRecoveryCount() + uint64(l.Shard.GetMeta().History.GetRollbackTimeMs())
+	return l.termID + l.Shard.GetRecoveryCount() + uint64(l.Shard.GetMeta().History.GetRollbackTimeMs())
 }
 
 // describeUnrecordedCopies completes the response to a delete by hash with the copies that no logged delete covers:
@@ -65,11 +64,7 @@ func (l *Leader) endPendingUpload(ctx context.Context, pending *wire.FileVersion
 		}
 	}
 	if isPending() {
-		key := uploadKey{pending.VolumeId, pending.Generation}
-		l.hashDeletes.Store(key, true)
-		defer l.hashDeletes.Delete(key)
-		abort := &catalogpb.AbortUpload{VolumeId: pending.VolumeId, Generation: pending.Generation}
-		_, err = catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_AbortUpload{AbortUpload: abort}})
+		err = l.abortUpload(ctx, uploadKey{pending.VolumeId, pending.Generation})
 	}
 	return l.getVolume(pending.VolumeId).ListDead().Contains(pending.Generation), err
 }

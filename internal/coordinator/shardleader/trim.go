@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
@@ -37,8 +35,8 @@ type trimJob struct {
 	isForUpload bool
 	// isForRepair evicts only the slots of distrusted peers, and damaged copies.
 	isForRepair bool
-	// failedPeerIDs failed that upload. They include unmarkablePeerIDs, the result of listUnmarkablePeers.
-	failedPeerIDs, unmarkablePeerIDs []uint64
+	// failedPeerIDs failed that upload.
+	failedPeerIDs []uint64
 
 	// unresponsivePeerIDs failed an order of this job.
 	unresponsivePeerIDs []uint64
@@ -90,23 +88,10 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 	switch {
 	case len(plan) == 0:
 		return errNoSurplusCopy
-	case !j.HasCatalogVersion(wire.CatalogVersion2):
-		return errUpgradeNeeded
 	case !j.probeHolders(ctx, volume, plan) || !j.compareCopies(ctx, volume, plan) || !j.verifyCopies(ctx, volume, plan):
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
-}
-
-// loadInventoriedPeers omits the jobs of uploads and repairs, whose evictions make room for a new copy.
-func (j *trimJob) loadInventoriedPeers() error {
-	if j.isInventoried = nil; j.isForUpload || j.isForRepair || !j.Shard.GetMeta().History.GetMayLackFiles() {
-		return nil
-	}
-	return j.Group.View(func(reader pebble.Reader) (err error) {
-		j.isInventoried, err = catalog.ReadInventoriedPeers(reader)
-		return err
-	})
 }
 
 // finishRemoval sends the order that frees a holder's slots.

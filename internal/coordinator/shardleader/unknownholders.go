@@ -41,3 +41,13 @@ func (l *Leader) appendOfflinePeers(peerIDs, candidateIDs []uint64) []uint64 {
 	}
 	return peerIDs
 }
+
+// appendOfflineHolders adds the peers that hold a volume, cannot be relied on now, and are not in peerIDs.
+func (l *Leader) appendOfflineHolders(peerIDs []uint64, volumeID uint64) []uint64 {
+	for _, holder := range l.getVolume(volumeID).Holders {
+		if !slices.Contains(peerIDs, holder.PeerID) && !l.getClass(&holder).includes(classReliable) {
+			peerIDs = append(peerIDs, holder.PeerID)
+		}
+	}
+	return peerIDs
+}

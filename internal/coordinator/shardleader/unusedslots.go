@@ -97,6 +97,3 @@ func (l *Leader) fenceEmptySlots(ctx context.Context, volumeID uint64, holder *c
 	}
 	return nil
 }
-
-// canEvictUnusedSlots is false while an eviction would cancel the copies that are owed.
-func (l *Leader) canEvictUnusedSlots() bool { return l.HasCatalogVersion(wire.CatalogVersion3) }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
@@ -23,21 +21,13 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 	if err := l.expireRestoredSlots(ctx, request.FileId); err != nil {
 		return nil, err
 	}
-	refused, err := l.findRefusedGeneration(ctx, request)
-	if err != nil {
-		return nil, err
-	}
 	var file *catalogpb.FileRecord
-	write, err := l.prepareIntent(request, refused, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
+	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
 	if err == nil {
 		err = l.executeWrite(ctx, write)
 	}
 	if err != nil {
 		return nil, err
-	}
-	if refused != nil && file.VolumeId != refused.VolumeId {
-		// The failed peers accept the replacement.
-		request.FailedPeerIds = nil
 	}
 	plan := l.planIntent(file, request.FailedPeerIds)
 	if !plan.isComplete() {
@@ -46,39 +36,6 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 		}
 	}
 	return plan.encode(file), nil
-}
-
-// findExcludedVolume returns the volume to which a file must not return since a rollback, or nil.
-func (l *Leader) findExcludedVolume(fileID []byte) (excluded *catalog.Volume, err error) {
-	err = l.Group.View(func(reader pebble.Reader) error {
-		file, err := catalog.ReadFile(reader, fileID)
-		if err != nil {
-			return err
-		}
-		volume := l.Shard.GetVolume(file.VolumeId)
-		isExcluded, err := catalog.IsExcludedFromVolume(reader, l.Shard.GetMeta(), volume, fileID, file)
-		if isExcluded && err == nil {
-			excluded = volume
-		}
-		return err
-	})
-	return excluded, err
-}
-
-// expireRestoredSlots frees the slots that absent peers have of a file in the volume from which it is excluded.
-func (l *Leader) expireRestoredSlots(ctx context.Context, fileID []byte) error {
-	volume, err := l.findExcludedVolume(fileID)
-	if volume == nil {
-		return err
-	}
-	for _, holder := range volume.Holders {
-		if l.getClass(&holder).includes(classExpirable) && l.confirmAbsence(ctx, holder.PeerID) {
-			if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
-				return err
-			}
-		}
-	}
-	return ctx.Err()
 }
 
 // planIntent chooses the targets of a file's generation.
@@ -116,14 +73,10 @@ func (l *Leader) checkCapacity(request *wire.BeginUploadRequest) (err error) {
 }
 
 // prepareIntent returns the write that gives a file a generation, and then passes its record to respond.
-// refused is the result of findRefusedGeneration.
-func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.FileVersion, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
+func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
 	file, err := l.readFile(request.FileId)
 	if err != nil {
 		return preparedWrite{}, err
-	}
-	if pending := catalog.GetPendingReplacement(file, l.Shard.GetVolume); pending != nil {
-		file, refused = pending, nil
 	}
 	// Only a check after the choice of the generation excludes one that follows the delete of this request's file.
 	checkAndRespond := func(file *catalogpb.FileRecord) (*wire.ShardWriteResult, error) {
@@ -132,7 +85,7 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.F
 		}
 		return respond(file), nil
 	}
-	if refused == nil && catalog.HasGeneration(file) && l.isPublished(file) {
+	if catalog.HasGeneration(file) && l.isPublished(file) {
 		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return checkAndRespond(file) }}, nil
 	}
 	var volume *openVolume
@@ -140,16 +93,13 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, refused *wire.F
 	if err != nil {
 		return preparedWrite{}, err
 	}
-	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, Refused: refused}
+	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, TargetCount: l.Settings.Target}
 	if l.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = slices.Concat(volume.peerIDs, volume.unknownPeerIDs)
 	}
-	if l.HasCatalogVersion(wire.CatalogVersion2) {
-		command.TargetCount = l.Settings.Target
-		// Deleted content may return to its volume, whose holders need not be online.
-		command.OfflinePeerIds = l.appendOfflineHolders(l.appendOfflineHolders(nil, file.VolumeId), file.Replacement.GetVolumeId())
-		command.OfflinePeerIds = l.appendOfflinePeers(command.OfflinePeerIds, volume.unknownPeerIDs)
-	}
+	// Deleted content may return to its volume, whose holders need not be online.
+	command.OfflinePeerIds = l.appendOfflineHolders(l.appendOfflineHolders(nil, file.VolumeId), file.Replacement.GetVolumeId())
+	command.OfflinePeerIds = l.appendOfflinePeers(command.OfflinePeerIds, volume.unknownPeerIDs)
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
 			l.plan(func(*roster.Table) { l.releaseVolume(volume.id, request.FileId) })
@@ -171,7 +121,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	var factors []policy.Factors
 	commit := &catalogpb.CommitUpload{
 		FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference, RequestKey: request.RequestKey,
-		SilentSinceMs: request.SilentSinceMs,
+		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration,
 	}
 	var onlinePlacements, offlinePlacements, unreservedPlacements []uint32
 	l.plan(func(table *roster.Table) {
@@ -200,15 +150,13 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 	}
 	owed := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements)
 	commit.OwedPlacements = owed[:min(len(owed), max(0, int(l.Settings.Target)-len(factors)))]
-	if l.HasCatalogVersion(wire.CatalogVersion2) {
-		for _, synced := range factors {
-			commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)
-		}
+	for _, synced := range factors {
+		commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)
 	}
 	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{CommitUpload: commit}}
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil {
-			return nil, l.classifyMarkError(result.Err, request.VolumeId, request.Generation)
+			return nil, result.Err
 		}
 		if result.Name.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
 			return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsDeletedInSilence: true}}, nil

@@ -80,20 +80,3 @@ func TestUploadEvictsNoCopyWhileVerifiedCopiesSpanThreeGroups(t *testing.T) {
 		s.require(s.commitFile(repeated))
 	})
 }
-
-// Two of four holders are read-only. They answer the removal probe, as peers of an earlier release do.
-func TestUploadEvictsCopyIfVerifiedHoldersCannotStoreMarks(t *testing.T) {
-	runMarkSimulation(t, layout{24, 12, 4, 0}, func(s *simulation, file *simulatedFile) {
-		holders := s.listDiskCopies(file)
-		s.editPeers(func(peer *mockPeer) { peer.refusesWrites, peer.isNotAccepting, peer.refusesOrders = true, true, true }, holders[:2]...)
-		if err := s.commitFile(file); err == nil {
-			s.t.Fatal("the commit succeeded with two marks")
-		}
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, holders[:2]...)
-		_, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: file.id, SealedSize: volumeFileSize})
-		s.require(err)
-		if copies := s.listDiskCopies(file); len(copies) != 3 || !slices.Equal(copies[1:], holders[2:]) {
-			s.t.Fatalf("the copies are on %v; expected one of %v, and %v", copies, holders[:2], holders[2:])
-		}
-	})
-}

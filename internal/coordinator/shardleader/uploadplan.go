@@ -66,7 +66,6 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 		plan.required = getRequiredSpread(table)
 		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
-	failedPeerIDs = append(l.listUnmarkablePeers(volume, file.Generation), failedPeerIDs...)
 	candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
 		return !getClass(holder).includes(classReachable) || slices.Contains(failedPeerIDs, holder.PeerID)
 	})
@@ -213,10 +212,9 @@ func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, 
 				}
 			}
 		}
-		unmarkablePeerIDs := l.listUnmarkablePeers(volume, file.Generation)
 		job := &trimJob{
 			Leader: l, volumeID: file.VolumeId, files: seqset.Of(file.Generation), slotCount: slotCount,
-			isForUpload: true, failedPeerIDs: slices.Concat(unmarkablePeerIDs, failedPeerIDs), unmarkablePeerIDs: unmarkablePeerIDs,
+			isForUpload: true, failedPeerIDs: failedPeerIDs,
 		}
 		return nil, job.run(term)
 	})

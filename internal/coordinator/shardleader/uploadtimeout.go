@@ -105,7 +105,6 @@ func (l *Leader) abortStaleUploads(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	// An upload of an earlier term may have to wait for a witness, and must not delay the others.
 	var failure error
 	for _, key := range stale {
 		failure = cmp.Or(failure, l.abortUpload(ctx, key))

@@ -83,7 +83,7 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 			// BeginUpload may first have to expire holders.
 			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, nil
 		}
-		return l.prepareIntent(write.BeginUpload, nil, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
+		return l.prepareIntent(write.BeginUpload, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
 			if plan := l.planIntent(file, write.BeginUpload.FailedPeerIds); plan.isComplete() {
 				return &wire.ShardWriteResult{BeginUpload: plan.encode(file)}
 			}

@@ -128,7 +128,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"ForgottenFileIsAbsent", RuleNotFound, smallCluster, readForgottenFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/rollback.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
+		{"internal/coordinator/shardleader/recover.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true, AcceptsUnconfirmed: true})", "current := &wire.LookupResponse{}"},
@@ -142,9 +142,6 @@ var plantedBugs = []struct {
 	}},
 	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
 	{"RetriedDeleteAppliesTwice", RuleNotFound, smallCluster, retryFileChanges, ignoredIdempotencyKeyEdits},
-	{"PeersAreNoWitnesses", RuleNotFound, smallCluster, readForgottenNames, []SourceEdit{
-		{"internal/coordinator/shardleader/peerwitnesses.go", "state.isChecked, _ = w.history.checkPosition(stored.Position)", "state.isChecked = true"},
-	}},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
 		{"internal/gateway/names/commit.go", "s.sendUntilFinal(ctx, shard, change, precondition)", "s.sendUntilFinal(ctx, shard, change, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
@@ -252,7 +249,7 @@ var plantedBugs = []struct {
 		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/cleanup.go", "request.Files = wire.AppendTombstoneMACs(l.Key, volume.ID, files)", "request.Files = nil"},
+		{"internal/coordinator/shardleader/cleanup.go", "if verdict != nil {", "if verdict == nil {\nrequest.Files = nil\n} else {"},
 	}},
 	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},

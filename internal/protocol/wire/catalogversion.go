@@ -18,10 +18,10 @@ const (
 	CatalogVersion2 uint32 = 2
 	// CatalogVersion3 has the commands and fields that a program of version 2 would reject or ignore.
 	CatalogVersion3 uint32 = 3
-	// CatalogVersion4 has a catalog that never goes back in time, and none of the rules that reconciled one.
+	// CatalogVersion4 has a log that never goes back, and so numbers no acknowledgement.
 	CatalogVersion4 uint32 = 4
 	// CurrentCatalogVersion is the highest version that this program implements.
-	CurrentCatalogVersion = CatalogVersion3
+	CurrentCatalogVersion = CatalogVersion4
 )
 
 // HasCatalogVersion reports whether every coordinator implements version. The directory may be nil.

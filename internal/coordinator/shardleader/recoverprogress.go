@@ -1,18 +1,17 @@
 package shardleader
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/policy"
-	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -21,10 +20,31 @@ const (
 	// maxSampledVolumes bounds the memory of one peer's claims. The lowest IDs are kept, so that holders' samples overlap.
 	maxSampledVolumes = 16
 	// maxSampledBytes exceeds the generation set of any real volume.
-	maxSampledBytes     = 4 * maxVolumeFiles
-	evidenceRetryDelay  = 10 * time.Second
-	evidenceListTimeout = 2 * time.Second
+	maxSampledBytes = 4 * maxVolumeFiles
 )
+
+// historyMonitor tracks the peers' inventories after an accepted loss.
+type historyMonitor struct {
+	*Leader
+
+	evidenceMutex sync.Mutex
+	// unrecorded has, by peer and volume, a sample of the listed generations of which the catalog had no record.
+	unrecorded map[uint64]map[uint64]seqset.Set
+	// cleanPeerIDs listed no such generation, and are not yet recorded as inventoried.
+	cleanPeerIDs map[uint64]bool
+}
+
+func newHistoryMonitor(leader *Leader) *historyMonitor {
+	return &historyMonitor{Leader: leader, unrecorded: map[uint64]map[uint64]seqset.Set{}, cleanPeerIDs: map[uint64]bool{}}
+}
+
+func (h *historyMonitor) run(ctx context.Context) {
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(sweepInterval)) {
+		if err := h.assessPeerEvidence(ctx); err != nil {
+			h.Logger.Debug("the progress of the recovery was not recorded", "error", err)
+		}
+	}
+}
 
 // noteInventory keeps the generations, of those that a peer listed by volume, of which the catalog has no record.
 func (h *historyMonitor) noteInventory(peerID uint64, listed map[uint64]seqset.Set, isComplete bool) {
@@ -63,13 +83,10 @@ func (h *historyMonitor) countUnrecordedCopies() map[uint64]int64 {
 	return counts
 }
 
-// assessPeerEvidence records a rollback that the peers show or, after one, the progress of their inventories.
+// assessPeerEvidence records the progress of the inventories after an accepted loss.
 func (h *historyMonitor) assessPeerEvidence(ctx context.Context) error {
 	history := h.Shard.GetMeta().History
 	if !history.GetMayLackFiles() {
-		if h.hasUnrecordedFile(ctx) && h.Shard.GetMeta().History.GetRollbackTimeMs() == history.GetRollbackTimeMs() {
-			return h.recordRollback(ctx, nil)
-		}
 		return nil
 	}
 	h.evidenceMutex.Lock()
@@ -89,7 +106,7 @@ func (h *historyMonitor) assessPeerEvidence(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		progress.AreFilesRecovered = awaitedCount == 0 && !h.hasUnrecordedFile(ctx)
+		progress.AreFilesRecovered = awaitedCount == 0
 	}
 	if len(progress.InventoriedPeerIds) == 0 && !progress.AreFilesRecovered {
 		return nil
@@ -137,89 +154,4 @@ func (l *Leader) findUninventoriedPeers(peerIDs []uint64) (unexpiredCount int64,
 		}
 	})
 	return unexpiredCount, expiredPeerIDs, nil
-}
-
-// hasUnrecordedFile reports whether wire.MinWitnesses peers each return an intact copy of a file that the catalog never
-// recorded. One peer is not enough, because it can list a deleted file that it kept under any volume ID.
-func (h *historyMonitor) hasUnrecordedFile(ctx context.Context) bool {
-	for volumeID, peerIDs := range h.listWitnesses() {
-		if len(peerIDs) < wire.MinWitnesses {
-			continue
-		}
-		if slices.ContainsFunc(peerIDs, func(peerID uint64) bool { return h.verifyListing(ctx, volumeID, peerID, peerIDs) }) {
-			return true
-		}
-		h.evidenceMutex.Lock()
-		h.retryTimes[volumeID] = time.Now().Add(evidenceRetryDelay)
-		h.evidenceMutex.Unlock()
-	}
-	return false
-}
-
-// listWitnesses returns, by volume, the online peers that list generations which are still unrecorded.
-func (h *historyMonitor) listWitnesses() map[uint64][]uint64 {
-	h.evidenceMutex.Lock()
-	defer h.evidenceMutex.Unlock()
-	maps.DeleteFunc(h.retryTimes, func(_ uint64, retryTime time.Time) bool { return time.Now().After(retryTime) })
-	witnesses := map[uint64][]uint64{}
-	for peerID, sample := range h.unrecorded {
-		maps.DeleteFunc(sample, func(volumeID uint64, listed seqset.Set) bool { return h.listUnrecorded(volumeID, listed).IsEmpty() })
-		if len(sample) == 0 {
-			delete(h.unrecorded, peerID)
-		}
-		peer := h.Roster.GetPeer(peerID)
-		for volumeID := range sample {
-			if peer.IsOnline() && h.retryTimes[volumeID].IsZero() {
-				witnesses[volumeID] = append(witnesses[volumeID], peerID)
-			}
-		}
-	}
-	return witnesses
-}
-
-// verifyListing reports whether enough of witnessIDs have the smallest unrecorded file that one of them lists.
-func (h *historyMonitor) verifyListing(ctx context.Context, volumeID, peerID uint64, witnessIDs []uint64) bool {
-	file := h.findUnrecordedFile(ctx, volumeID, peerID)
-	if file == nil {
-		return false
-	}
-	verifiedCount := 0
-	for _, witnessID := range witnessIDs {
-		if h.copyBatch(ctx, &copyJob{volumeID: volumeID, sourcePeerIDs: []uint64{witnessID}}, []*wire.FileEntry{file}) == nil {
-			verifiedCount++
-		}
-		if verifiedCount == wire.MinWitnesses {
-			return !h.listUnrecorded(volumeID, seqset.Of(file.Generation)).IsEmpty()
-		}
-	}
-	return false
-}
-
-// findUnrecordedFile returns nil if the peer does not answer, or lists only content that the shard has or cannot have.
-func (h *historyMonitor) findUnrecordedFile(ctx context.Context, volumeID, peerID uint64) *wire.FileEntry {
-	h.evidenceMutex.Lock()
-	generations := h.listUnrecorded(volumeID, h.unrecorded[peerID][volumeID])
-	h.evidenceMutex.Unlock()
-	request := &wire.ListFilesRequest{VolumeId: volumeID}
-	for first := range generations.All() {
-		request.AfterGeneration = first - 1
-		break
-	}
-	ctx, cancel := context.WithTimeout(ctx, evidenceListTimeout)
-	defer cancel()
-	page, err := wire.ListFiles.Call(ctx, h.Network.Route(peerID), request)
-	if err != nil {
-		return nil
-	}
-	slices.SortFunc(page.Files, func(left, right *wire.FileEntry) int { return cmp.Compare(left.SealedSize, right.SealedSize) })
-	for _, entry := range page.Files {
-		fileID, err := crypt.ParseFileID(entry.FileId)
-		if err != nil || !generations.Contains(entry.Generation) || wire.GetFileShard(fileID, h.Settings.ShardCount) != wire.GetVolumeShard(volumeID) {
-			continue
-		}
-		if file, err := h.readFile(entry.FileId); err == nil && !catalog.HasGeneration(file) {
-			return entry
-		}
-	}
-	return nil
 }

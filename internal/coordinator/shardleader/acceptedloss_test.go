@@ -1,0 +1,78 @@
+package shardleader
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+)
+
+func (s *simulation) moveAllCopies(file *simulatedFile) {
+	s.t.Helper()
+	holders := s.listDiskCopies(file)
+	s.setLeaving(true, holders...)
+	if time.Sleep(policyDay); slices.ContainsFunc(s.listDiskCopies(file), func(peerID uint64) bool { return slices.Contains(holders, peerID) }) {
+		s.t.Fatalf("peers %v have copies; expected none of %v", s.listDiskCopies(file), holders)
+	}
+}
+
+// saveShard returns the shard's state, and starts another term.
+func (s *simulation) saveShard() []byte {
+	s.stopLeader()
+	defer s.startLeader()
+	return slices.Clone(s.group.batch.Repr())
+}
+
+// loadShard replaces the shard's state with the result of saveShard. The leader must be stopped.
+func (s *simulation) loadShard(backup []byte) {
+	saved := s.db.NewBatch()
+	s.require(saved.SetRepr(backup))
+	s.group = &memoryGroup{shard: catalog.NewShard(), batch: s.db.NewIndexedBatch()}
+	s.require(s.group.batch.Apply(saved, nil))
+	s.require(s.group.shard.Load(s.group.batch))
+}
+
+// acceptLoss continues from backup in the next epoch, while offlineIDs are offline.
+func (s *simulation) acceptLoss(backup []byte, offlineIDs ...uint64) {
+	epoch := s.group.shard.GetMeta().Epoch + 1
+	s.stopLeader()
+	s.setOnline(false, offlineIDs...)
+	s.loadShard(backup)
+	s.require(catalog.RestoreShard(s.group.batch, epoch, time.Date(2027, time.January, 1, int(epoch), 0, 0, 0, time.UTC)))
+	s.require(s.group.shard.Load(s.group.batch))
+	s.startLeader()
+}
+
+func TestUnrecordedCopiesOutlastAcceptedLoss(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		recorded := s.uploadFiles(1, smallFileSize)[0]
+		var backup []byte
+		s.require(s.group.View(func(pebble.Reader) error { backup = slices.Clone(s.group.batch.Repr()); return nil }))
+		// The first shares the recorded file's volume, and the second has one that the backup lacks.
+		lost := append(s.uploadFiles(1, smallFileSize), s.uploadFiles(1, volumeFileSize)...)
+		s.acceptLoss(backup)
+		s.setLeaving(true, s.listDiskCopies(recorded)...)
+		time.Sleep(policyDay)
+		s.requireReadable(3, lost...)
+	})
+}
+
+func TestRepairPassesOverHoldersWithTombstones(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{peerCount: 18, groupCount: 3, target: 8, spare: 1}, func(s *simulation) {
+		// The second file keeps the holders from being dropped as empty.
+		file := s.uploadFiles(2, smallFileSize)[0]
+		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, s.listDiskCopies(file)[1:]...)
+		s.acceptLoss(s.saveShard())
+		time.Sleep(5 * time.Minute)
+		if copies := s.listReadableCopies(file); len(copies) < 3 {
+			symptom = fmt.Errorf("peers %v have copies; expected 3", copies)
+		}
+	})
+	testutil.ExpectFailure(t, "holders with tombstones delay a repair", symptom)
+}
