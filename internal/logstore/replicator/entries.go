@@ -1,0 +1,105 @@
+package replicator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+)
+
+const (
+	// probeInterval is how often an idle store is asked whether it still has the log and the ballot.
+	probeInterval = time.Second
+	// Calls can overtake each other, so each append repeats the entries that are not yet acknowledged. Up to
+	// maxInflightAppends overlap, as long as the latest has at most maxRepeatedBytes.
+	maxInflightAppends = 3
+	maxRepeatedBytes   = 64 << 10
+)
+
+type appendResult struct {
+	endIndex uint64
+	state    *logstorepb.State
+	err      error
+}
+
+// streamEntries sends the entries after matchedIndex as they are committed, until an append fails or ctx ends.
+func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	probeTimer := time.NewTimer(0)
+	defer probeTimer.Stop()
+	results := make(chan appendResult, maxInflightAppends)
+	var isCompacting atomic.Bool
+	for sentIndex, sentBytes, inflightCount := matchedIndex, 0, 0; ; {
+		isProbeDue := false
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.commitAdvanced:
+		case <-probeTimer.C:
+			isProbeDue = inflightCount == 0
+		case result := <-results:
+			if result.err != nil {
+				return result.err
+			}
+			inflightCount, matchedIndex = inflightCount-1, max(matchedIndex, result.endIndex)
+			probeTimer.Reset(probeInterval)
+			if s.isSnapshotDue(result.state) && !isCompacting.Swap(true) {
+				goroutines.Go(func() {
+					defer isCompacting.Store(false)
+					s.compactStore(ctx)
+				})
+			}
+		}
+		canSend := inflightCount == 0 || inflightCount < maxInflightAppends && sentBytes <= maxRepeatedBytes
+		if isProbeDue || canSend && sentIndex < s.commitIndex.Load() {
+			request, err := s.buildAppendRequest(ctx, matchedIndex)
+			if err != nil {
+				return err
+			}
+			sentIndex, sentBytes, inflightCount = getEndIndex(request), proto.Size(request), inflightCount+1
+			goroutines.Go(func() { results <- s.sendAppendRequest(ctx, request) })
+		}
+	}
+}
+
+func getEndIndex(request *logstorepb.AppendRequest) uint64 {
+	return request.Previous.GetIndex() + uint64(len(request.Entries))
+}
+
+func (s *sender) buildAppendRequest(ctx context.Context, afterIndex uint64) (*logstorepb.AppendRequest, error) {
+	commitIndex, now := s.commitIndex.Load(), time.Now()
+	previous, entries, err := s.config.Source.ReadEntries(ctx, afterIndex, logstore.MaxBatchBytes)
+	request := &logstorepb.AppendRequest{
+		GroupId: s.config.GroupID, Authority: s.config.Authority, Previous: previous, Entries: entries, AppliedIndex: s.appliedIndex.Load(),
+	}
+	// A probe has no time, because the store would sync it.
+	if len(entries) > 0 && getEndIndex(request) >= commitIndex {
+		request.TimeMs = now.UnixMilli()
+	}
+	return request, err
+}
+
+func (s *sender) sendAppendRequest(ctx context.Context, request *logstorepb.AppendRequest) appendResult {
+	result, err := callStore(ctx, s, logstore.AppendMethod, request)
+	if err == nil {
+		err = s.checkResult(result)
+	}
+	if err != nil {
+		return appendResult{err: err}
+	}
+	endIndex := getEndIndex(request)
+	s.updateProgress(func(progress *Progress) {
+		if progress.SyncedIndex = max(progress.SyncedIndex, endIndex); endIndex >= request.AppliedIndex {
+			progress.Err = nil
+		}
+	})
+	return appendResult{endIndex: endIndex, state: result.State}
+}

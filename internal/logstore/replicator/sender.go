@@ -1,0 +1,153 @@
+package replicator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	retryDelay  = 100 * time.Millisecond
+)
+
+var (
+	errNeedsSnapshot = errors.New("the store needs a snapshot")
+	errUnmatched     = errors.New("the store's log does not connect to the request")
+)
+
+// sender replicates to one store.
+type sender struct {
+	*Replicator
+	address                       string
+	logger                        *slog.Logger
+	commitAdvanced, roundAdvanced chan struct{}
+	progress                      Progress
+}
+
+func newSender(r *Replicator, address string) *sender {
+	return &sender{
+		Replicator: r, address: address, logger: r.config.Logger.With("log_store", address),
+		commitAdvanced: make(chan struct{}, 1), roundAdvanced: make(chan struct{}, 1),
+	}
+}
+
+// callStore makes one call within callTimeout.
+func callStore[Request, Response any](ctx context.Context, s *sender, method link.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method.Call(ctx, s.config.Pool.Get(s.address), request)
+}
+
+func (s *sender) getProgress() Progress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.progress
+}
+
+func (s *sender) updateProgress(update func(*Progress)) {
+	s.mutex.Lock()
+	previousErr := s.progress.Err
+	update(&s.progress)
+	err := s.progress.Err
+	s.mutex.Unlock()
+	s.config.Notify()
+	if previousErr == nil && err != nil {
+		s.logger.Warn("a log store is not receiving entries", "error", err)
+	} else if previousErr != nil && err == nil {
+		s.logger.Info("a log store has caught up")
+	}
+}
+
+// checkResult records what an answer shows about the store, and returns nil if the request was accepted.
+func (s *sender) checkResult(result *logstorepb.Result) (err error) {
+	s.updateProgress(func(progress *Progress) {
+		progress.HeardAt = time.Now()
+		switch result.Outcome {
+		case logstore.Accepted:
+		case logstore.Superseded:
+			progress.HigherBallot = max(progress.HigherBallot, result.State.GetBallot())
+			err = fmt.Errorf("the store has ballot %#x, which supersedes %#x", result.State.GetBallot(), s.config.Authority.GetBallot())
+		case logstore.Conflict:
+			err = fmt.Errorf("log store %s has another history, which ends at %s", s.address, logstore.FormatPosition(result.State.GetLast()))
+			progress.Conflict, progress.SyncedIndex = err, 0
+		case logstore.NeedsSnapshot:
+			err = errNeedsSnapshot
+		default:
+			err = errUnmatched
+		}
+	})
+	return err
+}
+
+func (s *sender) replicateLog(ctx context.Context) {
+	for {
+		startIndex, err := s.findStartIndex(ctx)
+		if err == nil {
+			err = s.streamEntries(ctx, startIndex)
+		}
+		if errors.Is(err, errNeedsSnapshot) || errors.Is(err, ErrCompacted) {
+			if startIndex, err = s.refillStore(ctx); err == nil {
+				err = s.streamEntries(ctx, startIndex)
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		s.updateProgress(func(progress *Progress) { progress.Err = err })
+		syncutil.Sleep(ctx, retryDelay)
+	}
+}
+
+// findStartIndex returns an index at which the store's log must agree with the leader's.
+func (s *sender) findStartIndex(ctx context.Context) (uint64, error) {
+	for s.commitIndex.Load() == 0 {
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-s.commitAdvanced:
+		}
+	}
+	report, err := callStore(ctx, s, logstore.ReportMethod, &logstorepb.ReportRequest{GroupIds: []uint32{s.config.GroupID}})
+	if err != nil {
+		return 0, err
+	}
+	state := report.States[s.config.GroupID]
+	s.updateProgress(func(progress *Progress) {
+		if state.GetLast().GetIndex() < progress.SyncedIndex || state.GetBallot() < s.config.Authority.GetBallot() {
+			progress.SyncedIndex = 0
+		}
+	})
+	if !logstore.IsFilled(state) {
+		return 0, errNeedsSnapshot
+	}
+	return min(state.Applied.Index, s.commitIndex.Load()), nil
+}
+
+// confirmRounds has its own calls, so that a read never waits for the sync of an append.
+func (s *sender) confirmRounds(ctx context.Context) {
+	request := &logstorepb.ConfirmRequest{GroupId: s.config.GroupID, Authority: s.config.Authority}
+	for confirmedRound := uint64(0); ctx.Err() == nil; {
+		round := s.round.Load()
+		if round == confirmedRound {
+			select {
+			case <-ctx.Done():
+			case <-s.roundAdvanced:
+			}
+			continue
+		}
+		if result, err := callStore(ctx, s, logstore.ConfirmMethod, request); err != nil || s.checkResult(result) != nil {
+			syncutil.Sleep(ctx, retryDelay)
+			continue
+		}
+		confirmedRound = round
+		s.updateProgress(func(progress *Progress) { progress.ConfirmedRound = round })
+	}
+}

@@ -1,0 +1,87 @@
+package replicator
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+const (
+	chunkTimeout         = time.Minute
+	compactionRetryDelay = time.Minute
+)
+
+// refillStore replaces a log that the leader's entries cannot continue, and returns the index of the snapshot.
+func (s *sender) refillStore(ctx context.Context) (index uint64, err error) {
+	startTime := time.Now()
+	err = s.sendSnapshot(ctx, func(snapshotIndex uint64) {
+		index = snapshotIndex
+		s.updateProgress(func(progress *Progress) { progress.SyncedIndex, progress.SnapshotIndex = 0, index })
+	})
+	if err != nil {
+		index = 0
+	} else {
+		s.logger.Info("a log store was filled", "index", index, "duration", time.Since(startTime))
+	}
+	s.updateProgress(func(progress *Progress) { progress.SyncedIndex, progress.SnapshotIndex = index, 0 })
+	return index, err
+}
+
+func (s *sender) isSnapshotDue(state *logstorepb.State) bool {
+	newest := logstore.GetNewestSnapshot(state)
+	return state.GetAppendedBytes()-newest.GetAppendedBytes() >= max(s.config.MinSnapshotIntervalBytes, newest.GetSizeBytes()) &&
+		s.appliedIndex.Load() > newest.GetPosition().GetIndex()
+}
+
+// compactStore gives the store a new snapshot while it receives entries, so that it can delete the oldest ones.
+func (s *sender) compactStore(ctx context.Context) {
+	err := s.sendSnapshot(ctx, func(snapshotIndex uint64) {
+		// A snapshot beyond the end of the store's log would replace the log and both snapshots.
+		for s.getProgress().SyncedIndex < snapshotIndex && ctx.Err() == nil {
+			syncutil.Sleep(ctx, retryDelay)
+		}
+	})
+	// The answers to appends that preceded the installation still show that a snapshot is due.
+	delay := retryDelay
+	if err != nil && ctx.Err() == nil {
+		s.logger.Warn("a log store did not take a snapshot, so its log keeps growing", "error", err)
+		delay = compactionRetryDelay
+	}
+	syncutil.Sleep(ctx, delay)
+}
+
+// sendSnapshot streams the applied state, after it has passed the state's index to prepare.
+func (s *sender) sendSnapshot(ctx context.Context, prepare func(snapshotIndex uint64)) (err error) {
+	reader, err := s.config.Source.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	request := &logstorepb.InstallRequest{
+		GroupId: s.config.GroupID, Authority: s.config.Authority, Snapshot: reader.Describe(),
+		TimeMs: time.Now().UnixMilli(), TransferId: rand.Uint64(),
+	}
+	prepare(request.Snapshot.GetPosition().GetIndex())
+	for store := link.WithBackground(s.config.Pool.Get(s.address)); !request.IsLast; request.Sequence++ {
+		var payload []byte
+		if payload, request.IsLast, err = reader.ReadChunk(); err != nil {
+			return err
+		}
+		callCtx, cancel := context.WithTimeout(ctx, chunkTimeout)
+		result, _, err := logstore.InstallMethod.CallWithPayload(callCtx, store, request, payload)
+		cancel()
+		if err == nil {
+			err = s.checkResult(result)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
