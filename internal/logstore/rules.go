@@ -77,7 +77,7 @@ func ContainsPosition(log Log, position *logstorepb.Position) (bool, error) {
 // DecideFence decides a FenceRequest.
 func DecideFence(state *logstorepb.State, request *logstorepb.FenceRequest) Decision {
 	isReserved := state.GetLast().GetTerm() < state.GetRestoreBallot() && request.Voter != state.GetRestoreVoter()
-	if request.Ballot <= state.GetBallot() || isReserved && !request.IsRestore {
+	if request.Ballot <= state.GetBallot() || isReserved && !request.IsRestore || request.IsRestore && request.ObservedBallot != state.GetBallot() {
 		return Decision{Outcome: Superseded, State: state}
 	}
 	next := copyState(state, request.Ballot)

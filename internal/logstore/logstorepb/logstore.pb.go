@@ -640,10 +640,12 @@ type FenceRequest struct {
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Ballot  uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	// The address of the voter that cold-starts.
-	Voter         string `protobuf:"bytes,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	IsRestore     bool   `protobuf:"varint,4,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voter     string `protobuf:"bytes,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	IsRestore bool   `protobuf:"varint,4,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	// The ballot that the store last reported. A restore is refused at any other, so a delayed one cannot lock out a running group.
+	ObservedBallot uint64 `protobuf:"varint,5,opt,name=observed_ballot,json=observedBallot,proto3" json:"observed_ballot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
@@ -702,6 +704,13 @@ func (x *FenceRequest) GetIsRestore() bool {
 		return x.IsRestore
 	}
 	return false
+}
+
+func (x *FenceRequest) GetObservedBallot() uint64 {
+	if x != nil {
+		return x.ObservedBallot
+	}
+	return 0
 }
 
 // ConfirmRequest is accepted if the store's ballot equals the sender's. It changes nothing.
@@ -1291,13 +1300,14 @@ const file_logstore_logstore_proto_rawDesc = "" +
 	"\rrestore_voter\x18\t \x01(\tR\frestoreVoter\"n\n" +
 	"\x06Result\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.holdfast.logstore.OutcomeR\aoutcome\x12.\n" +
-	"\x05state\x18\x02 \x01(\v2\x18.holdfast.logstore.StateR\x05state\"v\n" +
+	"\x05state\x18\x02 \x01(\v2\x18.holdfast.logstore.StateR\x05state\"\x9f\x01\n" +
 	"\fFenceRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\tR\x05voter\x12\x1d\n" +
 	"\n" +
-	"is_restore\x18\x04 \x01(\bR\tisRestore\"g\n" +
+	"is_restore\x18\x04 \x01(\bR\tisRestore\x12'\n" +
+	"\x0fobserved_ballot\x18\x05 \x01(\x04R\x0eobservedBallot\"g\n" +
 	"\x0eConfirmRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
 	"\tauthority\x18\x02 \x01(\v2\x1c.holdfast.logstore.AuthorityR\tauthority\"\x91\x02\n" +
