@@ -226,7 +226,7 @@ func DecideInstall(log Log, request *logstorepb.InstallRequest, sizeBytes uint64
 	next := copyState(state, ballot)
 	snapshot := &logstorepb.Snapshot{
 		Position: position, Configuration: request.Snapshot.Configuration, Metadata: request.Snapshot.Metadata,
-		SizeBytes: sizeBytes, AppendedBytes: next.AppendedBytes,
+		SizeBytes: sizeBytes, AppendedBytes: next.AppendedBytes, FileId: request.Snapshot.FileId,
 	}
 	if IsFilled(state) {
 		isContained, isConflict, err := compareHistories(log, position, ballot)

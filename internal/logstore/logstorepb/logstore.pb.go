@@ -393,9 +393,10 @@ type Snapshot struct {
 	Configuration *Configuration         `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Stores do not parse it.
 	Metadata []byte `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	// The store sets these: the size of the chunks, and State.appended_bytes at the installation.
+	// The store sets these: the stored size, State.appended_bytes at the installation, and the number in the file's name.
 	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	AppendedBytes uint64 `protobuf:"varint,5,opt,name=appended_bytes,json=appendedBytes,proto3" json:"appended_bytes,omitempty"`
+	FileId        uint64 `protobuf:"fixed64,6,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +462,13 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 func (x *Snapshot) GetAppendedBytes() uint64 {
 	if x != nil {
 		return x.AppendedBytes
+	}
+	return 0
+}
+
+func (x *Snapshot) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
 	}
 	return 0
 }
@@ -1280,14 +1288,15 @@ const file_logstore_logstore_proto_rawDesc = "" +
 	"\tAuthority\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12\x1f\n" +
 	"\vloss_ballot\x18\x02 \x01(\x04R\n" +
-	"lossBallot\"\xed\x01\n" +
+	"lossBallot\"\x86\x02\n" +
 	"\bSnapshot\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\bposition\x12F\n" +
 	"\rconfiguration\x18\x02 \x01(\v2 .holdfast.logstore.ConfigurationR\rconfiguration\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x01(\fR\bmetadata\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
-	"\x0eappended_bytes\x18\x05 \x01(\x04R\rappendedBytes\"\x98\x03\n" +
+	"\x0eappended_bytes\x18\x05 \x01(\x04R\rappendedBytes\x12\x17\n" +
+	"\afile_id\x18\x06 \x01(\x06R\x06fileId\"\x98\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x129\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x1b.holdfast.logstore.SnapshotR\tsnapshots\x12/\n" +

@@ -16,6 +16,8 @@ import (
 const (
 	callTimeout = 10 * time.Second
 	retryDelay  = 100 * time.Millisecond
+	// fullDiskRetryDelay is longer, because the attempt may have streamed most of a snapshot.
+	fullDiskRetryDelay = 2 * time.Second
 )
 
 var (
@@ -102,7 +104,11 @@ func (s *sender) replicateLog(ctx context.Context) {
 			return
 		}
 		s.updateProgress(func(progress *Progress) { progress.Err = err })
-		syncutil.Sleep(ctx, retryDelay)
+		if link.GetCode(err) == link.CodeFull {
+			syncutil.Sleep(ctx, fullDiskRetryDelay)
+		} else {
+			syncutil.Sleep(ctx, retryDelay)
+		}
 	}
 }
 

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+func (s *Store) registerMethods(mux *link.Mux) {
+	handleMethod(s, mux, logstore.FenceMethod, (*database).raiseBallot)
+	handleMethod(s, mux, logstore.AppendMethod, (*database).appendEntries)
+	handleMethod(s, mux, logstore.ConfirmMethod, (*database).confirmBallot)
+	handleMethod(s, mux, logstore.ReportMethod, (*database).reportStates)
+	handleMethod(s, mux, logstore.ReadEntriesMethod, (*database).readEntries)
+	handleMethodWithPayload(s, mux, logstore.InstallMethod, (*database).receiveChunk)
+	handleMethodWithPayload(s, mux, logstore.ReadSnapshotMethod, (*database).readSnapshot)
+}
+
+func handleMethod[Request, Response any](
+	s *Store, mux *link.Mux, method link.Method[Request, Response], handle func(*database, context.Context, *Request) (*Response, error),
+) {
+	handleMethodWithPayload(s, mux, method, func(d *database, ctx context.Context, request *Request, _ []byte) (*Response, []byte, error) {
+		response, err := handle(d, ctx, request)
+		return response, nil, err
+	})
+}
+
+func handleMethodWithPayload[Request, Response any](
+	s *Store, mux *link.Mux, method link.Method[Request, Response], handle func(*database, context.Context, *Request, []byte) (*Response, []byte, error),
+) {
+	method.HandleWithPayload(mux, func(ctx context.Context, request *Request, payload []byte) (response *Response, responsePayload []byte, err error) {
+		err = s.useDatabase(func(d *database) (err error) {
+			response, responsePayload, err = handle(d, ctx, request, payload)
+			return err
+		})
+		return response, responsePayload, err
+	})
+}
+
+func (d *database) raiseBallot(ctx context.Context, request *logstorepb.FenceRequest) (*logstorepb.Result, error) {
+	return d.commitDecision(ctx, request.GroupId, func(log logstore.Log) (logstore.Decision, error) {
+		return logstore.DecideFence(log.GetState(), request), nil
+	})
+}
+
+func (d *database) appendEntries(ctx context.Context, request *logstorepb.AppendRequest) (*logstorepb.Result, error) {
+	return d.commitDecision(ctx, request.GroupId, func(log logstore.Log) (logstore.Decision, error) {
+		return logstore.DecideAppend(log, request)
+	})
+}
+
+// confirmBallot waits for no sync: a fence that is being synced has not been answered.
+func (d *database) confirmBallot(_ context.Context, request *logstorepb.ConfirmRequest) (*logstorepb.Result, error) {
+	return logstore.DecideConfirm(d.getStates()[request.GroupId], request).GetResult(), nil
+}
+
+func (d *database) reportStates(_ context.Context, request *logstorepb.ReportRequest) (*logstorepb.ReportResponse, error) {
+	states := d.getStates()
+	if len(request.GroupIds) == 0 {
+		return &logstorepb.ReportResponse{States: states}, nil
+	}
+	response := &logstorepb.ReportResponse{States: statesByGroup{}}
+	for _, groupID := range request.GroupIds {
+		if state := states[groupID]; state != nil {
+			response.States[groupID] = state
+		}
+	}
+	return response, nil
+}
