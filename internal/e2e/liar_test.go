@@ -95,7 +95,7 @@ func (c *testCluster) replacePeer(name string, handler link.Caller) *link.Conn {
 			return err
 		}
 		// The mock claims to have run for a year.
-		hello := &wire.HelloRequest{BootId: 1, RunningMs: 365 * 24 * 3600_000, Spec: spec, Health: &wire.PeerHealth{Serving: true, Accepting: true}}
+		hello := &wire.HelloRequest{BootId: 1, ProtocolVersion: wire.PeerProtocolVersion, RunningMs: 365 * 24 * 3600_000, Spec: spec, Health: &wire.PeerHealth{Serving: true, Accepting: true}}
 		if _, err = wire.Hello.Call(c.T.Context(), conn, hello); err != nil {
 			conn.Close()
 		}

@@ -14,7 +14,7 @@ import (
 // clock, and invalidates the tokens of other boots.
 func makeOrderToken(bootID uint64, now time.Time) int64 { return int64(bootID>>2) + now.UnixMilli() }
 
-// checkOrderToken accepts 0, which a leader sends for dead generations, and one of an earlier release for every order.
+// checkOrderToken accepts 0, which a leader sends for dead generations.
 func checkOrderToken(bootID uint64, token int64, now time.Time) error {
 	if current := makeOrderToken(bootID, now); token != 0 && (token > current || token < current-wire.OrderTokenLifetime.Milliseconds()) {
 		return link.Errorf(link.CodeAborted, "order_token was not issued in the last %v", wire.OrderTokenLifetime)

@@ -12,7 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// The file of positions has one record for each shard, at the shard's index times positionRecordBytes: a length in one
+// The file of positions has one record for each Raft group, at record_index times positionRecordBytes: a length in one
 // byte, and a position that only the coordinators can verify. It is not synced, because several peers have each position.
 const (
 	positionsFileName   = "holdfast-positions"
@@ -20,9 +20,9 @@ const (
 )
 
 func checkPeerPosition(request *wire.PeerPosition) error {
-	if request.Shard >= wire.MaxShardCount || len(request.Sealed) >= positionRecordBytes {
-		return link.Errorf(link.CodeInvalid, "shard is %d and sealed has %d bytes; expected less than %d and %d",
-			request.Shard, len(request.Sealed), wire.MaxShardCount, positionRecordBytes)
+	if request.RecordIndex >= wire.MaxShardCount || len(request.Sealed) >= positionRecordBytes {
+		return link.Errorf(link.CodeInvalid, "record_index is %d and sealed has %d bytes; expected less than %d and %d",
+			request.RecordIndex, len(request.Sealed), wire.MaxShardCount, positionRecordBytes)
 	}
 	return nil
 }
@@ -39,7 +39,7 @@ func (d *daemon) handleReadPosition(_ context.Context, request *wire.PeerPositio
 	}
 	defer file.Close()
 	record := make([]byte, positionRecordBytes)
-	if _, err := file.ReadAt(record, int64(request.Shard)*positionRecordBytes); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := file.ReadAt(record, int64(request.RecordIndex)*positionRecordBytes); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return &wire.PeerPosition{Sealed: record[1:][:min(record[0], positionRecordBytes-1)]}, nil
@@ -57,6 +57,6 @@ func (d *daemon) handleStorePosition(_ context.Context, request *wire.PeerPositi
 	if err != nil {
 		return nil, err
 	}
-	_, err = file.WriteAt(append([]byte{byte(len(request.Sealed))}, request.Sealed...), int64(request.Shard)*positionRecordBytes)
+	_, err = file.WriteAt(append([]byte{byte(len(request.Sealed))}, request.Sealed...), int64(request.RecordIndex)*positionRecordBytes)
 	return nil, errors.Join(err, file.Close())
 }

@@ -92,6 +92,7 @@ func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloRes
 		Spec:      d.getSpec(),
 		Health:    d.getHealth(),
 
+		ProtocolVersion:    wire.PeerProtocolVersion,
 		FormerCertificate:  stored.FormerCertificate,
 		ComputerDigest:     computeComputerDigest(stored.CAPublicKey, getComputerName()),
 		ComputerBootDigest: computeComputerDigest(stored.CAPublicKey, getKernelBootID()),

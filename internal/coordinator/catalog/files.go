@@ -207,7 +207,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 			}
 		}
 	}
-	t.markAcknowledged(file, wire.AcknowledgementGroups)
+	t.markAcknowledged(file)
 	t.writeReference(command.FileId, file, command.Reference)
 	t.write(makeFileKey(command.FileId), file)
 	return Result{File: file, Changed: created && replaced == nil}
@@ -215,7 +215,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 
 // addReference acknowledges a file without an upload, so one holder with a copy suffices.
 func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
-	t.markAcknowledged(file, 1)
+	t.markAcknowledged(file)
 	t.writeReference(fileID, file, reference)
 }
 

@@ -12,14 +12,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// PendingMark is a mark that the leader sends to a volume's holders.
-type PendingMark struct {
-	VolumeID uint64
-	// RequiredCount holders that have a copy must store the mark before the leader reports the command's success.
-	RequiredCount int
-	wire.Mark
-}
-
 // NeedsAcknowledgement reports whether a lost history may have deleted a committed file's generation. That
 // includes one that the current term issued in an earlier term's volume, because a purge of the volume covers every generation.
 func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord) bool {
@@ -27,22 +19,9 @@ func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord)
 }
 
 // markAcknowledged precedes every answer that reports a committed file as stored. The caller writes file.
-func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord, requiredCount int) {
+func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord) {
 	if NeedsAcknowledgement(t.meta, file) {
 		file.Acknowledgement = t.meta.GenerationBase
-		t.marks = append(t.marks, MakePendingMark(file, requiredCount))
-	}
-}
-
-// MakePendingMark returns the mark of a file's last acknowledgement.
-func MakePendingMark(file *catalogpb.FileRecord, requiredCount int) PendingMark {
-	return PendingMark{file.VolumeId, requiredCount, wire.Mark{Generation: file.Generation, Acknowledgement: file.Acknowledgement}}
-}
-
-// addPendingMark repeats a mark for which no client waits.
-func (t *shardTransaction) addPendingMark(file *catalogpb.FileRecord) {
-	if file.Acknowledgement != 0 {
-		t.marks = append(t.marks, MakePendingMark(file, 0))
 	}
 }
 
@@ -51,7 +30,7 @@ func (t *shardTransaction) acknowledgeFile(command *wire.GenerationRequest) Resu
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
 		return reject(link.CodeNotFound, "generation %d of volume %016x is not live", command.Generation, command.VolumeId)
 	}
-	t.markAcknowledged(file, wire.AcknowledgementGroups)
+	t.markAcknowledged(file)
 	t.write(makeFileKey(command.FileId), file)
 	return Result{}
 }
@@ -95,7 +74,6 @@ func (t *shardTransaction) adoptMarks(volume *Volume, command *wire.RecoverVolum
 			fileID := t.readManifestEntry(volume.ID, generation).FileId
 			if file := t.readFile(fileID); file.Acknowledgement < listed {
 				file.Acknowledgement = listed
-				t.addPendingMark(file)
 				t.write(makeFileKey(fileID), file)
 			}
 		}

@@ -80,7 +80,6 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 // keepFile reports a file that stays although it has tombstones.
 func (t *shardTransaction) keepFile(fileID []byte, file *catalogpb.FileRecord, outcome *wire.RecoverVolumeResponse) {
 	outcome.KeptFiles = append(outcome.KeptFiles, &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize})
-	t.addPendingMark(file)
 }
 
 // recordGeneration adds an unknown generation to the manifest. Unless the caller makes it live, it is dead, and its delete
@@ -129,7 +128,6 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 	t.transferRecoveredSlots(volume, entry.Generation, file, command)
 	file = &catalogpb.FileRecord{Acknowledgement: acknowledgement}
 	t.commitFoundFile(volume, entry, file)
-	t.addPendingMark(file)
 	t.recordRecoveredHash(entry, command.Sha256[entry.Generation])
 	outcome.RecoveredCount++
 	outcome.RecoveredGenerations = append(outcome.RecoveredGenerations, entry.Generation)
@@ -172,7 +170,6 @@ func (t *shardTransaction) mergeDuplicate(volume *Volume, entry *wire.FileEntry,
 	}
 	if t.hasCatalogVersion3() {
 		file.Acknowledgement = t.meta.GenerationBase
-		t.addPendingMark(file)
 	}
 	t.write(makeFileKey(entry.FileId), file)
 	return true

@@ -50,8 +50,6 @@ type Result struct {
 	Generations []uint64
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
-	// Marks are those of the command, including all commands of a CommandBatch.
-	Marks []PendingMark
 	// ClosedBuckets were public before a rollback was recorded.
 	ClosedBuckets []string
 	// Batch has the results of a CommandBatch.
@@ -114,7 +112,6 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 	}
 	t := &shardTransaction{transaction: transaction{batch: batch}, shard: s, meta: s.nextMeta}
 	result := t.applyCommand(command)
-	result.Marks = t.marks
 	t.countChange()
 	t.flush()
 	return result, t.err
@@ -161,9 +158,7 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 	case *catalogpb.ShardCommand_Batch:
 		result.Batch = make([]Result, len(command.Batch.Commands))
 		for index, inner := range command.Batch.Commands {
-			firstMarkIndex := len(t.marks)
 			result.Batch[index] = t.applyCommand(inner)
-			result.Batch[index].Marks = t.marks[firstMarkIndex:]
 		}
 	default:
 		t.fail(errors.New("shard command has an unknown type; upgrade this coordinator"))
@@ -233,7 +228,6 @@ type shardTransaction struct {
 	meta  *catalogpb.ShardMeta
 	// editedVolumes are written when the command ends.
 	editedVolumes map[uint64]*Volume
-	marks         []PendingMark
 }
 
 // getVolume returns the current version of a volume, which the caller must not modify, or nil.

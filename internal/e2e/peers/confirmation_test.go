@@ -47,7 +47,7 @@ func connectDiscardingPeer(c *clustertest.Cluster) {
 	c.Require(err)
 	c.T.Cleanup(func() { _ = conn.Close() })
 	spec := &wire.PeerSpec{Network: "discarding", TimeZoneMinutes: new(int32(345)), QuotaBytes: 1e9}
-	_, err = wire.Hello.Call(c.T.Context(), conn, &wire.HelloRequest{BootId: 1, Spec: spec, Health: health})
+	_, err = wire.Hello.Call(c.T.Context(), conn, &wire.HelloRequest{BootId: 1, ProtocolVersion: wire.PeerProtocolVersion, Spec: spec, Health: health})
 	c.Require(err)
 }
 

@@ -46,6 +46,7 @@ func isTrialAddress(address net.Addr) bool {
 
 // addOrigin sets the fields of spec that the gateway derives from a peer's credentials and connection.
 func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, conn *link.Conn) error {
+	spec.IsOutdated = hello.IsOutdated()
 	spec.InvitationTag = uint32(p.principal.InvitationID)
 	spec.ComputerId = computeComputerID(hello.ComputerDigest, p.principal.InvitationID, conn.RemoteAddr())
 	spec.ComputerBootId = computeComputerBootID(hello.ComputerDigest, hello.ComputerBootDigest, conn.RemoteAddr())

@@ -204,6 +204,15 @@ func (s *Store) checkDisk() error {
 	return err
 }
 
+// probeReadOnly reports whether the disk is read-only, even if nothing was written since it became so. It does not sync,
+// and so does not wait for a sleeping disk.
+func (s *Store) probeReadOnly() bool {
+	if file := s.probeFile.Load(); file != nil && IsReadOnly(writeAt(*file, make([]byte, slotSize), 0)) {
+		s.isReadOnly.Store(true)
+	}
+	return s.isReadOnly.Load()
+}
+
 // probeDisk writes, syncs and reads one slot. A full disk is not a failing one.
 func (s *Store) probeDisk() (err error) {
 	s.probeMu.Lock()

@@ -185,6 +185,7 @@ func TestReadOnlyDiskFailsRemovalProbe(t *testing.T) {
 		f := newRunningFixture(t)
 		f.storeFiles(makeFile(1, 1, 100))
 		f.failOperations(syscall.EROFS, "create", "write", "sync", "sync-directory", "rename", "remove", "punch")
+		f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID}), link.CodeUnavailable)
 		f.restart()
 		f.expectCode(f.Remove(&wire.RemoveRequest{VolumeId: f.volumeID}), link.CodeUnavailable)
 

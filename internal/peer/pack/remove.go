@@ -31,7 +31,7 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 	}
 	if len(files) == 0 {
 		// A leader sends an empty order before it commits an eviction, which this store could not carry out.
-		if s.isReadOnly.Load() {
+		if s.probeReadOnly() {
 			return link.Errorf(link.CodeUnavailable, "disk is read-only, so no copy of volume %016x can be removed", volumeID)
 		}
 		return nil
@@ -56,9 +56,6 @@ func (p *pack) commitTombstones(tombstones []record) error {
 	p.mu.Unlock()
 	if len(tombstones) == 0 {
 		return p.confirmDurable()
-	}
-	if !slices.ContainsFunc(tombstones, func(r record) bool { return r.generation < wire.MinMarkGeneration }) {
-		return p.commitRecords(sortByFileID(tombstones)...) // Marks free no space, so they must not use up the reserve.
 	}
 	return p.commitInParts(tombstones)
 }

@@ -47,9 +47,7 @@ func (s *Store) findPacks() error {
 			return err
 		}
 	}
-	if file := s.probeFile.Load(); file != nil && IsReadOnly(writeAt(*file, make([]byte, slotSize), 0)) {
-		s.isReadOnly.Store(true)
-	}
+	s.probeReadOnly()
 	packs := s.listRegisteredPacks()
 	for _, p := range packs[:min(len(packs), eagerPackCount)] {
 		if err := p.loadOnce(); errors.As(err, new(unsupportedVersionError)) {

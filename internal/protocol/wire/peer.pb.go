@@ -81,8 +81,10 @@ type PeerSpec struct {
 	FormerInvitationTag uint32 `protobuf:"fixed32,10,opt,name=former_invitation_tag,json=formerInvitationTag,proto3" json:"former_invitation_tag,omitempty"`
 	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest and computer_boot_digest, at any address; 0 if unknown.
 	ComputerBootId uint64 `protobuf:"fixed64,11,opt,name=computer_boot_id,json=computerBootId,proto3" json:"computer_boot_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the gateway for a program without order tokens and fences. It gets no copies, evictions or drops.
+	IsOutdated    bool `protobuf:"varint,120,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerSpec) Reset() {
@@ -190,6 +192,13 @@ func (x *PeerSpec) GetComputerBootId() uint64 {
 		return x.ComputerBootId
 	}
 	return 0
+}
+
+func (x *PeerSpec) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 // EnrollRequest obtains a certificate. A peer that presents a certificate renews it and sends no invitation.
@@ -313,8 +322,10 @@ type HelloRequest struct {
 	ComputerDigest uint64 `protobuf:"fixed64,6,opt,name=computer_digest,json=computerDigest,proto3" json:"computer_digest,omitempty"`
 	// A digest of the ID that the computer's kernel has until its next start, or 0.
 	ComputerBootDigest uint64 `protobuf:"fixed64,7,opt,name=computer_boot_digest,json=computerBootDigest,proto3" json:"computer_boot_digest,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// wire.PeerProtocolVersion, or 0 from the first three releases. The third sends the digests above, and the others do not.
+	ProtocolVersion uint32 `protobuf:"varint,120,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HelloRequest) Reset() {
@@ -392,6 +403,13 @@ func (x *HelloRequest) GetComputerDigest() uint64 {
 func (x *HelloRequest) GetComputerBootDigest() uint64 {
 	if x != nil {
 		return x.ComputerBootDigest
+	}
+	return 0
+}
+
+func (x *HelloRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -606,7 +624,7 @@ type FileEntry struct {
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Length of the encrypted file.
 	SealedSize int64 `protobuf:"varint,3,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
-	// In the manifest entry of a deleted generation: the wire.Mark.Acknowledgement that the delete followed, or zero.
+	// Only catalog version 3 sets it, in the manifest entry of a deleted generation.
 	Acknowledgement uint64 `protobuf:"varint,60,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -957,7 +975,6 @@ type RemoveRequest struct {
 	// As in DropVolumeRequest.
 	OrderToken int64 `protobuf:"fixed64,5,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
 	// In place of files: the peer keeps those of which it has bytes, and refuses writes of the others up to placement.
-	// A peer of an earlier release ignores it.
 	FencedFiles   []*FileEntry `protobuf:"bytes,6,rep,name=fenced_files,json=fencedFiles,proto3" json:"fenced_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1728,7 +1745,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\xeb\x03\n" +
+	"\x05Empty\"\x8c\x04\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
@@ -1743,7 +1760,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0einvitation_tag\x18\t \x01(\aR\rinvitationTag\x122\n" +
 	"\x15former_invitation_tag\x18\n" +
 	" \x01(\aR\x13formerInvitationTag\x12(\n" +
-	"\x10computer_boot_id\x18\v \x01(\x06R\x0ecomputerBootIdB\x14\n" +
+	"\x10computer_boot_id\x18\v \x01(\x06R\x0ecomputerBootId\x12\x1f\n" +
+	"\vis_outdated\x18x \x01(\bR\n" +
+	"isOutdatedB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
 	"\n" +
@@ -1753,7 +1772,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\"p\n" +
 	"\x0eEnrollResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12<\n" +
-	"\x1aaccepts_former_certificate\x18\x02 \x01(\bR\x18acceptsFormerCertificate\"\xb0\x02\n" +
+	"\x1aaccepts_former_certificate\x18\x02 \x01(\bR\x18acceptsFormerCertificate\"\xdb\x02\n" +
 	"\fHelloRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -1762,7 +1781,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06health\x18\x04 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12-\n" +
 	"\x12former_certificate\x18\x05 \x01(\fR\x11formerCertificate\x12'\n" +
 	"\x0fcomputer_digest\x18\x06 \x01(\x06R\x0ecomputerDigest\x120\n" +
-	"\x14computer_boot_digest\x18\a \x01(\x06R\x12computerBootDigest\"\x9d\x01\n" +
+	"\x14computer_boot_digest\x18\a \x01(\x06R\x12computerBootDigest\x12)\n" +
+	"\x10protocol_version\x18x \x01(\rR\x0fprotocolVersion\"\x9d\x01\n" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +

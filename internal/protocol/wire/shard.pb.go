@@ -83,11 +83,9 @@ type LookupRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FileId []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	// True requires the catalog's current state for a present file too.
-	Linearizable bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
-	// True accepts a deleted file's record, with is_unconfirmed, from a leader that cannot confirm absence yet.
-	AcceptsUnconfirmed bool `protobuf:"varint,40,opt,name=accepts_unconfirmed,json=acceptsUnconfirmed,proto3" json:"accepts_unconfirmed,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Linearizable  bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -141,13 +139,6 @@ func (x *LookupRequest) GetLinearizable() bool {
 	return false
 }
 
-func (x *LookupRequest) GetAcceptsUnconfirmed() bool {
-	if x != nil {
-		return x.AcceptsUnconfirmed
-	}
-	return false
-}
-
 type LookupResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Found    bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -164,8 +155,6 @@ type LookupResponse struct {
 	ReferenceVersion uint64 `protobuf:"varint,8,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// For a file that is not found: its deleted generation, while the catalog has a record of it.
 	Deleted *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// With deleted: the leader awaits gateways, which may show that it has lost a later upload.
-	IsUnconfirmed bool `protobuf:"varint,40,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// For a file that is not found: the generation of an upload that is neither committed nor aborted.
 	Pending       *FileVersion `protobuf:"bytes,61,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -263,13 +252,6 @@ func (x *LookupResponse) GetDeleted() *FileVersion {
 		return x.Deleted
 	}
 	return nil
-}
-
-func (x *LookupResponse) GetIsUnconfirmed() bool {
-	if x != nil {
-		return x.IsUnconfirmed
-	}
-	return false
 }
 
 func (x *LookupResponse) GetPending() *FileVersion {
@@ -1313,11 +1295,9 @@ type WatchDeletesRequest struct {
 	Epoch       uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	DeleteCount uint64 `protobuf:"varint,4,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
 	// True answers without waiting; a gateway without a lease sets it.
-	Immediate bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
-	// That of the latest response. A position that the shard's history lacks shows a rollback.
-	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Immediate     bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchDeletesRequest) Reset() {
@@ -1385,13 +1365,6 @@ func (x *WatchDeletesRequest) GetImmediate() bool {
 	return false
 }
 
-func (x *WatchDeletesRequest) GetHistoryPosition() []byte {
-	if x != nil {
-		return x.HistoryPosition
-	}
-	return nil
-}
-
 type WatchDeletesResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Epoch       uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1402,8 +1375,6 @@ type WatchDeletesResponse struct {
 	DropAll bool `protobuf:"varint,4,opt,name=drop_all,json=dropAll,proto3" json:"drop_all,omitempty"`
 	// Counted from when the gateway sent the request, and valid once it has applied this response.
 	LeaseMs int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	// An encoded HistoryPosition.
-	HistoryPosition []byte `protobuf:"bytes,40,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
 	// It changes with each term and rollback, and whenever holdfast recover changes the shard or an upload recovers a copy. Tombstones may then be missing or wrong.
 	TombstoneVersion uint64 `protobuf:"fixed64,60,opt,name=tombstone_version,json=tombstoneVersion,proto3" json:"tombstone_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1473,13 +1444,6 @@ func (x *WatchDeletesResponse) GetLeaseMs() int64 {
 		return x.LeaseMs
 	}
 	return 0
-}
-
-func (x *WatchDeletesResponse) GetHistoryPosition() []byte {
-	if x != nil {
-		return x.HistoryPosition
-	}
-	return nil
 }
 
 func (x *WatchDeletesResponse) GetTombstoneVersion() uint64 {
@@ -1692,6 +1656,9 @@ type ShardStatus struct {
 	ChurnGroupsAccepting int64 `protobuf:"varint,31,opt,name=churn_groups_accepting,json=churnGroupsAccepting,proto3" json:"churn_groups_accepting,omitempty"`
 	// Sum of the files' plaintext sizes, each counted once.
 	FileBytes int64 `protobuf:"varint,30,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// The unexpired peers with PeerSpec.is_outdated, and the names of the first 100.
+	OutdatedPeerCount int64    `protobuf:"varint,120,opt,name=outdated_peer_count,json=outdatedPeerCount,proto3" json:"outdated_peer_count,omitempty"`
+	OutdatedPeerNames []string `protobuf:"bytes,121,rep,name=outdated_peer_names,json=outdatedPeerNames,proto3" json:"outdated_peer_names,omitempty"`
 	// The retained versions of the shard's names, and the sum of their sizes.
 	VersionCount  int64 `protobuf:"varint,150,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
 	VersionBytes  int64 `protobuf:"varint,151,opt,name=version_bytes,json=versionBytes,proto3" json:"version_bytes,omitempty"`
@@ -1841,6 +1808,20 @@ func (x *ShardStatus) GetFileBytes() int64 {
 	return 0
 }
 
+func (x *ShardStatus) GetOutdatedPeerCount() int64 {
+	if x != nil {
+		return x.OutdatedPeerCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetOutdatedPeerNames() []string {
+	if x != nil {
+		return x.OutdatedPeerNames
+	}
+	return nil
+}
+
 func (x *ShardStatus) GetVersionCount() int64 {
 	if x != nil {
 		return x.VersionCount
@@ -1859,12 +1840,11 @@ var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"\x93\x01\n" +
+	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"h\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12/\n" +
-	"\x13accepts_unconfirmed\x18( \x01(\bR\x12acceptsUnconfirmed\"\xbc\x03\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizableJ\x04\b(\x10)\"\x9b\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1874,9 +1854,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\fdelete_count\x18\x06 \x01(\x04R\vdeleteCount\x12%\n" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
 	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\x124\n" +
-	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x12%\n" +
-	"\x0eis_unconfirmed\x18( \x01(\bR\risUnconfirmed\x124\n" +
-	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\"P\n" +
+	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x124\n" +
+	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apendingJ\x04\b(\x10)\"P\n" +
 	"\x12LookupBatchRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x19\n" +
@@ -1980,23 +1959,21 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +
 	"isRepeated\x12=\n" +
 	"\fdelete_bound\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\vdeleteBound\x12&\n" +
-	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"\xcc\x01\n" +
+	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"\xa7\x01\n" +
 	"\x13WatchDeletesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x02 \x01(\x06R\tgatewayId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x04 \x01(\x04R\vdeleteCount\x12\x1c\n" +
-	"\timmediate\x18\x05 \x01(\bR\timmediate\x12)\n" +
-	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\"\x8f\x02\n" +
+	"\timmediate\x18\x05 \x01(\bR\timmediateJ\x04\b(\x10)\"\xea\x01\n" +
 	"\x14WatchDeletesResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12!\n" +
 	"\fdelete_count\x18\x02 \x01(\x04R\vdeleteCount\x120\n" +
 	"\x05files\x18\x03 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\x12\x19\n" +
 	"\bdrop_all\x18\x04 \x01(\bR\adropAll\x12\x19\n" +
-	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\x12)\n" +
-	"\x10history_position\x18( \x01(\fR\x0fhistoryPosition\x12+\n" +
-	"\x11tombstone_version\x18< \x01(\x06R\x10tombstoneVersion\"v\n" +
+	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\x12+\n" +
+	"\x11tombstone_version\x18< \x01(\x06R\x10tombstoneVersionJ\x04\b(\x10)\"v\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
 	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\x12\x1d\n" +
@@ -2009,7 +1986,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x80\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xe0\x06\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -2030,7 +2007,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x124\n" +
 	"\x16churn_groups_accepting\x18\x1f \x01(\x03R\x14churnGroupsAccepting\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\x1e \x01(\x03R\tfileBytes\x12$\n" +
+	"file_bytes\x18\x1e \x01(\x03R\tfileBytes\x12.\n" +
+	"\x13outdated_peer_count\x18x \x01(\x03R\x11outdatedPeerCount\x12.\n" +
+	"\x13outdated_peer_names\x18y \x03(\tR\x11outdatedPeerNames\x12$\n" +
 	"\rversion_count\x18\x96\x01 \x01(\x03R\fversionCount\x12$\n" +
 	"\rversion_bytes\x18\x97\x01 \x01(\x03R\fversionBytesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
