@@ -168,9 +168,6 @@ func (a *attempt) send(method, path string, prepare func(*http.Request)) (*http.
 	if escapedPath, _, _ := strings.Cut(path, "?"); strings.HasPrefix(escapedPath, bucketsPath+"/") {
 		request.Header.Set(PathHeader, escapedPath)
 	}
-	if a.ctx.Value(incompleteKey{}) != nil {
-		request.Header.Set(AllowIncompleteHeader, "1")
-	}
 	if a.kind == operationRoutedRead && len(a.listUsableAlternatives()) > 0 {
 		request.Header.Set(owner.RoutedHeader, "1")
 	}
@@ -206,14 +203,6 @@ func (a *attempt) exchangeJSON(method, path string, result any, prepare func(*ht
 		return nil
 	}
 	return decodeJSON(response, result)
-}
-
-// skipOldGateway makes the rejection of a route or method retryable, for requests that release 1 does not have.
-func (a *attempt) skipOldGateway(err error) error {
-	if response, ok := errors.AsType[*Error](err); ok && (response.Code == "unknown_route" || response.Code == "method_not_allowed") {
-		return fmt.Errorf("gateway %s is older than this client; upgrade it: %s", a.gateway, response.Message)
-	}
-	return err
 }
 
 func (a *attempt) setBody(request *http.Request, body uploadBody) {

@@ -19,6 +19,8 @@ type Bucket struct {
 	Name      string    `json:"name"`
 	CreatedAt time.Time `json:"created_at"`
 	BucketSettings
+	// RetentionSeconds is how long an object that is deleted or overwritten now is kept. Only an operator can change it.
+	RetentionSeconds float64 `json:"retention_s"`
 }
 
 // BucketSettings decide how a bucket is published.
@@ -39,9 +41,7 @@ const (
 // read-write credential without limits.
 func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings BucketSettings) (stored BucketSettings, err error) {
 	path := fmt.Sprintf("%s/settings?public_read=%t&max_age_s=%d", makeBucketPath(bucket), settings.PublicRead, settings.MaxAgeSeconds)
-	err = c.retry(ctx, func(attempt *attempt) error {
-		return attempt.skipOldGateway(attempt.exchangeJSON(http.MethodPut, path, &stored, nil))
-	})
+	err = c.callJSON(ctx, http.MethodPut, path, &stored)
 	return stored, err
 }
 
@@ -67,16 +67,15 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
 	return c.callJSON(ctx, http.MethodDelete, makeBucketPath(bucket), nil)
 }
 
-// AllowIncompleteHeader lets a listing succeed while the catalog may have lost names.
+// AllowIncompleteHeader has no effect.
+//
+// Deprecated: gateways never refuse a listing as incomplete.
 const AllowIncompleteHeader = "Holdfast-Allow-Incomplete"
 
-type incompleteKey struct{}
-
-// AllowIncompleteListings returns a context whose listings may omit names that a rollback of the catalog has lost.
-// Without it they fail with ErrUnavailable until the archive has recovered.
-func AllowIncompleteListings(ctx context.Context) context.Context {
-	return context.WithValue(ctx, incompleteKey{}, true)
-}
+// AllowIncompleteListings returns ctx.
+//
+// Deprecated: gateways never refuse a listing as incomplete.
+func AllowIncompleteListings(ctx context.Context) context.Context { return ctx }
 
 // ListOptions selects keys.
 type ListOptions struct {
@@ -97,13 +96,17 @@ type Page struct {
 	NextAfter string `json:"next_after,omitempty"`
 }
 
+func (o ListOptions) encodeQuery() string {
+	query := url.Values{"prefix": {o.Prefix}, "delimiter": {o.Delimiter}, "after": {o.After}}
+	if o.Limit != 0 {
+		query.Set("limit", strconv.Itoa(o.Limit))
+	}
+	return query.Encode()
+}
+
 // ListPage returns one page of a bucket's keys.
 func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
-	query := url.Values{"prefix": {options.Prefix}, "delimiter": {options.Delimiter}, "after": {options.After}}
-	if options.Limit != 0 {
-		query.Set("limit", strconv.Itoa(options.Limit))
-	}
-	err = c.getJSON(ctx, makeBucketPath(bucket)+"?"+query.Encode(), &page)
+	err = c.getJSON(ctx, makeBucketPath(bucket)+"?"+options.encodeQuery(), &page)
 	return page, err
 }
 

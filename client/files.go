@@ -99,14 +99,14 @@ type Confirmation struct {
 	IsConfirmed bool `json:"confirmed"`
 }
 
-// getFileCheck reads a subresource of a file, and skips the gateways of release 1, which lack it.
+// getFileCheck reads a subresource of a file.
 func (c *Client) getFileCheck(ctx context.Context, hash, subresource string, result any) error {
 	path, err := makeFilePath(hash)
 	if err != nil {
 		return err
 	}
 	return c.retry(ctx, func(attempt *attempt) error {
-		return attempt.skipOldGateway(attempt.exchangeJSON(http.MethodGet, path+"/"+subresource, result, nil))
+		return attempt.exchangeJSON(http.MethodGet, path+"/"+subresource, result, nil)
 	})
 }
 
@@ -155,7 +155,8 @@ func (c *Client) Stat(ctx context.Context, hash string) (File, error) {
 }
 
 // Delete removes a file. Deleting an unknown file succeeds. It fails with ErrDeletePending if a gateway has not
-// confirmed the delete after every attempt.
+// confirmed the delete after every attempt. It also purges the file's retained versions, or fails with ErrDenied if the
+// credential may not. It cannot be undone.
 func (c *Client) Delete(ctx context.Context, hash string) error {
 	path, err := makeFilePath(hash)
 	if err != nil {

@@ -67,6 +67,8 @@ type Object struct {
 	StoredAt time.Time `json:"stored_at"`
 	// ModTime is the modification time of the original file, or zero if the uploader declared none.
 	ModTime time.Time `json:"mtime,omitzero"`
+	// VersionID identifies this version of the key, also once it is retained. A later version's ID sorts after it.
+	VersionID string `json:"version_id,omitempty"`
 }
 
 // GetModTime returns ModTime, or StoredAt if that is zero.
@@ -147,10 +149,10 @@ func makeAttachment(name Name, hash string, options PutOptions, result *Object) 
 // Other metadata stays. It fails with ErrConflict unless the name still has the content updated.SHA256.
 func (c *Client) UpdateObject(ctx context.Context, updated Object) (object Object, err error) {
 	err = c.retry(ctx, func(attempt *attempt) error {
-		return attempt.skipOldGateway(attempt.exchangeJSON(http.MethodPut, updated.makePath("metadata"), &object, func(request *http.Request) {
+		return attempt.exchangeJSON(http.MethodPut, updated.makePath("metadata"), &object, func(request *http.Request) {
 			PutOptions{ContentType: updated.ContentType, ModTime: updated.ModTime}.setHeaders(request)
 			request.Header.Set(SHA256Header, updated.SHA256)
-		}))
+		})
 	})
 	return object, err
 }
@@ -172,7 +174,7 @@ func (c *Client) GetObject(ctx context.Context, name Name, destination io.Writer
 }
 
 // DownloadObject is Download for one version of an object. It fails with ErrConflict, not ErrNotFound, if an overwrite
-// has deleted that version. An object without a key is downloaded by its hash alone.
+// has made that version unreadable. An object without a key is downloaded by its hash alone.
 func (c *Client) DownloadObject(ctx context.Context, object Object, received io.Reader, destination io.Writer) error {
 	err := c.Download(object.attachToContext(ctx), object.File, received, destination)
 	if !errors.Is(err, ErrNotFound) || object.Key == "" {
@@ -193,7 +195,7 @@ func (c *Client) ConfirmObject(ctx context.Context, object Object) (bool, error)
 	return c.Confirm(object.attachToContext(ctx), object.SHA256)
 }
 
-// DeleteObject removes a name, and its content unless something else refers to that. An unknown key is no error.
+// DeleteObject removes a name. Undelete can bring it back until the bucket's retention has passed. An unknown key is no error.
 func (c *Client) DeleteObject(ctx context.Context, name Name) error {
 	return c.callJSON(ctx, http.MethodDelete, name.makePath("objects"), nil)
 }

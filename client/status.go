@@ -12,6 +12,9 @@ type Status struct {
 	// StoredBytes is the sum of the files' sizes, each counted once.
 	StoredBytes int64 `json:"stored_bytes"`
 	VolumeCount int64 `json:"volume_count"`
+	// VersionCount counts the retained versions, and VersionBytes sums their sizes. FileCount and StoredBytes include their files.
+	VersionCount int64 `json:"version_count"`
+	VersionBytes int64 `json:"version_bytes"`
 	// RepairBytesTotal includes the bytes of cancelled and failed transfers.
 	RepairBytesTotal int64 `json:"repair_bytes_total"`
 	// CompletionBytesTotal counts the bytes read to deliver initial copies to holders that missed an upload.
@@ -37,7 +40,7 @@ type CopyList struct {
 	// FileID is the name under which peers store the file.
 	FileID string `json:"file_id"`
 	Copies []Copy `json:"copies"`
-	// NameCount, which only ListCopies sets, counts the names and parts that refer to the file and so refuse its Delete.
+	// NameCount, which only ListCopies sets, counts the names, retained versions and parts that refer to the file.
 	NameCount int64 `json:"name_count,omitempty"`
 	// LostCopies, which only CheckCopies sets, were on record, but their holders lack them or have damaged ones.
 	LostCopies []Copy `json:"lost_copies,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"path/filepath"
 	"strings"
 
@@ -70,6 +71,20 @@ func newBatchCommand(command *cobra.Command, extraFlags []batchFlag, action func
 // runTasks prints a summary, also when some tasks fail. verb is a past participle, such as "stored".
 func (r *batchRun) runTasks(ctx context.Context, tasks []transfer.Task, verb, location string) error {
 	summary, err := r.batch.Run(ctx, tasks)
+	return r.printSummary(summary, err, verb, location)
+}
+
+// runTaskSequence is runTasks in bounded memory. Only a dry run with --json collects its paths.
+func (r *batchRun) runTaskSequence(ctx context.Context, tasks iter.Seq2[transfer.Task, error], verb, location string) error {
+	if !cliutil.IsJSON(r.command) {
+		r.batch.OnPlanned = func(path string) { fmt.Fprint(r.command.OutOrStdout(), formatPlannedChange(path, verb)) }
+	}
+	summary, err := r.batch.RunSequence(ctx, tasks)
+	return r.printSummary(summary, err, verb, location)
+}
+
+// printSummary takes the results of a batch, and returns its error.
+func (r *batchRun) printSummary(summary transfer.Summary, err error, verb, location string) error {
 	result := struct {
 		transfer.Summary
 		Location string `json:"location"`

@@ -27,8 +27,8 @@ var accessLabels = map[wire.CredentialLimits_Access]string{
 }
 
 type credentialFlags struct {
-	isReadOnly, isAppendOnly bool
-	buckets                  []string
+	isReadOnly, isAppendOnly, allowsPurge bool
+	buckets                               []string
 }
 
 func newCredentialsCommand() *cobra.Command {
@@ -37,6 +37,7 @@ func newCredentialsCommand() *cobra.Command {
 		f.createCredential)
 	create.Flags().BoolVar(&f.isReadOnly, "read-only", false, "allow only reads")
 	create.Flags().BoolVar(&f.isAppendOnly, "append-only", false, "allow reads and uploads, but no delete, overwrite or rename")
+	create.Flags().BoolVar(&f.allowsPurge, "allow-purge", false, "also allow ending retained versions early, which cannot be undone")
 	create.Flags().StringSliceVar(&f.buckets, "bucket", nil, "allow only names in this bucket; may be repeated (default: the whole cluster)")
 	return newParentCommand("credentials", "Create, list, revoke and resume clients' credentials", create, newResumeCommand(),
 		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the credentials, without their secrets"}, listCredentials),
@@ -51,8 +52,8 @@ func (f *credentialFlags) createCredential(ctx context.Context, run *operatorRun
 	// An empty --bucket, as from an unset shell variable, must not stand for the whole cluster.
 	case len(f.buckets) > maxCredentialBuckets || (len(f.buckets) == 0 && run.command.Flags().Changed("bucket")):
 		return cliutil.UsageErrorf("--bucket names %d buckets; expected 1 to %d", len(f.buckets), maxCredentialBuckets)
-	case f.isReadOnly && f.isAppendOnly:
-		return cliutil.UsageErrorf("pass only one of --read-only and --append-only")
+	case f.isReadOnly && f.isAppendOnly, f.allowsPurge && (f.isReadOnly || f.isAppendOnly):
+		return cliutil.UsageErrorf("pass only one of --read-only, --append-only and --allow-purge")
 	case f.isReadOnly:
 		access = wire.CredentialLimits_ACCESS_READ_ONLY
 	case f.isAppendOnly:
@@ -65,11 +66,7 @@ func (f *credentialFlags) createCredential(ctx context.Context, run *operatorRun
 		}
 	}
 	credential := auth.NewEntry(name, access, f.buckets)
-	if credential.Limits != nil {
-		if _, err := run.GetUpgradedDirectory(ctx); err != nil {
-			return err
-		}
-	}
+	credential.AllowsPurge = &f.allowsPurge
 	directory, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{AddCredential: credential})
 	if err != nil {
 		return err
@@ -86,6 +83,7 @@ func describeCredential(credential *wire.Credential) map[string]any {
 	return map[string]any{
 		"access_key": credential.AccessKey, "name": credential.Name, "buckets": append([]string{}, credential.Limits.GetBuckets()...),
 		"read_only": access == wire.CredentialLimits_ACCESS_READ_ONLY, "append_only": access == wire.CredentialLimits_ACCESS_APPEND_ONLY,
+		"allow_purge": auth.AllowsPurge(credential),
 	}
 }
 
@@ -114,7 +112,11 @@ func listCredentials(ctx context.Context, run *operatorRun) error {
 		}
 		rows = append(rows, describeCredential(credential))
 		rows[index]["suspended"] = isSuspended
-		fmt.Fprintf(&text, "%s  %-11s  %-20q  %s\n", credential.AccessKey, accessLabels[auth.GetAccess(credential)], credential.Name, scope)
+		access := accessLabels[auth.GetAccess(credential)]
+		if auth.AllowsPurge(credential) {
+			access += ", purge"
+		}
+		fmt.Fprintf(&text, "%s  %-17s  %-20q  %s\n", credential.AccessKey, access, credential.Name, scope)
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"credentials": rows}, text.String())
 }

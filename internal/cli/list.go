@@ -17,10 +17,13 @@ import (
 func formatLocalTime(value time.Time) string { return value.Local().Format(time.DateTime) }
 
 func newListCommand() *cobra.Command {
-	var isRecursive bool
+	var isRecursive, isDeleted bool
 	command := newClientCommand(&cobra.Command{
 		Use: "ls [BUCKET[/PREFIX]]", Short: "List buckets or keys", Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
+		if isDeleted {
+			return listDeleted(ctx, command, archive, arguments, isRecursive)
+		}
 		if len(arguments) == 0 {
 			return listBuckets(ctx, command, archive)
 		}
@@ -31,6 +34,7 @@ func newListCommand() *cobra.Command {
 		return listKeys(ctx, command, archive, name, isRecursive)
 	}, completeName)
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under the prefix")
+	command.Flags().BoolVar(&isDeleted, "deleted", false, "list the deleted keys that undelete can bring back, with the times of their deletes")
 	return command
 }
 

@@ -216,13 +216,12 @@ func putDirectory(ctx context.Context, run *batchRun, directory string, destinat
 
 // checkBucket returns client.ErrNotFound if bucket does not exist.
 func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
-	_, err := r.archive.ListPage(client.AllowIncompleteListings(ctx), bucket, client.ListOptions{Limit: 1})
+	_, err := r.archive.ListPage(ctx, bucket, client.ListOptions{Limit: 1})
 	return err
 }
 
-// hasBucket lists the buckets, because checkBucket fails for an absent one while the catalog may have lost names.
 func (r *batchRun) hasBucket(ctx context.Context, bucket string) (bool, error) {
-	buckets, err := r.archive.ListBuckets(client.AllowIncompleteListings(ctx))
+	buckets, err := r.archive.ListBuckets(ctx)
 	return slices.ContainsFunc(buckets, func(other client.Bucket) bool { return other.Name == bucket }), err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -17,17 +18,25 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
 
-type removeFlags struct{ isRecursive, isConfirmed bool }
+type removeFlags struct {
+	isRecursive, isConfirmed, isPurge bool
+	versionID                         string
+}
 
 func newRemoveCommand() *cobra.Command {
 	f := &removeFlags{}
 	command := newBatchCommand(&cobra.Command{
-		Use:        "rm {SHA256 | BUCKET/KEY}",
-		Short:      "Delete a file or a name; an unknown one is not an error",
-		Long:       "Delete a file or a name. Content is deleted with its last name, unless it was also stored without one. There is no undo.",
+		Use:   "rm {SHA256 | BUCKET/KEY}",
+		Short: "Delete a file or a name; an unknown one is not an error",
+		Long: `Delete a name or a file. holdfast undelete brings a name back until its bucket's retention has passed.
+
+There is no undo for --purge, or for the delete of a SHA-256, which also purges the content's retained versions.`,
 		SuggestFor: []string{"delete", "remove"},
 		Args:       cobra.ExactArgs(1),
 	}, []batchFlag{addDryRunFlag}, func(ctx context.Context, run *batchRun) error {
+		if run.command.Flags().Changed("version") {
+			return f.purgeVersion(ctx, run)
+		}
 		if isHash(run.arguments[0]) {
 			return removeFile(ctx, run, strings.ToLower(run.arguments[0]))
 		}
@@ -35,15 +44,14 @@ func newRemoveCommand() *cobra.Command {
 	}, completeName)
 	command.Flags().BoolVarP(&f.isRecursive, "recursive", "r", false, "include every key under a prefix; asks first if standard input is a terminal")
 	command.Flags().BoolVarP(&f.isConfirmed, "yes", "y", false, "do not ask")
+	command.Flags().BoolVar(&f.isPurge, "purge", false, "delete for good, with all retained versions; needs a credential with --allow-purge")
+	command.Flags().StringVar(&f.versionID, "version", "", "with --purge, delete only the retained version with this `ID`")
 	return command
 }
 
 func removeFile(ctx context.Context, run *batchRun, hash string) (err error) {
 	if run.options.IsDryRun {
-		var list client.CopyList
-		if list, err = run.archive.ListCopies(ctx, hash); list.NameCount > 0 {
-			err = fmt.Errorf("%w: %d names refer to %s; delete them first", client.ErrReferenced, list.NameCount, hash)
-		}
+		err = planFileRemoval(ctx, run, hash)
 	} else {
 		err = run.archive.Delete(ctx, hash)
 	}
@@ -57,6 +65,22 @@ func removeFile(ctx context.Context, run *batchRun, hash string) (err error) {
 	return run.printChange(hash, "deleted", isAbsent, map[string]string{"sha256": hash}, "")
 }
 
+func planFileRemoval(ctx context.Context, run *batchRun, hash string) error {
+	list, err := run.archive.ListCopies(ctx, hash)
+	if list.NameCount == 0 {
+		return err
+	}
+	versionCount, err := run.archive.CountFileVersions(ctx, hash)
+	if err != nil {
+		return err
+	}
+	if list.NameCount > versionCount {
+		return fmt.Errorf("%w: %d names refer to %s; delete them first", client.ErrReferenced, list.NameCount-versionCount, hash)
+	}
+	run.command.PrintErr(formatPlannedChange(english.Plural(int(versionCount), "retained version", ""), "purged"))
+	return nil
+}
+
 func (f *removeFlags) removeNames(ctx context.Context, run *batchRun) error {
 	name, err := parseName(run.arguments[0])
 	if err != nil {
@@ -64,6 +88,9 @@ func (f *removeFlags) removeNames(ctx context.Context, run *batchRun) error {
 	}
 	if name.Key == "" && !f.isRecursive {
 		return cliutil.UsageErrorf("%s is no SHA-256 or BUCKET/KEY; pass --recursive for every key of a bucket", run.arguments[0])
+	}
+	if f.isPurge {
+		return f.purgeNames(ctx, run, name)
 	}
 	selected, err := selectObjects(ctx, run.archive, name, f.isRecursive)
 	if err == nil && f.isRecursive && !selected.isPrefix {
@@ -92,14 +119,32 @@ func (f *removeFlags) removeNames(ctx context.Context, run *batchRun) error {
 			return false, deleteObject(ctx, object.Name)
 		}})
 	}
-	if input, isFile := run.command.InOrStdin().(*os.File); isFile && term.IsTerminal(int(input.Fd())) &&
-		len(tasks) > 0 && !f.isConfirmed && !run.options.IsDryRun {
-		question := fmt.Sprintf("Delete %s (%s) in %v? There is no undo.", english.Plural(len(tasks), "key", ""), cliutil.FormatBytes(totalBytes), name)
-		if err := confirmDeletion(ctx, run.command, question); err != nil {
+	if len(tasks) > 0 && f.needsConfirmation(run) {
+		undo, err := describeUndo(ctx, run.archive, name.Bucket)
+		if err == nil {
+			err = confirmDeletion(ctx, run.command, fmt.Sprintf("Delete %s (%s) in %v? %s", english.Plural(len(tasks), "key", ""), cliutil.FormatBytes(totalBytes), name, undo))
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return run.runTasks(ctx, tasks, "deleted", name.String())
+}
+
+func (f *removeFlags) needsConfirmation(run *batchRun) bool {
+	input, isFile := run.command.InOrStdin().(*os.File)
+	return isFile && term.IsTerminal(int(input.Fd())) && !f.isConfirmed && !run.options.IsDryRun
+}
+
+// describeUndo returns a sentence that tells how long a delete in bucket can be undone.
+func describeUndo(ctx context.Context, archive *client.Client, bucket string) (string, error) {
+	buckets, err := archive.ListBuckets(ctx)
+	for _, candidate := range buckets {
+		if candidate.Name == bucket && candidate.RetentionSeconds > 0 {
+			return fmt.Sprintf("holdfast undelete can undo that for %v.", cliutil.Retention(candidate.RetentionSeconds*float64(time.Second))), nil
+		}
+	}
+	return "There is no undo.", err
 }
 
 // confirmDeletion returns an error unless the next line of standard input is "y" or "yes".

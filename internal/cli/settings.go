@@ -3,22 +3,27 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func newSettingsCommand() *cobra.Command {
-	show := newOperatorCommand(&cobra.Command{Use: "show", Short: "Print target, spare and floor"}, func(ctx context.Context, run *operatorRun) error {
+	show := newOperatorCommand(&cobra.Command{Use: "show", Short: "Print the numbers of copies and the retention"}, func(ctx context.Context, run *operatorRun) error {
 		directory, err := run.GetCurrentDirectory(ctx)
 		if err != nil {
 			return err
 		}
-		return printRedundancy(run.command, directory.Settings)
+		return printSettings(run.command, directory)
 	})
-	return newParentCommand("settings", "Show or raise the numbers of copies", show, newRaiseCommand())
+	return newParentCommand("settings", "Show or change the numbers of copies and the retention", show, newRaiseCommand(), newRetentionCommand())
 }
 
 func newRaiseCommand() *cobra.Command {
@@ -45,7 +50,7 @@ A higher target applies to later uploads. Stored files gain copies only when the
 		if err != nil {
 			return err
 		}
-		return printRedundancy(run.command, directory.Settings)
+		return printSettings(run.command, directory)
 	})
 	command.Flags().Uint32Var(&target, "target", 0, "copies written by an upload")
 	command.Flags().Uint32Var(&spare, "spare", 0, "copies that repair may add beyond the target")
@@ -53,7 +58,52 @@ A higher target applies to later uploads. Stored files gain copies only when the
 	return command
 }
 
-func printRedundancy(command *cobra.Command, settings *wire.Settings) error {
-	return cliutil.PrintResult(command, map[string]uint32{"target": settings.Target, "spare": settings.Spare, "floor": settings.Floor},
-		fmt.Sprintf("target %d, spare %d, floor %d\n", settings.Target, settings.Spare, settings.Floor))
+func newRetentionCommand() *cobra.Command {
+	var bucket string
+	command := newOperatorCommand(&cobra.Command{
+		Use:   "retention {DURATION | default}",
+		Short: "Set how long deleted and overwritten objects are kept",
+		Long: `Set the retention of the cluster, or of one bucket. 0s keeps nothing. A bucket's default is the cluster's retention.
+
+The change applies to later deletes and overwrites. Retained versions keep their expiry.`,
+		Example: "  holdfast settings retention --cluster-file cluster-file.json --bucket originals 1y",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, run *operatorRun) error {
+		change := &wire.RetentionChange{Bucket: trimBucket(bucket)}
+		// An empty --bucket, as from an unset shell variable, must not stand for the whole cluster.
+		if err := names.ValidateBucket(change.Bucket); err != nil && run.command.Flags().Changed("bucket") {
+			return cliutil.UsageErrorf("--bucket: %w", err)
+		}
+		if run.arguments[0] != "default" {
+			var retention cliutil.Retention
+			if err := retention.Set(run.arguments[0]); err != nil {
+				return cliutil.WithExitCode(cliutil.ExitUsage, err)
+			}
+			change.RetentionMs = new(time.Duration(retention).Milliseconds())
+		}
+		directory, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{SetRetention: change})
+		if err != nil {
+			return err
+		}
+		if pending := run.SpreadRevocations(ctx, directory, ""); len(pending) > 0 {
+			run.command.PrintErrf("the gateways %v have not confirmed the retention; they apply it once they reach a coordinator that has it\n", pending)
+		}
+		return printSettings(run.command, directory)
+	})
+	command.Flags().StringVar(&bucket, "bucket", "", "change only this bucket, which need not exist yet (default: the cluster)")
+	return command
+}
+
+func printSettings(command *cobra.Command, directory *wire.Directory) error {
+	settings, bucketSeconds := directory.Settings, map[string]float64{}
+	var text strings.Builder
+	fmt.Fprintf(&text, "target %d, spare %d, floor %d\nretention %v\n", settings.Target, settings.Spare, settings.Floor, cliutil.Retention(settings.GetRetention()))
+	for _, bucket := range slices.Sorted(maps.Keys(directory.BucketRetentionMs)) {
+		bucketSeconds[bucket] = directory.GetRetention(bucket).Seconds()
+		fmt.Fprintf(&text, "retention %v in bucket %s\n", cliutil.Retention(directory.GetRetention(bucket)), bucket)
+	}
+	return cliutil.PrintResult(command, map[string]any{
+		"target": settings.Target, "spare": settings.Spare, "floor": settings.Floor,
+		"retention_s": settings.GetRetention().Seconds(), "bucket_retention_s": bucketSeconds,
+	}, text.String())
 }

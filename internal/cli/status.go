@@ -43,6 +43,7 @@ func formatStatus(status client.Status) string {
 	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)
 	fmt.Fprintf(&text, "Uploads:  %s\n", uploads)
 	fmt.Fprintf(&text, "Files:    %d (%s) in %d volumes; %d unreachable\n", status.FileCount, cliutil.FormatBytes(status.StoredBytes), status.VolumeCount, status.UnreachableFiles)
+	fmt.Fprintf(&text, "Versions: %d retained (%s)\n", status.VersionCount, cliutil.FormatBytes(status.VersionBytes))
 	fmt.Fprintf(&text, "Copies:   mean %.1f, maximum %d; %d files over the limit\n", status.MeanCountedCopies, status.MaxCountedCopies, status.OverLimitFiles)
 	fmt.Fprintf(&text, "Repair:   %s in total; %d active transfers\n", cliutil.FormatBytes(status.RepairBytesTotal), status.ActiveTransfers)
 	for copyCount, fileCount := range status.FilesByReachableCopies {

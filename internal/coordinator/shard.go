@@ -28,6 +28,7 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
 	handleOnLeader(c, mux, wire.GetNames, c.getNames)
 	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
+	handleOnLeader(c, mux, wire.InspectDelete, (*shardleader.Leader).InspectDelete)
 	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
 }
@@ -94,6 +95,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
+		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) },
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.

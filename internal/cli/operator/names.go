@@ -24,7 +24,7 @@ const (
 // NameReport counts the names whose file or reference is missing. The shards of a backup are not from one instant,
 // and packs have no names, so a restore can leave both.
 type NameReport struct {
-	// DanglingNames are the objects that have no file.
+	// DanglingNames are the objects and retained versions that have no file.
 	DanglingNames int64 `json:"dangling_names"`
 	// UnreferencedNames have a file that does not record them, and could be deleted. Recover adds their references.
 	UnreferencedNames  int64    `json:"unreferenced_names"`
@@ -41,7 +41,7 @@ type nameCheck struct {
 	findings map[string]*Finding
 }
 
-// CheckNames looks up the reference of every object and uploaded part. With shouldRepair, it adds the missing ones.
+// CheckNames looks up the reference of every object, retained version and uploaded part. With shouldRepair, it adds the missing ones.
 // It sets the Names of findings.
 func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []Finding) (NameReport, error) {
 	directory, err := s.GetDirectory(ctx)
@@ -53,7 +53,7 @@ func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []
 		check.findings[findings[index].FileID] = &findings[index]
 	}
 	for shard := range check.shardCount {
-		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_PARTS} {
+		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_VERSIONS, wire.NameTable_NAME_TABLE_PARTS} {
 			err := s.scanNames(ctx, shard, wire.MakeNameKey(table), func(page *wire.ScanNamesResponse) error { return check.checkPage(ctx, shard, page) })
 			if err != nil {
 				return NameReport{}, err
@@ -142,13 +142,17 @@ func (r *NameReport) addDanglingName(key []byte) {
 	}
 }
 
-// describeName formats a key of the table of objects or of parts.
+// describeName formats a key of the table of objects, versions or parts.
 func describeName(key []byte) string {
 	if key[0] == byte(wire.NameTable_NAME_TABLE_PARTS) {
 		uploadID, _, _ := strings.Cut(string(key[1:len(key)-2]), "\x00")
 		return "a part of upload " + uploadID
 	}
-	return strings.Replace(string(key[1:]), "\x00", "/", 1)
+	name, _, isVersion := strings.Cut(strings.Replace(string(key[1:]), "\x00", "/", 1), "\x00")
+	if isVersion {
+		return fmt.Sprintf("retained version %s of %s", wire.FormatVersionID(wire.GetVersionID(key)), name)
+	}
+	return name
 }
 
 func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, reference *wire.FileReference) error {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -88,6 +89,8 @@ type Task struct {
 
 // Batch runs the tasks of one command.
 type Batch struct {
+	// OnPlanned, if not nil, receives the paths of Summary.Planned instead, one call at a time.
+	OnPlanned func(path string)
 	// isUpload is set by PlanUpload. Unlike a download, an upload is not unavailable for the absence of one file's holders.
 	isUpload  bool
 	archive   *client.Client
@@ -164,7 +167,9 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 		b.outageCount = 0
 		b.summary.DoneCount++
 		b.summary.DoneBytes += task.Size
-		if b.options.IsDryRun {
+		if b.options.IsDryRun && b.OnPlanned != nil {
+			b.OnPlanned(task.Path)
+		} else if b.options.IsDryRun {
 			b.summary.Planned = append(b.summary.Planned, task.Path)
 		}
 	}
@@ -173,15 +178,42 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 
 // Run runs tasks concurrently. It returns an error unless every file of the batch succeeded or was ignored. The error
 // has the exit code that all failures share, or ExitFailure.
-func (b *Batch) Run(parent context.Context, tasks []Task) (Summary, error) {
+func (b *Batch) Run(ctx context.Context, tasks []Task) (Summary, error) {
+	b.summary.RemainingCount = len(tasks)
+	return b.runTasks(ctx, startProgress(b.options, tasks), slices.Values(tasks))
+}
+
+// RunSequence is Run for tasks without a Size that are listed while others run, so that its memory does not grow with
+// their number. An error ends the sequence. Summary.RemainingCount omits the tasks that were not listed.
+func (b *Batch) RunSequence(ctx context.Context, tasks iter.Seq2[Task, error]) (Summary, error) {
+	display := startProgress(b.options, nil)
+	var listErr error
+	summary, err := b.runTasks(ctx, display, func(yield func(Task) bool) {
+		for task, err := range tasks {
+			if err != nil {
+				listErr = fmt.Errorf("the listing is incomplete; run the command again to continue: %w", err)
+				return
+			}
+			display.taskCount.Add(1)
+			b.mutex.Lock()
+			b.summary.RemainingCount++
+			b.mutex.Unlock()
+			if !yield(task) {
+				return
+			}
+		}
+	})
+	return summary, cmp.Or(listErr, err)
+}
+
+func (b *Batch) runTasks(parent context.Context, display *progress, tasks iter.Seq[Task]) (Summary, error) {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	display := startProgress(b.options, tasks)
-	b.log, b.summary.RemainingCount = display.log, len(tasks)
+	b.log = display.log
 	slotCount := int64(b.options.Parallelism)
 	slots := semaphore.NewWeighted(slotCount)
 	var running sync.WaitGroup
-	for _, task := range tasks {
+	for task := range tasks {
 		weight := min(1+task.Size/slotBytes, DefaultParallelism/minConcurrentFiles, slotCount)
 		if slots.Acquire(ctx, weight) != nil {
 			break

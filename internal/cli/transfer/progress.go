@@ -27,10 +27,10 @@ const (
 
 // progress shows the state of a batch. Lines written to log appear above its bars.
 type progress struct {
-	log                   io.Writer
-	taskCount, totalBytes int64
-	startedAt             time.Time
-	finishedCount, bytes  atomic.Int64
+	log                             io.Writer
+	totalBytes                      int64
+	startedAt                       time.Time
+	taskCount, finishedCount, bytes atomic.Int64
 	// bars and totalBar are nil unless the output is a terminal.
 	bars        *mpb.Progress
 	totalBar    *mpb.Bar
@@ -49,7 +49,8 @@ func (w *lockedWriter) Write(data []byte) (int, error) {
 }
 
 func startProgress(options Options, tasks []Task) *progress {
-	p := &progress{log: &lockedWriter{writer: options.Log}, taskCount: int64(len(tasks)), startedAt: time.Now(), stopUpdates: func() {}}
+	p := &progress{log: &lockedWriter{writer: options.Log}, startedAt: time.Now(), stopUpdates: func() {}}
+	p.taskCount.Store(int64(len(tasks)))
 	if options.IsQuiet {
 		return p
 	}
@@ -60,8 +61,7 @@ func startProgress(options Options, tasks []Task) *progress {
 	if file, ok := options.Log.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
 		p.bars = mpb.New(mpb.WithOutput(file))
 		p.totalBar = p.bars.AddBar(0, mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return p.formatState() })))
-		// Each file counts as a byte, so that a batch of empty files advances too.
-		p.totalBar.SetTotal(p.totalBytes+p.taskCount, false)
+		p.updateTotalBar()
 		p.log = p.bars
 		interval, update = barInterval, p.updateTotalBar
 	}
@@ -69,18 +69,22 @@ func startProgress(options Options, tasks []Task) *progress {
 	return p
 }
 
-func (p *progress) updateTotalBar() { p.totalBar.SetCurrent(p.bytes.Load() + p.finishedCount.Load()) }
+func (p *progress) updateTotalBar() {
+	// Each file counts as a byte, so that a batch of empty files advances too.
+	p.totalBar.SetTotal(p.totalBytes+p.taskCount.Load(), false)
+	p.totalBar.SetCurrent(p.bytes.Load() + p.finishedCount.Load())
+}
 
 func (p *progress) formatState() string {
 	bytes := p.bytes.Load()
-	return fmt.Sprintf("%d of %d files, %s of %s, %s/s", p.finishedCount.Load(), p.taskCount, cliutil.FormatBytes(bytes), cliutil.FormatBytes(p.totalBytes),
+	return fmt.Sprintf("%d of %d files, %s of %s, %s/s", p.finishedCount.Load(), p.taskCount.Load(), cliutil.FormatBytes(bytes), cliutil.FormatBytes(p.totalBytes),
 		cliutil.FormatBytes(int64(float64(bytes)/max(time.Since(p.startedAt).Seconds(), 0.001))))
 }
 
 // trackTask returns the functions through which a task reports its bytes so far, and its end.
 func (p *progress) trackTask(task Task) (onProgress func(int64), finish func(hasSucceeded bool)) {
 	var bar *mpb.Bar
-	if p.bars != nil && p.taskCount > 1 && task.Size >= minBarBytes {
+	if p.bars != nil && p.taskCount.Load() > 1 && task.Size >= minBarBytes {
 		label := fmt.Sprintf("%.*s", labelWidth, cliutil.EscapeText(path.Base(task.Path)))
 		bar = p.bars.AddBar(0, mpb.PrependDecorators(decor.Name(label, decor.WCSyncSpaceR)),
 			mpb.AppendDecorators(decor.CountersKiloByte("% .1f of % .1f", decor.WCSyncSpace)))

@@ -20,7 +20,7 @@ import (
 func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (tasks []Task, err error) {
 	b.isUpload = true
 	storedObjects := map[string]client.Object{}
-	for object, err := range b.archive.ListObjects(client.AllowIncompleteListings(ctx), prefix) {
+	for object, err := range b.archive.ListObjects(ctx, prefix) {
 		if b.options.IsDryRun && errors.Is(err, client.ErrNotFound) {
 			break // A dry run has not created the bucket.
 		}
@@ -100,7 +100,7 @@ func ExceedsItsSize(file *client.LocalFile) bool {
 func (b *Batch) UploadFile(ctx context.Context, file *client.LocalFile, modTime time.Time, name client.Name) (object client.Object, isUnchanged bool, err error) {
 	// StatObject fails for an absent name while the catalog may have lost names. This listing does not, and the gateway
 	// checks again that the upload replaces nothing.
-	page, err := b.archive.ListPage(client.AllowIncompleteListings(ctx), name.Bucket, client.ListOptions{Prefix: name.Key, Limit: 1})
+	page, err := b.archive.ListPage(ctx, name.Bucket, client.ListOptions{Prefix: name.Key, Limit: 1})
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return object, false, err
 	}

@@ -38,6 +38,10 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		if err := validateChange(command.ChangeName); err != nil {
 			return Result{Err: err}
 		}
+		// Its object would lack a version ID, and the replaced one would be lost.
+		if command.ChangeName.IsObjectChange() && command.ChangeName.RetentionMs == nil && t.meta.Versions != nil {
+			return reject(link.CodeInvalid, "retention_ms is not set, but the shard retains versions")
+		}
 		result = t.changeNameOnce(command.ChangeName)
 	case *wire.NameCommand_AddReference:
 		fileID, reference := command.AddReference.FileId, command.AddReference.Reference

@@ -106,7 +106,7 @@ func (t *shardTransaction) purgeKey(change *wire.ChangeName, result *wire.NameRe
 	prefix := wire.MakeVersionPrefix(change.Bucket, change.Key)
 	page, name := t.scanNames(prefix, maxPurgedVersions), &wire.VersionName{Bucket: change.Bucket, Key: change.Key}
 	for _, key := range page.Keys {
-		name.VersionId = ^binary.BigEndian.Uint64(key[len(prefix):])
+		name.VersionId = wire.GetVersionID(key)
 		t.purgeVersion(name, result)
 	}
 	if page.IsTruncated {

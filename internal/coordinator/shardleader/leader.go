@@ -54,6 +54,8 @@ type Config struct {
 	Network  Network
 	Settings *wire.Settings
 	Logger   *slog.Logger
+	// ReleaseReferences, if not nil, has the shard's released references removed from their files. It may fail silently.
+	ReleaseReferences func(ctx context.Context)
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -67,7 +69,8 @@ type Leader struct {
 	leases *leaseTable
 	names  *nameLeases
 	// termID is random, and identifies this Leader in the catalog.
-	termID uint64
+	termID         uint64
+	retentionClock retentionClock
 	// term is the context of Run, and is set before hasStarted is closed.
 	term       context.Context
 	hasStarted chan struct{}
@@ -100,7 +103,7 @@ type Leader struct {
 func New(config Config) *Leader {
 	config.Settings = adoptCopyLimit(config.Settings, config.Shard.GetMeta().CopyLimit)
 	l := &Leader{
-		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(),
+		Config: config, random: newRandom(config.Seed), leases: newLeaseTable(leaseDuration), names: newNameLeases(), retentionClock: newRetentionClock(config.Shard),
 		hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64), growSemaphore: make(chan struct{}, 1),
 		uploads: map[uploadKey]time.Time{}, growingVolumes: map[uint64]int{}, nextVolumeCounter: config.Shard.GetMeta().NextVolumeCounter,
 	}
@@ -119,6 +122,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.beginTerm(ctx)
 	close(l.hasStarted)
 	l.maintenance.tasks.Go(func() { l.history.run(ctx) })
+	l.maintenance.tasks.Go(func() { l.expireVersions(ctx) })
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.

@@ -75,15 +75,15 @@ func (l *Leader) changeObject(ctx context.Context, command *wire.NameCommand) (*
 	if err := cmp.Or(version.waitForPredecessors(ctx), l.checkDeadline(change.Deadline)); err != nil {
 		return nil, err
 	}
-	stampProposal(change)
+	l.stampProposal(change)
 	result, err := l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
 	return result.Name, err
 }
 
 // stampProposal must follow every wait of a change, because readers get the earlier version until the commit.
-func stampProposal(change *wire.ChangeName) {
+func (l *Leader) stampProposal(change *wire.ChangeName) {
 	if change != nil && change.FenceSequence != nil {
-		change.ProposedMs = time.Now().UnixMilli()
+		change.ProposedMs, change.ClockMs = time.Now().UnixMilli(), l.retentionClock.readMs()
 	}
 }
 

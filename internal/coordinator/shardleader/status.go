@@ -24,6 +24,7 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	status, meta := proto.CloneOf(l.status.Load()), l.Shard.GetMeta()
 	status.RepairBytesTotal, status.CompletionBytesTotal = meta.RepairBytes, meta.CompletionBytes
 	status.WrittenBytesTotal = meta.WrittenBytes
+	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()
 	l.Roster.Read(func(table *roster.Table) {
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
 		status.ChurnGroupsOnline = int64(table.Population.CountOnlineGroups())

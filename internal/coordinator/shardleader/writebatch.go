@@ -111,7 +111,7 @@ func (l *Leader) prepareNameChange(change *wire.ChangeName) (preparedWrite, erro
 		finish()
 		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, err
 	}
-	stampProposal(change)
+	l.stampProposal(change)
 	name := &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}}
 	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: name}}
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 
@@ -151,4 +152,21 @@ func TestConcurrentOverwritesOfOneKeyAllSucceed(t *testing.T) {
 		})
 	}
 	c.Require(writers.Wait())
+}
+
+// The gateway gets the same bytes as from a client that still waits.
+func TestUndeleteReturnsUploadThatHeldRequestDeleted(t *testing.T) {
+	c, transport := startCluster(t), &delayingTransport{}
+	api := s3.New(c.NewS3Client(0).Options(), func(options *s3.Options) {
+		options.HTTPClient, options.Retryer = &http.Client{Transport: transport}, aws.NopRetryer{}
+	})
+	if _, err := api.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("photo")}); err == nil {
+		t.Fatal("the held delete succeeded")
+	}
+	later := makeContent()
+	c.putObject("photo", later)
+	response, err := http.DefaultTransport.RoundTrip(transport.delayed)
+	c.Require(err)
+	c.Require(response.Body.Close())
+	c.requireUndelete("photo", later)
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 // signChange returns a function that sends one signed request without an idempotency key to a gateway, until it succeeds.
@@ -30,16 +30,21 @@ func (c testCluster) signChange(method, key string) (send func(gatewayIndex int)
 	}
 }
 
-func TestSignedRequestThatProxyRepeatsKeepsLaterUpload(t *testing.T) {
-	c := startCluster(t)
+// A repetition without an idempotency key is a new request.
+func TestUndeleteReturnsUploadThatRepeatedSignedRequestDeleted(t *testing.T) {
+	c, later := startCluster(t), makeContent()
 	c.putObject("photo", makeContent())
 	send := c.signChange(http.MethodDelete, "photo")
 	send(0)
-	c.putObject("photo", makeContent())
+	c.putObject("photo", later)
 	send(1)
-	var symptom error
-	if c.WaitForAnswer(0, http.MethodHead, makeObjectPath("photo"), nil).StatusCode == http.StatusNotFound {
-		symptom = errors.New("the later upload is deleted")
-	}
-	testutil.ExpectFailure(t, "a repeated request without an idempotency key can undo a later write", symptom)
+	c.requireUndelete("photo", later)
+}
+
+// requireUndelete requires that key is deleted, and that the command brings back expected.
+func (c testCluster) requireUndelete(key string, expected []byte) {
+	c.T.Helper()
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(key), nil)
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", bucket+"/"+key)
+	c.requireContent(makeObjectPath(key), expected)
 }

@@ -20,8 +20,9 @@ type Credential struct {
 	// SecretKey signs S3 requests.
 	SecretKey string
 
-	token  []byte
-	access wire.CredentialLimits_Access
+	token       []byte
+	access      wire.CredentialLimits_Access
+	allowsPurge bool
 	// buckets is empty for a credential of the whole cluster.
 	buckets []string
 	// bucketError is the refusal of everything outside buckets.
@@ -30,9 +31,9 @@ type Credential struct {
 	isUnconfirmed bool
 }
 
-// NewEntry returns the directory entry of a new credential. buckets is empty for the whole cluster.
+// NewEntry returns the directory entry of a new credential, which may not purge. buckets is empty for the whole cluster.
 func NewEntry(name string, access wire.CredentialLimits_Access, buckets []string) *wire.Credential {
-	entry := &wire.Credential{AccessKey: identity.NewAccessKey(), Name: name, ReadOnly: access == wire.CredentialLimits_ACCESS_READ_ONLY}
+	entry := &wire.Credential{AccessKey: identity.NewAccessKey(), Name: name, ReadOnly: access == wire.CredentialLimits_ACCESS_READ_ONLY, AllowsPurge: new(false)}
 	if len(buckets) > 0 || access == wire.CredentialLimits_ACCESS_APPEND_ONLY {
 		entry.ReadOnly, entry.Limits = true, &wire.CredentialLimits{Access: access, Buckets: slices.Compact(slices.Sorted(slices.Values(buckets)))}
 	}
@@ -47,8 +48,16 @@ func GetAccess(entry *wire.Credential) wire.CredentialLimits_Access {
 	return entry.Limits.GetAccess()
 }
 
-// DeriveCredential computes an entry's secrets. They depend on its limits, so a gateway of release 1, which ignores
-// limits, expects other secrets and refuses the credential.
+// AllowsPurge reports whether a directory entry may end retained versions early. An entry that does not say is a
+// cluster's first credential, or one of an earlier release.
+func AllowsPurge(entry *wire.Credential) bool {
+	if entry.AllowsPurge == nil {
+		return entry.Limits == nil && !entry.ReadOnly
+	}
+	return *entry.AllowsPurge
+}
+
+// DeriveCredential computes an entry's secrets, which depend on its limits.
 func DeriveCredential(authority *identity.Authority, entry *wire.Credential) *Credential {
 	subject := entry.AccessKey
 	if limits := entry.Limits; limits != nil {
@@ -57,7 +66,7 @@ func DeriveCredential(authority *identity.Authority, entry *wire.Credential) *Cr
 	credential := &Credential{
 		AccessKey: entry.AccessKey, Name: entry.Name, SecretKey: authority.DeriveSecretKey(subject),
 		token:  []byte(entry.AccessKey + strings.TrimPrefix(authority.DeriveToken(subject), subject)),
-		access: GetAccess(entry), buckets: entry.Limits.GetBuckets(),
+		access: GetAccess(entry), allowsPurge: AllowsPurge(entry), buckets: entry.Limits.GetBuckets(),
 	}
 	if credential.IsBucketLimited() {
 		credential.bucketError = fmt.Errorf("%w: credential %s is limited to names in the buckets %q", ErrForbidden, entry.AccessKey, credential.buckets)
@@ -104,4 +113,12 @@ func (c *Credential) CheckDelete() error {
 		return fmt.Errorf("%w: credential %s is append-only, so it cannot delete or change anything", ErrForbidden, c.AccessKey)
 	}
 	return c.CheckWrite()
+}
+
+// CheckPurge returns ErrForbidden unless the credential may end retained versions early.
+func (c *Credential) CheckPurge() error {
+	if err := c.CheckDelete(); err != nil || c.allowsPurge {
+		return err
+	}
+	return fmt.Errorf("%w: credential %s was created without --allow-purge, so it cannot end retained versions", ErrForbidden, c.AccessKey)
 }

@@ -41,6 +41,11 @@ func ComputeRequestKey(ctx context.Context, subject ...any) []byte {
 	return digest.Sum(nil)
 }
 
+// ComputeFileDeleteKey is ComputeRequestKey for a delete by hash.
+func ComputeFileDeleteKey(ctx context.Context, fileID []byte) []byte {
+	return ComputeRequestKey(ctx, "delete_file", fileID)
+}
+
 // Deadline is the time from which a leader refuses a command.
 type Deadline struct {
 	// LeaderTime is nil in the zero Deadline, which a leader never refuses.

@@ -26,6 +26,8 @@ func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
 	switch actor := auth.GetActor(ctx); {
 	case actor == nil:
 		return nil
+	case change.IsPurge:
+		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckPurge())
 	case change.Kind == wire.ChangeName_KIND_DELETE || change.Condition.GetEntityTag() != "":
 		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite(), actor.CheckDelete())
 	default:
@@ -38,7 +40,11 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	if err := checkChangeAccess(ctx, change); err != nil {
 		return nil, err
 	}
-	s.setRequestKey(ctx, change, nil)
+	var origin any
+	if change.IsPurge {
+		origin = "purge"
+	}
+	s.setRequestKey(ctx, change, origin)
 	return s.commitChange(ctx, shard, change, precondition)
 }
 
@@ -74,9 +80,13 @@ func haveEqualContentAndHeaders(first, second *Object) bool {
 		!slices.ContainsFunc(first.Headers, func(header *wire.ObjectHeader) bool { return GetHeader(second, header.Name) != string(header.Value) })
 }
 
-// getAuditAction returns "" for a change that can remove no object's content.
+// getAuditAction returns "" for a change that can neither remove nor restore an object's content.
 func getAuditAction(change *wire.ChangeName) string {
 	switch condition := change.Condition; {
+	case change.IsPurge:
+		return "purge"
+	case change.Restored != nil && !condition.GetIsEqual():
+		return "undelete"
 	case change.Kind == wire.ChangeName_KIND_DELETE:
 		return "delete"
 	// A put that names the version it follows keeps that version's content.
@@ -86,25 +96,30 @@ func getAuditAction(change *wire.ChangeName) string {
 	return "overwrite"
 }
 
+func describeAuditSubject(change *wire.ChangeName) []any {
+	subject := []any{"bucket", change.Bucket, "key", change.Key}
+	if change.Restored != nil {
+		subject = append(subject, "version", wire.FormatVersionID(change.Restored.VersionId))
+	}
+	return subject
+}
+
 // logIntent precedes a command that may remove an object.
 func (s *Store) logIntent(ctx context.Context, change *wire.ChangeName) {
 	if action := getAuditAction(change); action != "" {
-		auth.GetActor(ctx).LogIntent(s.config.Logger, action, "bucket", change.Bucket, "key", change.Key)
+		auth.GetActor(ctx).LogIntent(s.config.Logger, action, describeAuditSubject(change)...)
 	}
 }
 
-// logChange logs a change if it removed an object or may have done so. It takes the results of sendUntilFinal.
+// logChange logs a change if it removed or restored an object, or may have done so. It takes the results of sendUntilFinal.
 func (s *Store) logChange(ctx context.Context, change *wire.ChangeName, result *wire.NameResult, err error) {
-	hasRemoved := result.GetHasReplaced()
-	if change.FenceSequence == nil {
-		// This also counts a completion that has released only its parts.
-		hasRemoved = result.GetHasReleased() && result.Status == wire.NameResult_STATUS_OK
-	}
+	hasEffect := result.GetHasReplaced() || change.IsPurge && len(result.GetReferences()) > 0 ||
+		change.Restored != nil && result != nil && result.Status == wire.NameResult_STATUS_OK
 	isUnknown := errors.Is(err, gateway.ErrUnavailable) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED
-	if action := getAuditAction(change); action != "" && (hasRemoved || isUnknown) {
+	if action := getAuditAction(change); action != "" && (hasEffect || isUnknown) {
 		if isUnknown {
 			err = gateway.ErrUnavailable
 		}
-		auth.GetActor(ctx).LogChange(s.config.Logger, action, err, "bucket", change.Bucket, "key", change.Key)
+		auth.GetActor(ctx).LogChange(s.config.Logger, action, err, describeAuditSubject(change)...)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -21,15 +20,18 @@ import (
 // propagationTimeout bounds the wait for the other shards after a bucket is created or deleted.
 const propagationTimeout = time.Second
 
-// abortConcurrency is the number of multipart uploads that the deletion of a bucket aborts at a time.
-const abortConcurrency = 64
-
 // Bucket describes a bucket.
 type Bucket struct {
 	Name      string
 	CreatedAt time.Time
 	// Settings is nil until it is first set.
 	Settings *wire.BucketSettings
+	// Retention is how long an object that is deleted or overwritten now is kept.
+	Retention time.Duration
+}
+
+func (s *Store) describeBucket(bucket string, record *wire.BucketRecord) Bucket {
+	return Bucket{bucket, time.UnixMilli(record.CreatedMs), record.Settings, s.getDirectory().GetRetention(bucket)}
 }
 
 func isExisting(record *wire.BucketRecord) bool {
@@ -64,7 +66,7 @@ func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket s
 	}
 	changeguard.WaitForDisconnect(ctx)
 	requestKey := changeguard.ComputeRequestKey(ctx, action, bucket)
-	result, err := s.sendFenced(ctx, shard, func() error { return nil }, func(_ *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+	result, err := s.sendFenced(ctx, shard, func() error { return nil }, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 		command := &wire.SetBucket{Bucket: bucket, Record: record, RequestKey: requestKey, Deadline: deadline}
 		return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: command}})
 	})
@@ -101,7 +103,10 @@ func (s *Store) readBucket(ctx context.Context, bucket string) (record *wire.Buc
 // StatBucket returns a bucket's current description, or ErrNoBucket.
 func (s *Store) StatBucket(ctx context.Context, bucket string) (Bucket, error) {
 	record, _, err := s.readBucket(ctx, bucket)
-	return Bucket{bucket, time.UnixMilli(record.GetCreatedMs()), record.GetSettings()}, err
+	if err != nil {
+		return Bucket{}, err
+	}
+	return s.describeBucket(bucket, record), nil
 }
 
 // CheckName finds a mistyped name before its body is received. It remembers the buckets that it has seen, so a later
@@ -258,11 +263,11 @@ func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket strin
 		return false, err
 	}
 	deleting := makeNextVersion(record, wire.BucketRecord_STATE_DELETING)
-	deleting.KeepsUploads = s.hasCatalogVersion3()
+	deleting.KeepsUploads = true
 	if mayResume && record.State == wire.BucketRecord_STATE_DELETING && record.KeepsUploads {
 		deleting = record // A new version would cancel the delete that wrote this one.
 	}
-	if err := s.prepareDeletion(ctx, bucket, deleting); err != nil {
+	if err := s.checkBucketEmpty(ctx, bucket); err != nil {
 		return false, err
 	}
 	isSet, err := shards[0].setBucket(ctx, bucket, deleting)
@@ -285,41 +290,13 @@ func (s *Store) deleteVersion(ctx context.Context, shards []*shard, bucket strin
 	return isDone, err
 }
 
-// prepareDeletion refuses a bucket with objects. Before catalog version 3, it must also abort the multipart uploads.
-func (s *Store) prepareDeletion(ctx context.Context, bucket string, deleting *wire.BucketRecord) error {
+// checkBucketEmpty refuses a bucket with objects. Retained versions outlive their bucket.
+func (s *Store) checkBucketEmpty(ctx context.Context, bucket string) error {
 	objects, err := s.ListObjects(ctx, bucket, ListOptions{Limit: 1})
-	if err != nil {
-		return err
-	}
 	if len(objects.Entries) > 0 {
 		return fmt.Errorf("%w: %q has the key %q", ErrBucketNotEmpty, bucket, objects.Entries[0].Key)
 	}
-	if deleting.KeepsUploads {
-		return nil
-	}
-	for {
-		uploads, err := s.ListUploads(ctx, bucket, ListOptions{Limit: MaxListEntries}, "")
-		if err == nil {
-			err = s.abortUploads(ctx, bucket, uploads.Entries)
-		}
-		if err != nil || !uploads.IsTruncated {
-			return err
-		}
-	}
-}
-
-func (s *Store) abortUploads(ctx context.Context, bucket string, entries []Entry) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(abortConcurrency)
-	for _, entry := range entries {
-		group.Go(func() error {
-			if err := s.AbortUpload(ctx, Name{bucket, entry.Key}, entry.UploadID); !errors.Is(err, ErrNoUpload) {
-				return err
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return err
 }
 
 // ListBuckets returns every bucket in ascending order of name.
@@ -330,7 +307,7 @@ func (s *Store) ListBuckets(ctx context.Context) (buckets []Bucket, err error) {
 	}
 	err = scanRecords(ctx, shards[0], wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
 		if isExisting(record) {
-			buckets = append(buckets, Bucket{string(key[1:]), time.UnixMilli(record.CreatedMs), record.Settings})
+			buckets = append(buckets, s.describeBucket(string(key[1:]), record))
 		}
 		return nil
 	})

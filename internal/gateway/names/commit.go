@@ -23,11 +23,6 @@ const (
 	maxDateAge = 30 * time.Minute
 )
 
-// hasCatalogVersion3 requires that listShards has succeeded.
-func (s *Store) hasCatalogVersion3() bool {
-	return s.getDirectory().HasCatalogVersion(wire.CatalogVersion3)
-}
-
 // getDirectory requires that listShards has succeeded, so that it does not wait.
 func (s *Store) getDirectory() *wire.Directory {
 	directory, _ := s.config.Cluster.WaitForDirectory(s.ctx) // It fails only before the first directory.
@@ -56,17 +51,11 @@ func (s *Store) checkRequest(ctx context.Context, directoryVersion uint64) error
 }
 
 // sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
-// can still be proposed, unless ctx has ended. Before catalog version 3 it calls send once, with a nil sequence.
+// can still be proposed, unless ctx has ended.
 // check precedes each call of send, and the fence covers any change after it.
 func (s *Store) sendFenced(ctx context.Context, shard *shard, check func() error,
-	send func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
+	send func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
 ) (*wire.NameResult, error) {
-	if !s.hasCatalogVersion3() {
-		if err := cmp.Or(check(), s.checkRequest(ctx, 0)); err != nil {
-			return nil, err
-		}
-		return send(nil, nil)
-	}
 	for startedAt := time.Now(); ; {
 		sequence, deadline, err := s.readFence(ctx, shard)
 		if err == nil {
@@ -75,7 +64,7 @@ func (s *Store) sendFenced(ctx context.Context, shard *shard, check func() error
 		if err != nil {
 			return nil, err
 		}
-		result, err := send(&sequence, deadline.LeaderTime)
+		result, err := send(sequence, deadline.LeaderTime)
 		if err == nil {
 			return result, nil
 		}
@@ -125,11 +114,13 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	switch result.Status {
 	case wire.NameResult_STATUS_OK:
 		if object != nil {
-			object.ModifiedMs = cmp.Or(result.ModifiedMs, object.ModifiedMs)
+			object.ModifiedMs, object.VersionId = cmp.Or(result.ModifiedMs, object.ModifiedMs), result.VersionId
 		}
 		return result, nil
 	case wire.NameResult_STATUS_NO_OBJECT:
 		return nil, fmt.Errorf("%w: %v", ErrNoObject, name)
+	case wire.NameResult_STATUS_NO_VERSION:
+		return nil, fmt.Errorf("%w: %v", ErrNoVersion, name)
 	case wire.NameResult_STATUS_NO_UPLOAD:
 		return nil, newNoUploadError(name, change.UploadId)
 	case wire.NameResult_STATUS_CONDITION_FAILED:
@@ -142,7 +133,7 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 // programs that compare dates take a local file for stored unless it was modified later.
 func (s *Store) chooseDate(ctx context.Context) time.Time {
 	actor := auth.GetActor(ctx)
-	if actor == nil || !s.hasCatalogVersion3() {
+	if actor == nil {
 		return time.Now()
 	}
 	return time.Now().Add(-min(time.Since(actor.ArrivedAt), maxDateAge))
@@ -150,7 +141,7 @@ func (s *Store) chooseDate(ctx context.Context) time.Time {
 
 // sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
 // precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline. It replaces the check for a
-// silent client.
+// silent client. A change without a retention gets that of its bucket.
 func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
 	object := change.Object
 	if object != nil && object.ModifiedMs == 0 {
@@ -159,7 +150,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
 		changeguard.WaitForDisconnect(ctx)
 	}
-	name, skipsProbe := Name{change.Bucket, change.Key}, precondition != nil
+	name, skipsProbe, usesBucketRetention := Name{change.Bucket, change.Key}, precondition != nil, change.RetentionMs == nil
 	var probedAt time.Time
 	checkVersion := func() error {
 		if precondition != nil {
@@ -170,23 +161,25 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 		switch condition := change.Condition; {
 		case !change.IsObjectChange() || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0:
 			return nil
-		case changeguard.NeedsVersion(ctx):
-			return s.CheckVersion(ctx, name)
-		case skipsProbe || !probedAt.IsZero() || s.hasCatalogVersion3():
-			return nil // From that version, the shard checks SilentSinceMs.
+		case change.IsPurge:
+			return s.checkPurgedVersion(ctx, shard, name)
 		}
-		return s.checkSilence(ctx, name)
+		return s.CheckVersion(ctx, name)
 	}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
-		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence *uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
-			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, sequence, deadline, 0
-			if start, end := changeguard.GetSilenceAfter(ctx, probedAt); sequence != nil && !skipsProbe && start.Before(end) {
+		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, &sequence, deadline, 0
+			if usesBucketRetention {
+				// The fence has waited for the directory that the shard's coordinator has.
+				change.RetentionMs = new(s.getDirectory().GetRetention(change.Bucket).Milliseconds())
+			}
+			if start, end := changeguard.GetSilenceAfter(ctx, probedAt); !skipsProbe && start.Before(end) {
 				change.SilentSinceMs = start.UnixMilli()
 			}
 			return s.submitChange(ctx, shard, change)
 		})
-		if errors.Is(err, errWrittenInSilence) || result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
+		if result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
 			if err := probeClient(ctx); err != nil {
 				return nil, err
 			}
@@ -208,11 +201,9 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 
 // cancelChange releases a reference in the background, unless a name has taken it. fileID is nil for a change without an object.
 func (s *Store) cancelChange(nameShard *shard, fileID, operationID []byte) {
-	if s.hasCatalogVersion3() {
-		select {
-		case nameShard.cancellations <- &wire.FileReference{FileId: fileID, Reference: operationID}:
-		default:
-		}
+	select {
+	case nameShard.cancellations <- &wire.FileReference{FileId: fileID, Reference: operationID}:
+	default:
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 func newCopyChange(destination Name, original *Object, condition *Condition) *wire.ChangeName {
 	next := proto.CloneOf(original)
 	next.UploadId, next.CompletionDigest, next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = "", nil, 0, 0, 0
+	next.VersionId, next.CurrentSinceMs, next.Retention = 0, 0, nil
 	return newPutChange(destination, next, condition)
 }
 
@@ -110,7 +111,12 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 	if err != nil || len(sourceReference) == 0 {
 		return copied, err
 	}
-	err = s.deleteName(ctx, source, &Condition{Reference: sourceReference}, func() error {
+	deletion := newDeleteChange(source, &Condition{Reference: sourceReference})
+	// A move to a shorter retention must retain its source, or it would let any credential shorten an object's retention.
+	if directory := s.getDirectory(); directory.GetRetention(destination.Bucket) >= directory.GetRetention(source.Bucket) {
+		deletion.RetentionMs = new(int64(0))
+	}
+	_, err = s.deleteName(ctx, deletion, func() error {
 		// The user of a client that gave up may rely on the source, and remove the destination.
 		return cmp.Or(s.checkMoveDestination(ctx, source, destination, sourceReference), changeguard.CheckRecentVersion(ctx, sourceReference))
 	})

@@ -26,11 +26,11 @@ type ListOptions struct {
 	Limit int
 }
 
-// Entry is an object, a multipart upload or a common prefix.
+// Entry is an object, a retained version, a multipart upload or a common prefix.
 type Entry struct {
 	Key      string
 	IsPrefix bool
-	// Object is set by ListObjects, and Upload and UploadID by ListUploads.
+	// ListUploads sets Upload and UploadID, and the other listings set Object.
 	Object   *Object
 	Upload   *Upload
 	UploadID string
@@ -44,16 +44,26 @@ type Page struct {
 
 // ListObjects returns a page of a bucket's keys, in a time that does not depend on the bucket's size.
 func (s *Store) ListObjects(ctx context.Context, bucket string, options ListOptions) (Page, error) {
+	if _, _, err := s.readBucket(ctx, bucket); err != nil {
+		return Page{}, err
+	}
 	// No key contains NUL, so none lies between After and this.
-	return s.listTable(ctx, wire.NameTable_NAME_TABLE_OBJECTS, bucket, options, options.After+"\x00", func(entry *Entry) proto.Message {
-		entry.Object = &Object{}
-		return entry.Object
-	})
+	return s.listTable(ctx, wire.NameTable_NAME_TABLE_OBJECTS, bucket, options, options.After+"\x00", attachObject)
+}
+
+// attachObject also removes the version ID from the key of a retained version.
+func attachObject(entry *Entry) proto.Message {
+	entry.Key, _, _ = strings.Cut(entry.Key, "\x00")
+	entry.Object = &Object{}
+	return entry.Object
 }
 
 // ListUploads returns a page of a bucket's multipart uploads. afterUploadID, if not empty, includes the later uploads
 // of the key options.After.
 func (s *Store) ListUploads(ctx context.Context, bucket string, options ListOptions, afterUploadID string) (Page, error) {
+	if _, _, err := s.readBucket(ctx, bucket); err != nil {
+		return Page{}, err
+	}
 	start := options.After + "\x01"
 	if afterUploadID != "" {
 		start = options.After + "\x00" + afterUploadID + "\x00"
@@ -68,7 +78,7 @@ func (s *Store) ListUploads(ctx context.Context, bucket string, options ListOpti
 func (s *Store) listTable(ctx context.Context, table wire.NameTable, bucket string, options ListOptions, start string,
 	attachRecord func(*Entry) proto.Message,
 ) (page Page, err error) {
-	_, shards, err := s.readBucket(ctx, bucket)
+	shards, err := s.listShards(ctx)
 	limit := min(options.Limit, MaxListEntries)
 	if err != nil || limit <= 0 {
 		return Page{}, err

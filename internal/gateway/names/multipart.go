@@ -179,9 +179,7 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	if err != nil {
 		return nil, err
 	}
-	if s.hasCatalogVersion3() {
-		object.ModifiedMs = upload.CreatedMs // As in S3, and for the reason that chooseDate gives.
-	}
+	object.ModifiedMs = upload.CreatedMs // As in S3, and for the reason that chooseDate gives.
 	if IsWholeFile(completion.Parts) {
 		object.Sha256, object.FileId, object.FileSize = first.Sha256, first.FileId, first.FileSize
 		write.upload, err = s.receiveWholeFile(ctx, object, completion)

@@ -5,7 +5,8 @@
 //
 // Invariants:
 //   - A cached object is used only under its shard's lease, and is dropped before a change to it is committed.
-//   - A file has a name's reference before the name is committed, and loses it only after the name is gone.
+//   - A file has a name's reference before the name is committed, and loses it only after the name and its retained
+//     version are gone.
 //   - A reference without a name is removed only after its name's shard has committed that it will never accept it.
 //   - A shard accepts a name only while its copy of the bucket is active, and a bucket is deleted only after every
 //     shard has deactivated its copy.
@@ -51,6 +52,7 @@ var (
 	ErrBucketExists    = errors.New("bucket already exists")
 	ErrBucketNotEmpty  = errors.New("bucket is not empty")
 	ErrNoObject        = errors.New("key not found")
+	ErrNoVersion       = errors.New("no retained version")
 	ErrNoUpload        = errors.New("multipart upload not found")
 	ErrInvalidPart     = errors.New("invalid part")
 	ErrConditionFailed = errors.New("the condition is false")

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -76,22 +78,39 @@ func (a Attributes) newObject() *Object {
 	return &Object{EntityTag: a.EntityTag, Headers: a.Headers, Checksum: a.Checksum}
 }
 
-// Delete removes a name, and its file unless that has another reference. It succeeds if the name does not exist.
+// Delete removes a name, and retains its object for the bucket's retention. It succeeds if the name does not exist.
 func (s *Store) Delete(ctx context.Context, name Name, condition *Condition) error {
-	return s.deleteName(ctx, name, condition, nil)
+	_, err := s.deleteName(ctx, newDeleteChange(name, condition), nil)
+	return err
 }
 
-// deleteName is Delete with the precondition of sendUntilFinal.
-func (s *Store) deleteName(ctx context.Context, name Name, condition *Condition, precondition func() error) error {
-	shard, err := s.findShard(ctx, name)
+func newDeleteChange(name Name, condition *Condition) *wire.ChangeName {
+	return &wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: name.Bucket, Key: name.Key, Condition: condition}
+}
+
+// deleteName commits a delete with the precondition of sendUntilFinal.
+func (s *Store) deleteName(ctx context.Context, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
+	shard, err := s.findShard(ctx, Name{change.Bucket, change.Key})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	result, err := s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: name.Bucket, Key: name.Key, Condition: condition}, precondition)
-	for _, entry := range result.GetReferences() {
-		// This wait lets the caller find the file gone by its hash too. After a failure, the sweep releases the reference.
-		fileShard := s.getFileShard(entry)
-		_, _ = callShard(ctx, fileShard, wire.DeleteFile, &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference})
+	result, err := s.changeName(ctx, shard, change, precondition)
+	_ = s.removeReferences(ctx, result.GetReferences()) // After a failure, they are released in the background.
+	return result, err
+}
+
+// removeReferences removes released references from their files. Once it has succeeded, a file that has lost its last
+// reference is gone by its hash too.
+func (s *Store) removeReferences(ctx context.Context, entries []*wire.FileReference) error {
+	const maxConcurrentCalls = 32
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentCalls)
+	for _, entry := range entries {
+		calls.Go(func() error {
+			fileShard := s.getFileShard(entry)
+			_, err := callShard(ctx, fileShard, wire.DeleteFile, &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference})
+			return err
+		})
 	}
-	return err
+	return calls.Wait()
 }

@@ -2,7 +2,6 @@ package names
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -25,9 +24,6 @@ const (
 	// The margin covers clock rates that differ.
 	snapshotExpiryWait = snapshotLifetime + snapshotLifetime/10
 )
-
-// ErrOldCatalog means that a change needs catalog version 2.
-var ErrOldCatalog = errors.New("the cluster has catalog version 1; upgrade and start every coordinator first")
 
 // PublicBucket describes a bucket that allows anonymous reads by name. It is immutable.
 type PublicBucket struct{ cacheControl []string }
@@ -95,11 +91,6 @@ func (s *Store) SetBucketSettings(ctx context.Context, bucket string, settings *
 		record, shards, err := s.readBucket(ctx, bucket)
 		if err != nil {
 			return err
-		}
-		if directory, err := s.config.Cluster.WaitForDirectory(ctx); err != nil {
-			return err
-		} else if !directory.HasCatalogVersion(wire.CatalogVersion2) {
-			return ErrOldCatalog
 		}
 		if err := changeguard.CheckVersion(ctx, record.Version); err != nil {
 			return err

@@ -49,15 +49,14 @@ func newBucketShard() *link.Mux {
 // mockCluster is one gateway's connection to a shard.
 type mockCluster struct {
 	gateway.Cluster
-	shard          *link.Mux
-	catalogVersion uint32
-	responseDelay  time.Duration
-	isPartitioned  atomic.Bool
-	callCount      atomic.Int64
+	shard         *link.Mux
+	responseDelay time.Duration
+	isPartitioned atomic.Bool
+	callCount     atomic.Int64
 }
 
 func (c *mockCluster) WaitForDirectory(context.Context) (*wire.Directory, error) {
-	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, CatalogVersion: c.catalogVersion}, nil
+	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}}, nil
 }
 
 func (c *mockCluster) GetLeader(uint32) link.Caller {
@@ -77,7 +76,7 @@ func startStore(t *testing.T, cluster *mockCluster) *Store {
 }
 
 func startPublisher(t *testing.T, shard *link.Mux) *Store {
-	store := startStore(t, &mockCluster{shard: shard, catalogVersion: wire.CatalogVersion2})
+	store := startStore(t, &mockCluster{shard: shard})
 	testutil.RequireNoError(t, store.SetBucketSettings(t.Context(), testBucket, &wire.BucketSettings{PublicRead: true}))
 	return store
 }
@@ -133,11 +132,4 @@ func TestSteadyPublicReadsDoNotWaitForCoordinator(t *testing.T) {
 			t.Errorf("the shard got %d calls; expected at most %d", count, limit)
 		}
 	})
-}
-
-func TestBucketSettingsNeedCatalogVersion2(t *testing.T) {
-	err := startStore(t, &mockCluster{shard: newBucketShard()}).SetBucketSettings(t.Context(), testBucket, &wire.BucketSettings{PublicRead: true})
-	if !errors.Is(err, ErrOldCatalog) {
-		t.Errorf("error is %v; expected ErrOldCatalog", err)
-	}
 }

@@ -1,7 +1,6 @@
 package names
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -55,24 +55,18 @@ func (s *Store) releaseOnDemand(shard *shard) {
 	}
 }
 
-// ReleaseFile removes the references of a file's deleted names, for a client that is deleting the file by hash. A shard
-// keeps them while a witness is absent. It reports whether there was one.
-func (s *Store) ReleaseFile(ctx context.Context, sha256 [32]byte) (isFound bool, err error) {
-	id := s.config.Key.ComputeFileID(sha256)
-	shards, err := s.listShards(ctx)
-	for _, shard := range shards {
-		err = errors.Join(err, scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_RELEASED), func(_ []byte, entry *wire.FileReference) error {
-			if !bytes.Equal(entry.FileId, id[:]) || len(entry.Reference) != wire.ReferenceSize {
-				return nil
-			}
-			fileShard := s.getFileShard(entry)
-			request := &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference, PrecedesHashDelete: true}
-			_, err := callShard(ctx, fileShard, wire.DeleteFile, request)
-			isFound = true
-			return err
-		}))
-	}
-	return isFound, err
+// RegisterHandlers lets a shard's leader have the references of its expired versions released.
+func (s *Store) RegisterHandlers(mux *link.Mux) {
+	wire.ReleaseReferences.Handle(mux, func(ctx context.Context, request *wire.ShardRequest) (*wire.Empty, error) {
+		shards, err := s.listShards(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if int(request.Shard) >= len(shards) {
+			return nil, link.Errorf(link.CodeInvalid, "shard is %d; expected less than %d", request.Shard, len(shards))
+		}
+		return &wire.Empty{}, s.releaseReferences(ctx, shards[request.Shard])
+	})
 }
 
 // Sweep aborts the multipart uploads that are idle since uploadCutoff and the changes that began before

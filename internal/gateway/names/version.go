@@ -44,19 +44,6 @@ func (s *Store) checkBucketVersion(ctx context.Context, bucket string, record *w
 	return changeguard.CheckVersion(ctx, fields...)
 }
 
-// checkSilence returns errWrittenInSilence, by the clock of the gateway that wrote the name's current object. It
-// serves only before catalog version 3.
-func (s *Store) checkSilence(ctx context.Context, name Name) error {
-	if start, end := changeguard.GetSilence(ctx); start.After(end) {
-		return nil
-	}
-	reference, err := s.readReference(ctx, name)
-	if reference != nil && isWrittenInSilence(ctx, reference) {
-		return errWrittenInSilence
-	}
-	return err
-}
-
 func isWrittenInSilence(ctx context.Context, reference []byte) bool {
 	start, end := changeguard.GetSilence(ctx)
 	return start.Before(end) && time.UnixMilli(wire.GetReferenceTime(reference)).After(start)

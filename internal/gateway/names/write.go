@@ -151,9 +151,7 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 		return nil, err
 	}
 	// Concurrent equal writes change only the reference, so the first condition holds for all of them.
-	if change.Condition = (&Condition{IsEqual: true}); !s.hasCatalogVersion3() {
-		change.Condition = &Condition{Reference: existing.Reference}
-	}
+	change.Condition = &Condition{IsEqual: true}
 	if completed := change.Object; completed.UploadId != "" {
 		existing.UploadId, existing.CompletionDigest = completed.UploadId, completed.CompletionDigest
 	}

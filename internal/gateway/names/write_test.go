@@ -19,7 +19,7 @@ func TestLongUploadReleasesItsFirstReference(t *testing.T) {
 			commands <- request.Command
 			return &wire.NameResult{}, nil
 		})
-		store := startStore(t, &mockCluster{shard: mux, catalogVersion: wire.CatalogVersion3})
+		store := startStore(t, &mockCluster{shard: mux})
 		shards, err := store.listShards(t.Context())
 		testutil.RequireNoError(t, err)
 		first := wire.NewReference(0, time.Now().Add(-referenceTimeout*3/4))

@@ -1968,9 +1968,7 @@ type GetNamesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Each key starts with its NameTable.
-	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	// A request key to look up in the ChangeLog, or empty.
-	RequestKey    []byte `protobuf:"bytes,150,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2019,13 +2017,6 @@ func (x *GetNamesRequest) GetKeys() [][]byte {
 	return nil
 }
 
-func (x *GetNamesRequest) GetRequestKey() []byte {
-	if x != nil {
-		return x.RequestKey
-	}
-	return nil
-}
-
 type GetNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded record for each key; empty when there is none.
@@ -2036,8 +2027,6 @@ type GetNamesResponse struct {
 	LeaderTime *LeaderTime `protobuf:"bytes,3,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// The version of the coordinator's directory. A gateway checks a change's credential against one that is as new.
 	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// True if an attempt with request_key has its final result.
-	IsRequestRecorded bool `protobuf:"varint,150,opt,name=is_request_recorded,json=isRequestRecorded,proto3" json:"is_request_recorded,omitempty"`
 	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
 	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2100,13 +2089,6 @@ func (x *GetNamesResponse) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
-}
-
-func (x *GetNamesResponse) GetIsRequestRecorded() bool {
-	if x != nil {
-		return x.IsRequestRecorded
-	}
-	return false
 }
 
 func (x *GetNamesResponse) GetMayLackNames() bool {
@@ -2713,19 +2695,16 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\x12\x1b\n" +
-	"\tis_repair\x18\x14 \x01(\bR\bisRepair\"]\n" +
+	"\tis_repair\x18\x14 \x01(\bR\bisRepair\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\x12 \n" +
-	"\vrequest_key\x18\x96\x01 \x01(\fR\n" +
-	"requestKey\"\x9d\x02\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xec\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12/\n" +
-	"\x13is_request_recorded\x18\x96\x01 \x01(\bR\x11isRequestRecorded\x12$\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
 	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xb1\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

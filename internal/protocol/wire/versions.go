@@ -10,8 +10,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// ReleaseReferences asks a gateway to remove a shard's released references from their files.
-var ReleaseReferences = link.Method[ShardRequest, Empty]{ID: 400, Name: "ReleaseReferences"}
+var (
+	// ReleaseReferences asks a gateway to remove a shard's released references from their files.
+	ReleaseReferences = link.Method[ShardRequest, Empty]{ID: 400, Name: "ReleaseReferences"}
+	// InspectDelete is served by the leader of the file's shard.
+	InspectDelete = link.Method[InspectDeleteRequest, InspectDeleteResponse]{ID: 401, Name: "InspectDelete"}
+)
 
 const versionIDDigits = 16
 
@@ -35,6 +39,11 @@ func MakeVersionPrefix(bucket, key string) []byte {
 // MakeVersionKey returns a key of NAME_TABLE_VERSIONS.
 func MakeVersionKey(bucket, key string, versionID uint64) []byte {
 	return binary.BigEndian.AppendUint64(MakeVersionPrefix(bucket, key), ^versionID)
+}
+
+// GetVersionID returns the ID in a key of NAME_TABLE_VERSIONS.
+func GetVersionID(versionKey []byte) uint64 {
+	return ^binary.BigEndian.Uint64(versionKey[len(versionKey)-8:])
 }
 
 // IsEquivalent reports whether both objects exist and have equal content and headers, so that replacing one by the other

@@ -381,6 +381,122 @@ func (x *ExpireVersions) GetClockMs() int64 {
 	return 0
 }
 
+// InspectDeleteRequest reads, linearizably, what a delete by hash would find.
+type InspectDeleteRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileId []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	// As in DeleteFileRequest.
+	RequestKey    []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectDeleteRequest) Reset() {
+	*x = InspectDeleteRequest{}
+	mi := &file_wire_versions_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectDeleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectDeleteRequest) ProtoMessage() {}
+
+func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectDeleteRequest.ProtoReflect.Descriptor instead.
+func (*InspectDeleteRequest) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InspectDeleteRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *InspectDeleteRequest) GetFileId() []byte {
+	if x != nil {
+		return x.FileId
+	}
+	return nil
+}
+
+func (x *InspectDeleteRequest) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
+type InspectDeleteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The references of names, retained versions and parts.
+	ReferenceCount uint64 `protobuf:"varint,1,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
+	// True if another attempt with request_key has its final result.
+	IsRepeated    bool `protobuf:"varint,2,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectDeleteResponse) Reset() {
+	*x = InspectDeleteResponse{}
+	mi := &file_wire_versions_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectDeleteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectDeleteResponse) ProtoMessage() {}
+
+func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectDeleteResponse.ProtoReflect.Descriptor instead.
+func (*InspectDeleteResponse) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *InspectDeleteResponse) GetReferenceCount() uint64 {
+	if x != nil {
+		return x.ReferenceCount
+	}
+	return 0
+}
+
+func (x *InspectDeleteResponse) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
 var File_wire_versions_proto protoreflect.FileDescriptor
 
 const file_wire_versions_proto_rawDesc = "" +
@@ -410,7 +526,16 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
-	"\bclock_ms\x18\x01 \x01(\x03R\aclockMsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"f\n" +
+	"\x14InspectDeleteRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
+	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
+	"\vrequest_key\x18\x03 \x01(\fR\n" +
+	"requestKey\"a\n" +
+	"\x15InspectDeleteResponse\x12'\n" +
+	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
+	"\vis_repeated\x18\x02 \x01(\bR\n" +
+	"isRepeatedB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_versions_proto_rawDescOnce sync.Once
@@ -424,14 +549,16 @@ func file_wire_versions_proto_rawDescGZIP() []byte {
 	return file_wire_versions_proto_rawDescData
 }
 
-var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_versions_proto_goTypes = []any{
-	(*VersionName)(nil),      // 0: holdfast.wire.VersionName
-	(*VersionRetention)(nil), // 1: holdfast.wire.VersionRetention
-	(*VersionState)(nil),     // 2: holdfast.wire.VersionState
-	(*RestoredVersion)(nil),  // 3: holdfast.wire.RestoredVersion
-	(*PurgeVersions)(nil),    // 4: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),   // 5: holdfast.wire.ExpireVersions
+	(*VersionName)(nil),           // 0: holdfast.wire.VersionName
+	(*VersionRetention)(nil),      // 1: holdfast.wire.VersionRetention
+	(*VersionState)(nil),          // 2: holdfast.wire.VersionState
+	(*RestoredVersion)(nil),       // 3: holdfast.wire.RestoredVersion
+	(*PurgeVersions)(nil),         // 4: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 5: holdfast.wire.ExpireVersions
+	(*InspectDeleteRequest)(nil),  // 6: holdfast.wire.InspectDeleteRequest
+	(*InspectDeleteResponse)(nil), // 7: holdfast.wire.InspectDeleteResponse
 }
 var file_wire_versions_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
@@ -453,7 +580,7 @@ func file_wire_versions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_versions_proto_rawDesc), len(file_wire_versions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ var errorStatuses = []struct {
 }{
 	{gateway.ErrNotFound, http.StatusNotFound, "not_found"},
 	{names.ErrNoObject, http.StatusNotFound, "not_found"},
+	{names.ErrNoVersion, http.StatusNotFound, "not_found"},
 	{names.ErrNoBucket, http.StatusNotFound, "bucket_not_found"},
 	{names.ErrBucketNotEmpty, http.StatusConflict, "conflict"},
 	{names.ErrConditionFailed, http.StatusConflict, "conflict"},
@@ -46,7 +47,6 @@ var errorStatuses = []struct {
 	{gateway.ErrRefused, http.StatusServiceUnavailable, "upload_refused"},
 	{gateway.ErrOverloaded, http.StatusServiceUnavailable, "overloaded"},
 	{gateway.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
-	{names.ErrOldCatalog, http.StatusConflict, "conflict"},
 	{auth.ErrForbidden, http.StatusForbidden, "forbidden"},
 	{auth.ErrNotReady, http.StatusServiceUnavailable, "unavailable"},
 	{auth.ErrNoToken, http.StatusUnauthorized, "unauthorized"},

@@ -145,6 +145,7 @@ func NewHandler(config Config) *Handler {
 	if config.Names != nil {
 		addSubresource("confirmation", define("confirm", permissionWrite, h.serveConfirmation).setScope(scopeNamedFile))
 		addSubresource("checked-copies", define("check_copies", permissionRead, h.serveCheckedCopies))
+		addSubresource("versions", define("count_versions", permissionRead, h.serveFileVersions))
 		h.addNameRoutes(metrics, filePermission)
 	}
 	h.unroutedMetrics = metrics.bindOperation("unrouted")

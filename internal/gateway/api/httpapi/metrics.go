@@ -98,6 +98,8 @@ func listClusterMetrics(status client.Status) []prometheus.Metric {
 		newGauge("accepting_uploads", "1 when enough churn groups have space for new files.", convertBool(status.AcceptingUploads)),
 		newGauge("files", "Stored files.", status.FileCount),
 		newGauge("stored_bytes", "Sum of the files' sizes, each counted once.", status.StoredBytes),
+		newGauge("versions", "Retained versions of deleted and overwritten objects.", status.VersionCount),
+		newGauge("version_bytes", "Sum of the retained versions' sizes.", status.VersionBytes),
 		newGauge("volumes", "Volumes.", status.VolumeCount),
 		newGauge("unreachable_files", "Files without a reachable copy.", status.UnreachableFiles),
 		newGauge("over_limit_files", "Files above the copy limit.", status.OverLimitFiles),

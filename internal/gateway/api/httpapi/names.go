@@ -48,6 +48,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 	}
 	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList).setScope(scopeAny)}
 	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", permissionRead, h.serveLimits).setScope(scopeAny)}
+	h.fixedRoutes["/v1/deleted"] = &route{allow: "GET, HEAD", get: define("list_deleted", permissionRead, h.serveDeletedBucketList).setScope(scopeAny)}
 	h.nameRoutes = map[string]*route{
 		"": {
 			allow:  "GET, HEAD, PUT, DELETE",
@@ -60,7 +61,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 			allow:  "GET, HEAD, PUT, DELETE",
 			get:    define("read_object", readPermission, h.serveObjectRead, httpheader.PlayerParameter),
 			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
-			delete: define("delete_object", permissionDelete, h.serveObjectDeletion),
+			delete: define("delete_object", permissionDelete, h.serveObjectDeletion, "purge", "version"),
 		},
 		"metadata": {
 			hasKey: true,
@@ -68,7 +69,10 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 			get:    define("stat_object", readPermission, h.serveMetadata),
 			put:    define("update_object", permissionWrite, h.serveMetadataUpdate),
 		},
-		"links": {hasKey: true, allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
+		"links":    {hasKey: true, allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
+		"deleted":  {allow: "GET, HEAD", get: define("list_deleted", permissionRead, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
+		"versions": {allow: "GET, HEAD", get: define("list_versions", permissionRead, h.serveVersionList, "key", "prefix", "after", "after_version", "limit")},
+		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", permissionWrite, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
 		"settings": {
 			allow: "PUT",
 			put:   define("set_bucket", permissionDelete, h.serveBucketSettings, "public_read", "max_age_s").setScope(scopeCluster),
@@ -114,6 +118,18 @@ func (e exchange) parseInteger(parameter string, fallback, minimum, maximum int)
 	return value, nil
 }
 
+// parseBoolean returns a query parameter, or fallback if it is absent.
+func (e exchange) parseBoolean(parameter string, fallback bool) (bool, error) {
+	if !e.query.Has(parameter) {
+		return fallback, nil
+	}
+	value, err := strconv.ParseBool(e.query.Get(parameter))
+	if err != nil {
+		return false, newRequestError("%s is %.40q; expected true or false", parameter, e.query.Get(parameter))
+	}
+	return value, nil
+}
+
 func (h *Handler) serveLimits(current exchange) (int, error) {
 	return h.writeJSON(current, http.StatusOK, client.Limits{MaxFileBytes: h.config.MaxFileBytes}), nil
 }
@@ -127,7 +143,9 @@ func (h *Handler) serveBucketList(current exchange) (int, error) {
 	for _, bucket := range buckets {
 		if current.credential.HasBucket(bucket.Name) {
 			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
-			list.Buckets = append(list.Buckets, client.Bucket{Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings})
+			list.Buckets = append(list.Buckets, client.Bucket{
+				Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings, RetentionSeconds: bucket.Retention.Seconds(),
+			})
 		}
 	}
 	return h.writeJSON(current, http.StatusOK, list), nil
@@ -198,6 +216,7 @@ func describeObject(name names.Name, object *names.Object) client.Object {
 	return client.Object{
 		Name: client.Name(name), File: client.File{SHA256: hex.EncodeToString(object.Sha256), Size: object.Size}, ETag: object.EntityTag,
 		ContentType: names.GetContentType(object), StoredAt: time.UnixMilli(object.ModifiedMs).UTC(), ModTime: names.GetModTime(object),
+		VersionID: wire.FormatVersionID(object.VersionId),
 	}
 }
 

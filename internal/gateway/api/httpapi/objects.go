@@ -86,10 +86,23 @@ func setObjectHeaders(header http.Header, object client.Object) {
 }
 
 func (h *Handler) serveObjectDeletion(current exchange) (int, error) {
-	if err := h.config.Names.Store.CheckVersion(current.ctx, current.name); err != nil {
-		return 0, err
+	isPurge, purgeErr := current.parseBoolean("purge", false)
+	versionID, versionErr := current.parseVersionID("version")
+	store, err := h.config.Names.Store, cmp.Or(purgeErr, versionErr)
+	switch {
+	case err != nil:
+	case versionID != nil && !isPurge:
+		err = newRequestError("version needs purge=true, because the delete of a retained version cannot be undone")
+	case versionID != nil:
+		err = store.PurgeVersion(current.ctx, current.name, *versionID)
+	case isPurge:
+		err = store.Purge(current.ctx, current.name)
+	default:
+		if err = store.CheckVersion(current.ctx, current.name); err == nil {
+			err = store.Delete(current.ctx, current.name, nil)
+		}
 	}
-	if err := h.config.Names.Store.Delete(current.ctx, current.name, nil); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	return h.writeHeader(current, http.StatusNoContent), nil

@@ -27,6 +27,7 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 		PeersOnline: total.PeersOnline, PeersKnown: total.PeersKnown,
 		ChurnGroupsOnline: total.ChurnGroupsOnline, ChurnGroupsAccepting: total.ChurnGroupsAccepting, AcceptingUploads: total.IsAcceptingUploads(),
 		FileCount: total.FileCount, StoredBytes: total.FileBytes, VolumeCount: total.VolumeCount,
+		VersionCount: total.VersionCount, VersionBytes: total.VersionBytes,
 		RepairBytesTotal: total.RepairBytesTotal, CompletionBytesTotal: total.CompletionBytesTotal, WrittenBytesTotal: total.WrittenBytesTotal,
 		FilesByReachableCopies: total.FilesByReachableCopies, UnreachableFiles: total.FilesByReachableCopies[0],
 		MaxCountedCopies: total.MaxCountedCopies, OverLimitFiles: total.OverLimitFiles, ActiveTransfers: total.ActiveTransfers,

@@ -2,12 +2,10 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"encoding/hex"
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -48,11 +46,15 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 		return 0, cmp.Or(err, newPreconditionError(current.getEntityTag()))
 	}
 	auth.GetActor(ctx).LogIntent(h.config.Logger, "delete", "sha256", current.hashText)
-	err := h.releaseDeletedNames(ctx, current.sha256)
+	var err error
+	if h.config.Names != nil {
+		// This comes first, because a refusal for names is final for the request's idempotency key.
+		err = h.config.Names.Store.PurgeFile(ctx, current.sha256)
+	}
 	if err == nil {
 		err = h.config.Backend.Delete(ctx, current.sha256)
 	}
-	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) && !changeguard.IsVersionError(err) {
+	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) && !errors.Is(err, auth.ErrForbidden) && !changeguard.IsVersionError(err) {
 		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
 	}
 	switch {
@@ -64,23 +66,4 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 		return 0, err
 	}
 	return h.writeHeader(current, http.StatusNoContent), nil
-}
-
-// releaseDeletedNames precedes a delete by hash, because a refusal for names is final for the request's idempotency key.
-// It fails only if a deleted name's reference was found and remains.
-func (h *Handler) releaseDeletedNames(ctx context.Context, sha256 [32]byte) error {
-	// lookupTimeout is the delay that the lookup adds to a delete while its shard is unavailable.
-	const lookupTimeout = time.Second
-	if h.config.Names == nil {
-		return nil
-	}
-	lookupContext, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	if _, answer, _ := h.config.Backend.ListCopies(lookupContext, sha256); answer.GetNameCount() == 0 {
-		return nil
-	}
-	if isFound, err := h.config.Names.Store.ReleaseFile(ctx, sha256); isFound {
-		return err
-	}
-	return nil
 }

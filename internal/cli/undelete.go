@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// maxClockSkew is how far --as-of may be ahead of this machine's clock. A later time is usually in the wrong time zone.
+const maxClockSkew = 15 * time.Minute
+
+type undeleteFlags struct {
+	isRecursive     bool
+	asOf, versionID string
+}
+
+func newUndeleteCommand() *cobra.Command {
+	f := &undeleteFlags{}
+	command := newBatchCommand(&cobra.Command{
+		Use:   "undelete BUCKET[/KEY]",
+		Short: "Bring back deleted or overwritten objects",
+		Long: `Bring back a key's latest retained version or, with --recursive, every deleted key under a prefix.
+With --as-of, each key gets the version that it had at that time, so overwrites are undone too.
+
+undelete loses nothing: what it replaces is retained, and keys that were created later stay.
+After an interruption, run the recursive command again.`,
+		Example: `  holdfast undelete family/1970/beach.jpg
+  holdfast undelete -r family/1970/
+  holdfast undelete -r --as-of '2024-05-31 09:00:00' --dry-run family/`,
+		SuggestFor: []string{"undo", "revert"},
+		Args:       cobra.ExactArgs(1),
+	}, []batchFlag{addDryRunFlag}, f.undeleteNames, completeName)
+	command.Flags().BoolVarP(&f.isRecursive, "recursive", "r", false, "include every key under a prefix")
+	command.Flags().StringVar(&f.asOf, "as-of", "", "bring back the state at this `TIME`: RFC 3339, or local time as listings print it")
+	command.Flags().StringVar(&f.versionID, "version", "", "bring back the version with this `ID`, from holdfast versions")
+	return command
+}
+
+// parseAsOf accepts RFC 3339, and the format of formatLocalTime.
+func parseAsOf(text string, now time.Time) (time.Time, error) {
+	// RFC 3339 allows lower case, and a space in place of the T.
+	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
+	asOf, err := time.Parse(time.RFC3339, normalized)
+	if err != nil {
+		asOf, err = time.ParseInLocation("2006-01-02T15:04:05", normalized, now.Location())
+	}
+	switch {
+	case err != nil || asOf.Unix() < 0:
+		return asOf, cliutil.UsageErrorf("--as-of is %.60q; expected a time such as 2024-05-31T09:00:00Z, or '2024-05-31 09:00:00' in local time", text)
+	case asOf.After(now.Add(maxClockSkew)):
+		return asOf, cliutil.UsageErrorf("--as-of is %s, which is in the future; it is now %s", asOf.Format(time.RFC3339), now.Format(time.RFC3339))
+	}
+	return asOf.UTC(), nil
+}
+
+func (f *undeleteFlags) parseOptions(run *batchRun) (options client.UndeleteOptions, err error) {
+	options = client.UndeleteOptions{VersionID: f.versionID, Overwrite: true, IsDryRun: run.options.IsDryRun}
+	switch isSet := run.command.Flags().Changed; {
+	case isSet("version") && (isSet("as-of") || f.isRecursive):
+		err = cliutil.UsageErrorf("--version cannot be combined with --as-of or --recursive")
+	case isSet("version"):
+		_, err = wire.ParseVersionID(f.versionID)
+	case isSet("as-of"):
+		options.AsOf, err = parseAsOf(f.asOf, time.Now())
+	}
+	return options, cliutil.WithExitCode(cliutil.ExitUsage, err)
+}
+
+func (f *undeleteFlags) undeleteNames(ctx context.Context, run *batchRun) error {
+	name, err := parseName(run.arguments[0])
+	if err != nil {
+		return err
+	}
+	switch options, err := f.parseOptions(run); {
+	case err != nil:
+		return err
+	case f.isRecursive:
+		return undeletePrefix(ctx, run, name, options)
+	case name.Key == "":
+		return cliutil.UsageErrorf("%s has no key; pass --recursive for every key of the bucket", run.arguments[0])
+	default:
+		return undeleteKey(ctx, run, name, options)
+	}
+}
+
+func undeleteKey(ctx context.Context, run *batchRun, name client.Name, options client.UndeleteOptions) error {
+	result, err := run.archive.Undelete(ctx, name, options)
+	if errors.Is(err, client.ErrNotFound) && options.VersionID == "" {
+		// Without the listing, the first error is still true.
+		if page, _ := run.archive.ListVersionPage(ctx, name.Bucket, client.VersionListOptions{Prefix: makePrefix(name).Key, After: name.Key, Limit: 1}); len(page.Versions) > 0 {
+			return cliutil.UsageErrorf("%v is a prefix; pass --recursive for every key under it", makePrefix(name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	outcome := "unchanged"
+	if result.IsChanged {
+		outcome = "restored"
+	}
+	return run.printChange(name.String(), "restored", !result.IsChanged, result,
+		fmt.Sprintf("%s: %s (%s, SHA-256 %s)\n", outcome, cliutil.EscapeText(name.String()), cliutil.FormatBytes(result.Size), result.SHA256))
+}
+
+// undeletePrefix replaces an object only for --as-of. The latest version of an overwritten key changes with each undelete,
+// so a rerun would undo its predecessor's work.
+func undeletePrefix(ctx context.Context, run *batchRun, name client.Name, options client.UndeleteOptions) error {
+	hasVersions, hasOverwrites, err := sampleVersions(ctx, run.archive, name)
+	if err == nil && !hasVersions {
+		err = checkNameExists(ctx, run.archive, name)
+	}
+	if err != nil {
+		return err
+	}
+	candidates := listVersions(ctx, run.archive, name)
+	if options.Overwrite = !options.AsOf.IsZero(); !options.Overwrite {
+		if candidates = listDeletedKeys(ctx, run.archive, name); hasOverwrites {
+			run.command.PrintErrln("overwritten keys stay as they are; pass --as-of TIME to undo overwrites too")
+		}
+	}
+	return run.runTaskSequence(ctx, func(yield func(transfer.Task, error) bool) {
+		previousKey := ""
+		for version, err := range candidates {
+			if err == nil && (version.Key == previousKey || !options.AsOf.IsZero() && !version.WasCurrentAt(options.AsOf)) {
+				continue
+			}
+			if previousKey = version.Key; !yield(transfer.Task{Path: version.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+				result, err := run.archive.Undelete(ctx, version.Name, options)
+				return !result.IsChanged, err
+			}}, err) {
+				return
+			}
+		}
+	}, "restored", name.String())
+}
+
+// sampleVersions examines the first entries of listVersions.
+func sampleVersions(ctx context.Context, archive *client.Client, name client.Name) (hasVersions, hasOverwrites bool, err error) {
+	const sampleSize = 1000
+	count := 0
+	for version, err := range listVersions(ctx, archive, name) {
+		if count++; err != nil || !version.IsDeleted || count == sampleSize {
+			return true, !version.IsDeleted, err
+		}
+	}
+	return count > 0, false, nil
+}
+
+// listDeletedKeys iterates over the deleted key with exactly that name, and the deleted keys under it.
+func listDeletedKeys(ctx context.Context, archive *client.Client, name client.Name) versionSequence {
+	return concatenateVersions(func(yield func(client.Version, error) bool) {
+		if page, err := findDeletedKey(ctx, archive, name); err != nil {
+			yield(client.Version{}, err)
+		} else if len(page.Versions) > 0 {
+			yield(page.Versions[0], nil)
+		}
+	}, archive.ListDeleted(ctx, makePrefix(name)))
+}

@@ -1,0 +1,70 @@
+package shardleader
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// expiryCheckInterval is the time between two checks, which read only memory.
+	expiryCheckInterval = time.Second
+	// maxUnrecordedTime is the most by which one change of leader postpones an expiry, apart from the election.
+	maxUnrecordedTime = time.Hour
+)
+
+// retentionClock continues the shard's recorded clock with monotonic time. It never runs faster than real time, whatever
+// any machine's wall clock does, and stands still while the shard has no leader.
+type retentionClock struct {
+	baseMs    int64
+	startedAt time.Time
+}
+
+func newRetentionClock(shard *catalog.Shard) retentionClock {
+	return retentionClock{shard.GetMeta().GetVersions().GetClockMs(), time.Now()}
+}
+
+func (c retentionClock) readMs() int64 { return c.baseMs + time.Since(c.startedAt).Milliseconds() }
+
+// needsRecord reports whether half of this leader's time, or maxUnrecordedTime, is unrecorded. So the clock of an idle
+// shard advances even if its leaders change often.
+func (c retentionClock) needsRecord(recordedMs int64) bool {
+	return c.readMs()-recordedMs >= min(time.Since(c.startedAt)/2, maxUnrecordedTime).Milliseconds()
+}
+
+// expireVersions runs for the term. It proposes nothing while the shard has no version.
+func (l *Leader) expireVersions(ctx context.Context) {
+	for syncutil.Sleep(ctx, expiryCheckInterval) {
+		// A fixed reading batches the versions that expire within one interval.
+		clockMs, state := l.retentionClock.readMs(), l.Shard.GetMeta().GetVersions()
+		for needsRecord := l.retentionClock.needsRecord(state.GetClockMs()); state.GetCount() > 0 && (needsRecord || state.NextExpiryClockMs <= clockMs); {
+			command := &wire.NameCommand{Command: &wire.NameCommand_ExpireVersions{ExpireVersions: &wire.ExpireVersions{ClockMs: clockMs}}}
+			result, err := l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
+			if err != nil {
+				break
+			}
+			if result.Name.HasReleased && l.ReleaseReferences != nil {
+				l.ReleaseReferences(ctx)
+			}
+			needsRecord, state = false, l.Shard.GetMeta().GetVersions()
+		}
+	}
+}
+
+// InspectDelete reads what a delete by hash would find, linearizably.
+func (l *Leader) InspectDelete(ctx context.Context, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
+	return readCurrentState(ctx, l.Group, request, func(reader pebble.Reader, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
+		file, err := catalog.ReadFile(reader, request.FileId)
+		if err != nil {
+			return nil, err
+		}
+		first, err := catalog.FindRequest(reader, request.RequestKey)
+		return &wire.InspectDeleteResponse{ReferenceCount: file.NameReferenceCount, IsRepeated: first != nil}, err
+	})
+}
