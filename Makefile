@@ -2,8 +2,9 @@ GO ?= go
 TEST_FLAGS ?=
 OLD_RELEASE ?= e21b538
 RACE_SEEDS ?= 15
+SIMULATION_PACKAGE = internal/coordinator/shardleader
 
-.PHONY: build demo test test-race test-windows check check-planted-bugs check-upgrade lint generate release clean
+.PHONY: build demo test test-race test-race-packages test-race-simulation test-windows check check-planted-bugs check-upgrade lint vet-platforms generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
@@ -11,16 +12,22 @@ build:
 demo: build
 	bin/holdfast-lab demo
 
-# For example: make test TEST_FLAGS='-race -run Range'
-# Go's cache of results does not know that the cluster tests build the program, so -count turns it off.
-# On two cores, internal/e2e takes over 10 minutes.
-test:
-	$(GO) test -count 1 -timeout 30m $(TEST_FLAGS) ./...
+# For example: make test TEST_FLAGS='-run Range'
+# Go's cache of results does not know that the cluster tests run the program, so -count turns it off.
+test: build
+	HOLDFAST_TEST_EXECUTABLE='$(CURDIR)/bin/holdfast' $(GO) test -count 1 -timeout 30m $(TEST_FLAGS) ./...
+
+test-race: test-race-packages test-race-simulation
+
+# The cluster tests run only those that each package passes to clustertest.Main, against servers with the race detector.
+test-race-packages:
+	CGO_ENABLED=1 $(GO) build -race -o bin/race/ ./cmd/holdfast
+	CGO_ENABLED=1 HOLDFAST_TEST_RACE_EXECUTABLE='$(CURDIR)/bin/race/holdfast' $(GO) test -race -count 1 -timeout 30m $(TEST_FLAGS) \
+		$$($(GO) list ./... | grep -v '/$(SIMULATION_PACKAGE)$$')
 
 # The race detector slows the random fault simulation, so that runs fewer seeds here unless RACE_SEEDS is 200.
-test-race:
-	$(MAKE) test TEST_FLAGS='-race -skip TestRandomFaultsKeepPromisesAndConverge'
-	$(GO) test -timeout 30m -race ./internal/coordinator/shardleader -run TestRandomFaultsKeepPromisesAndConverge -seeds $(RACE_SEEDS)
+test-race-simulation:
+	CGO_ENABLED=1 $(GO) test -race -count 1 -timeout 30m ./$(SIMULATION_PACKAGE) -seeds $(RACE_SEEDS)
 
 # The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
 test-windows:
@@ -43,6 +50,13 @@ check-upgrade:
 lint:
 	$(GO) vet ./...
 	$(GO) tool -modfile=tools/lint/go.mod golangci-lint run
+
+# Volunteers run the peer on these systems too.
+vet-platforms:
+	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 $(GO) build ./cmd/...
+	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 $(GO) vet ./...
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 $(GO) build ./cmd/...
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 $(GO) vet ./...
 
 # Needs buf and protoc-gen-go on PATH. The generated files are committed.
 generate:

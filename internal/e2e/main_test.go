@@ -9,7 +9,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	clustertest.Main(m,
+		TestFilesSurviveRestart, TestConcurrentEqualUploadsEndAsOneFile, TestUploadReplacesPausedHolder,
+		TestFlashCrowdFetchesOncePerGateway, TestPartitionedCacheSurvivesOwnerAndHonoursDeletes, TestDeleteReachesCachesAndOfflineHolders,
+		TestS3MultipartAcrossGateways, TestS3ObjectsAndListings, TestNamesAreLinearizableUnderFaults, TestDirectoryRoundTrip,
+		TestRepairStartsOnlyBelowFloorAndStopsAtLimit, TestLeaveDuringUploadsAndCoordinatorRestart,
+		TestCoordinatorsChangeUnderLoad, TestCredentialsGatewaysAndRevocations, TestDashboardReportsLoadAndRisk)
+}
 
 // testCluster has the methods that only this package's tests need.
 type testCluster struct{ *clustertest.Cluster }

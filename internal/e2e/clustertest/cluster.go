@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -19,28 +18,6 @@ import (
 
 // WaitTimeout is generous: it only bounds a failing test.
 const WaitTimeout = 60 * time.Second
-
-// Executable is the path of the holdfast program that Main built.
-var Executable string
-
-// Main builds the holdfast program, runs the tests and exits.
-func Main(m *testing.M) {
-	directory, err := os.MkdirTemp("", "holdfast-e2e")
-	if err != nil {
-		panic(err)
-	}
-	Executable = filepath.Join(directory, "holdfast")
-	build := exec.CommandContext(context.Background(), "go", "build", "-o", Executable, "github.com/selwyn-commons/holdfast/cmd/holdfast")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build holdfast: %v\n%s", err, output))
-	}
-	code := m.Run()
-	if err := os.RemoveAll(directory); err != nil {
-		panic(err)
-	}
-	os.Exit(code)
-}
 
 // Cluster is a running cluster that belongs to one test. Its methods end the test when they fail.
 type Cluster struct {

@@ -22,7 +22,9 @@ import (
 
 const bucket = "family"
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	clustertest.Main(m, TestConcurrentOverwritesOfOneKeyAllSucceed, TestAuditLogHasEachConcurrentMultipartOverwrite)
+}
 
 // testCluster has two gateways and the bucket.
 type testCluster struct{ *clustertest.Cluster }

@@ -15,7 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.Main(m, TestPeerWithNewIDReplacesItsFormerOne) }
 
 // waitForRefusal repeats uploads of size bytes until one is refused with reason. None may be acknowledged.
 func waitForRefusal(c *clustertest.Cluster, size int, reason string) {

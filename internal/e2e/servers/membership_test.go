@@ -28,7 +28,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.Main(m, TestReplaceResumesAfterTheRelease) }
 
 type cluster struct{ *clustertest.Cluster }
 
