@@ -41,20 +41,20 @@ func (h *Handler) sendObject(current exchange, object *names.Object) (int, error
 		return 0, err
 	}
 	var body io.WriterTo
+	isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
 	if request.Method == http.MethodGet && selected.Length > 0 {
-		isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
 		content, err := h.config.Names.Files.ReadRange(current.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
 		if err != nil {
 			return 0, err
 		}
 		defer content.Close()
-		if content.Length < selected.Length {
-			httpheader.MarkShortened(header)
-		}
 		body, selected.Length = content, content.Length
 	}
 	h.setFileHeaders(header, entityTag, selected.Length)
 	header["Cache-Control"] = current.getCacheControl(object)
+	if isPlayer {
+		httpheader.SetPlayerCaching(header, selected.Length, object.Size)
+	}
 	setObjectHeaders(header, describeObject(current.name, object))
 	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
 		header.Set("Content-Encoding", encoding)

@@ -85,8 +85,8 @@ func (h *Handler) sendContent(current exchange, entityTag string, selected httph
 	default:
 		header["X-Cache"] = cacheMissValue
 	}
-	if content.Length < selected.Length {
-		httpheader.MarkShortened(header)
+	if isPlayer {
+		httpheader.SetPlayerCaching(header, content.Length, size)
 	}
 	if selected.Length = content.Length; isPartial {
 		status, header["Content-Range"] = http.StatusPartialContent, []string{selected.FormatContentRange(size)}

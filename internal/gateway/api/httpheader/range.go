@@ -62,17 +62,16 @@ func SelectRange(header string, size int64) (selected Range, status int) {
 // the response for the whole remainder, with exit code 0, and so do FFmpeg's programs. The evidence must therefore be
 // in the client's own headers: a URL can be passed on.
 func IsPlayerRange(request *http.Request) bool {
-	// Chromium's HTTP cache rewrites a player's "bytes=N-" to end at the next cached byte, or at the end of the file.
-	ranges, userAgent := request.Header.Get("Range"), request.UserAgent()
-	isChromium := strings.Contains(userAgent, "Chrome/")
-	if ranges == "" || !strings.HasSuffix(ranges, "-") && !isChromium {
+	// A closed range may be that of a cache which fetches slices with the player's other headers.
+	if !strings.HasSuffix(request.Header.Get("Range"), "-") {
 		return false
 	}
 	if destination := request.Header.Get("Sec-Fetch-Dest"); destination != "" {
 		return destination == "video" || destination == "audio"
 	}
+	userAgent := request.UserAgent()
 	// Over plain HTTP, only this value distinguishes Chromium's media element from its downloads.
-	isKnownPlayer := isChromium && request.Header.Get("Accept-Encoding") == "identity;q=1, *;q=0" ||
+	isKnownPlayer := strings.Contains(userAgent, "Chrome/") && request.Header.Get("Accept-Encoding") == "identity;q=1, *;q=0" ||
 		userAgent == "libmpv" || strings.HasPrefix(userAgent, "mpv ") || strings.Contains(userAgent, "LibVLC/")
 	return isKnownPlayer && request.URL.Query().Get(PlayerParameter) == "true"
 }
@@ -107,7 +106,13 @@ func parsePosition(text string) (int64, bool) {
 	return position, true
 }
 
-// MarkShortened keeps a cache from giving a response that IsPlayerRange permitted to shorten to another program.
-func MarkShortened(header http.Header) {
-	header["Vary"] = slices.Concat(header["Vary"], []string{"Sec-Fetch-Dest, User-Agent, Accept-Encoding"})
+// SetPlayerCaching follows the other headers of a response to IsPlayerRange, which has length bytes of a file of size.
+// No cache may keep a part of the file. A shared one could give it to another program, and Chromium's would end the
+// player's later ranges at the next cached byte, so that they could not be shortened.
+func SetPlayerCaching(header http.Header, length, size int64) {
+	if length < size {
+		header["Cache-Control"] = []string{"no-store"}
+		// A proxy can be configured to ignore Cache-Control.
+		header["Vary"] = slices.Concat(header["Vary"], []string{"Sec-Fetch-Dest, User-Agent, Accept-Encoding"})
+	}
 }

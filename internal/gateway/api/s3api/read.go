@@ -106,22 +106,22 @@ func (h *Handler) getObject(e *exchange) error {
 			return err
 		}
 		var content *gateway.Content
+		isPlayer := selected.status == http.StatusPartialContent && httpheader.IsPlayerRange(e.request)
 		if e.request.Method == http.MethodGet && selected.Length > 0 {
-			isPlayer := selected.status == http.StatusPartialContent && httpheader.IsPlayerRange(e.request)
 			stop := e.startInterimResponses()
 			content, err = h.Files.ReadRange(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
 			if stop(); err != nil {
 				return err
 			}
 			defer content.Close()
-			if content.Length < selected.Length {
-				httpheader.MarkShortened(e.writer.Header())
-			}
 			selected.Length = content.Length
 		}
 		e.setObjectHeaders(object, selected)
 		if content == nil {
 			return e.writeEmpty(selected.status)
+		}
+		if isPlayer {
+			httpheader.SetPlayerCaching(e.writer.Header(), selected.Length, object.Size)
 		}
 		e.setStatus(selected.status)
 		e.writer.WriteHeader(selected.status)
