@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -36,9 +37,10 @@ func (b *PublicBucket) GetCacheControl(object *Object) []string {
 	return b.cacheControl
 }
 
-// publicSnapshot has every public bucket, so the coordinators' load does not depend on what anonymous clients request,
+// publicSnapshot has every bucket, so the coordinators' load does not depend on what anonymous clients request,
 // and a private bucket cannot be told from an absent one.
 type publicSnapshot struct {
+	// buckets has nil for a private bucket.
 	buckets      map[string]*PublicBucket
 	scannedAt    time.Time
 	isRefreshing atomic.Bool
@@ -47,13 +49,38 @@ type publicSnapshot struct {
 // FindPublicBucket returns nil unless bucket allows anonymous reads. Under steady traffic it takes no lock and waits
 // for no coordinator.
 func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBucket, error) {
+	snapshot, err := s.getFreshSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.buckets[bucket], nil
+}
+
+// HasRecentBucket reports whether bucket existed within snapshotLifetime. While shard 0 is unavailable it answers from
+// an older snapshot, if there is one.
+func (s *Store) HasRecentBucket(ctx context.Context, bucket string) (bool, error) {
+	previous := s.publicSnapshot.Load()
+	if previous != nil && time.Since(previous.scannedAt) >= snapshotLifetime {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, snapshotRefreshAge)
+		defer cancel()
+	}
+	snapshot, err := s.getFreshSnapshot(ctx)
+	if snapshot = cmp.Or(snapshot, previous); snapshot == nil {
+		return false, err
+	}
+	_, exists := snapshot.buckets[bucket]
+	return exists, nil
+}
+
+func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
 	for calledAt := time.Now(); ; {
 		if snapshot := s.publicSnapshot.Load(); snapshot != nil {
 			if age := calledAt.Sub(snapshot.scannedAt); age < snapshotLifetime {
 				if age > snapshotRefreshAge && !snapshot.isRefreshing.Swap(true) {
 					s.startPublicScan()
 				}
-				return snapshot.buckets[bucket], nil
+				return snapshot, nil
 			}
 		}
 		select {
@@ -76,7 +103,7 @@ func (s *Store) startPublicScan() <-chan singleflight.Result {
 			return nil, err
 		}
 		for _, bucket := range buckets {
-			if bucket.Settings.GetPublicRead() {
+			if snapshot.buckets[bucket.Name] = nil; bucket.Settings.GetPublicRead() {
 				snapshot.buckets[bucket.Name] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}}
 			}
 		}

@@ -1,4 +1,4 @@
-// Package s3api serves a subset of the S3 API, with path-style addresses and Signature Version 4.
+// Package s3api serves a subset of the S3 API, with Signature Version 4.
 //
 // Invariants:
 //   - Nothing is committed before the request's signature and every digest that it declares are verified.
@@ -39,6 +39,9 @@ type Config struct {
 	MaxFileBytes int64
 	// PublicRead allows GetObject and HeadObject without a signature in every bucket.
 	PublicRead bool
+	// Domains are the endpoint's host names whose subdomains are buckets. OwnHosts are other names that are known to have
+	// no bucket in them. Both need the form that NormalizeHost returns.
+	Domains, OwnHosts []string
 	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -184,7 +187,9 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 		return nil, err
 	}
 	moveQueryToHeaders(e.query, request.Header)
-	e.name.Bucket, e.name.Key, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	if e.name, err = h.parseAddress(e); err != nil {
+		return nil, err
+	}
 	found = h.findOperation(e)
 	switch {
 	case e.signature == nil:
@@ -198,6 +203,9 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 		return found, err
 	}
 	if err := cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header, found.name, isRead)); err != nil || isRead {
+		return found, err
+	}
+	if err := h.checkCannedACL(e, found.name); err != nil {
 		return found, err
 	}
 	if !slices.Contains(bodyOperations, found.name) {

@@ -342,6 +342,9 @@ func planChecksum(header http.Header, completion *names.Completion) error {
 	if algorithm != "" && algorithm != checksum.Algorithm {
 		return newError(codeInvalidRequest, "the checksum algorithm is %s; the upload's is %s", algorithm, checksum.Algorithm)
 	}
+	if declaredType := header.Get("X-Amz-Checksum-Type"); declaredType != "" && !strings.EqualFold(declaredType, getChecksumType(checksum)) {
+		return newError(codeBadDigest, "x-amz-checksum-type is %s; the upload's is %s", declaredType, getChecksumType(checksum))
+	}
 	digest := checksumAlgorithms[checksum.Algorithm]()
 	verify := func() error {
 		if checksum.Digest = digest.Sum(nil); algorithm == "" {

@@ -47,7 +47,7 @@ var headerRules = []struct {
 	{prefix: "X-Amz-Sdk-"},
 	{prefix: "X-Amz-Checksum-Algorithm"},
 	{prefix: "X-Amz-Checksum-Mode"},
-	{prefix: "X-Amz-Checksum-Type"},
+	{prefix: "X-Amz-Checksum-Type", values: []string{"COMPOSITE", "FULL_OBJECT"}},
 	{prefix: checksumPrefix, operations: bodyOperations, isIgnoredInReads: true},
 	{prefix: "X-Amz-Trailer", operations: []string{"PutObject", "UploadPart", "DeleteObjects", "CreateBucket"}},
 	{prefix: "X-Amz-Mp-Object-Size", operations: []string{"CompleteMultipartUpload"}},
@@ -63,15 +63,15 @@ var headerRules = []struct {
 	{prefix: "Range", operations: readOperations, isIgnoredInReads: true},
 	{prefix: "Content-Range", operations: noOperations},
 
-	// These values ask for what the archive does anyway.
-	{prefix: "X-Amz-Acl", values: []string{"private", "bucket-owner-full-control"}},
+	// These values ask for what the archive does anyway. checkCannedACL compares an ACL with its bucket.
+	{prefix: aclHeader, values: []string{aclPrivate, aclPublicRead, "bucket-owner-full-control"}},
 	{prefix: encryptionHeader + "-", operations: noOperations},
 	{prefix: encryptionHeader, values: aes256Value},
 	{prefix: "X-Amz-Storage-Class", values: []string{"STANDARD"}},
 	{prefix: "X-Amz-Bucket-Object-Lock-Enabled", values: []string{"false"}},
 
 	// These have no effect with one owner, no billing and no locks, or only describe the client.
-	{prefix: "X-Amz-Object-Ownership"},
+	{prefix: "X-Amz-Object-Ownership", values: []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}},
 	{prefix: "X-Amz-Request-Payer"},
 	{prefix: "X-Amz-Bypass-Governance-Retention"},
 	{prefix: "X-Amz-Security-Token"},

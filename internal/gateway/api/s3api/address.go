@@ -1,0 +1,72 @@
+package s3api
+
+import (
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+)
+
+// NormalizeHost returns a host name in lower case, without a port and a final dot.
+func NormalizeHost(host string) string {
+	return strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
+}
+
+// findHostBucket returns what precedes the longest of domains in host, which is empty for a domain itself. isKnown is
+// false if host is under none of them.
+func findHostBucket(host string, domains []string) (bucket string, isKnown bool) {
+	for rest, hasMore := host, true; hasMore; _, rest, hasMore = strings.Cut(rest, ".") {
+		if slices.Contains(domains, rest) {
+			return strings.TrimSuffix(host[:len(host)-len(rest)], "."), true
+		}
+	}
+	return "", false
+}
+
+// parseAddress returns the bucket and key of a path-style or a virtual-hosted request. It follows the check of the signature.
+func (h *Handler) parseAddress(e *exchange) (name names.Name, err error) {
+	host, path := NormalizeHost(e.request.Host), strings.TrimPrefix(e.request.URL.Path, "/")
+	name.Bucket, name.Key, _ = strings.Cut(path, "/")
+	if _, err := netip.ParseAddr(host); err == nil || slices.Contains(h.OwnHosts, host) {
+		return name, nil
+	}
+	switch bucket, isKnown := findHostBucket(host, h.Domains); {
+	case !isKnown:
+		return name, h.checkUnknownHost(e, host, name.Bucket)
+	case bucket != "":
+		return names.Name{Bucket: bucket, Key: path}, nil
+	}
+	return name, nil
+}
+
+// checkUnknownHost refuses a request whose host starts with one bucket that its client can use, while its path does not.
+// Nothing else in a request tells the two styles apart.
+func (h *Handler) checkUnknownHost(e *exchange, host, pathBucket string) error {
+	for index := range len(host) {
+		candidate := host[:index]
+		if host[index] != '.' || candidate == pathBucket || names.ValidateBucket(candidate) != nil {
+			continue
+		}
+		if isUsable, err := h.isBucketUsable(e, candidate); err != nil {
+			return err
+		} else if isUsable {
+			return newError(codeInvalidRequest, "the host %.300q may address bucket %q; start the gateway with --s3-domain %.300s to serve that, "+
+				"or with --s3-domain %.300[1]s if the bucket is in the path", host, candidate, host[index+1:])
+		}
+	}
+	return nil
+}
+
+// isBucketUsable reveals no bucket that the client could not find otherwise.
+func (h *Handler) isBucketUsable(e *exchange, bucket string) (bool, error) {
+	switch {
+	case e.signature == nil && !h.PublicRead:
+		publicBucket, err := h.Names.FindPublicBucket(e.ctx, bucket)
+		return publicBucket != nil, err
+	case e.signature != nil && !e.signature.credential.HasBucket(bucket):
+		return false, nil
+	}
+	return h.Names.HasRecentBucket(e.ctx, bucket)
+}
