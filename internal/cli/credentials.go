@@ -72,7 +72,7 @@ func (f *credentialFlags) createCredential(ctx context.Context, run *operatorRun
 		return err
 	}
 	// A failure would make a script create a second credential.
-	if pending := run.SpreadRevocations(ctx, directory, ""); len(pending) > 0 {
+	if pending := run.WaitForGateways(ctx, directory); len(pending) > 0 {
 		run.command.PrintErrf("the gateways %v have not confirmed the credential, and may refuse it until they reach another server\n", pending)
 	}
 	return printCredential(run, credential)

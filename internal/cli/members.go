@@ -98,6 +98,11 @@ func printCoordinators(ctx context.Context, run *operatorRun, directory *wire.Di
 }
 
 func newGatewaysCommand() *cobra.Command {
+	var isConfirmedStopped bool
+	remove := newOperatorCommand(&cobra.Command{Use: "remove ADDRESS", Short: "Remove a stopped gateway", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run *operatorRun) error { return removeGateway(ctx, run, isConfirmedStopped) })
+	remove.Flags().BoolVar(&isConfirmedStopped, "confirm-stopped", false,
+		"state that the gateway's process has ended although it recorded no stop; one that still runs can serve deleted files and accept revoked credentials")
 	return newParentCommand("gateways", "List and remove gateways; a gateway adds itself when it starts",
 		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the gateways' link addresses"}, func(ctx context.Context, run *operatorRun) error {
 			directory, err := run.GetCurrentDirectory(ctx)
@@ -106,38 +111,58 @@ func newGatewaysCommand() *cobra.Command {
 			}
 			return printGateways(ctx, run, directory)
 		}),
-		newOperatorCommand(&cobra.Command{Use: "remove ADDRESS", Short: "Remove a stopped gateway", Args: cobra.ExactArgs(1)}, removeGateway))
+		remove)
 }
 
-func removeGateway(ctx context.Context, run *operatorRun) error {
-	address := run.arguments[0]
-	directory, err := run.GetCurrentDirectory(ctx)
-	switch {
-	case err != nil:
-		return err
+func removeGateway(ctx context.Context, run *operatorRun, isConfirmedStopped bool) error {
+	for address := run.arguments[0]; ; {
+		directory, err := run.GetCurrentDirectory(ctx)
+		if err != nil {
+			return err
+		}
+		if err := checkGatewayRemoval(ctx, run, directory, isConfirmedStopped); err != nil {
+			return err
+		}
+		// The gateway may have registered again since the check.
+		directory, err = run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RemoveGateway: address, ExpectedVersion: directory.Version})
+		if err == nil {
+			return printGateways(ctx, run, directory)
+		}
+		if link.GetCode(err) != link.CodeAborted {
+			return err
+		}
+	}
+}
+
+func checkGatewayRemoval(ctx context.Context, run *operatorRun, directory *wire.Directory, isConfirmedStopped bool) error {
+	switch address := run.arguments[0]; {
 	case !slices.Contains(directory.GatewayAddresses, address):
 		return link.Errorf(link.CodeNotFound, "%s is not a gateway's link address; the gateways are %v", address, directory.GatewayAddresses)
 	case run.IsGatewayRunning(ctx, address):
 		return link.Errorf(link.CodeConflict, "gateway %s is running, and would add itself again; stop it first", address)
 	case len(directory.GatewayAddresses) == 1:
 		return link.Errorf(link.CodeConflict, "%s is the last gateway; start another one first", address)
+	case !directory.IsGatewayStopped(address) && !isConfirmedStopped:
+		return link.Errorf(link.CodeConflict, "gateway %s has recorded no stop, so it may be cut off and still serve clients; "+
+			"make sure that its process has ended, then pass --confirm-stopped", address)
 	}
-	if directory, err = run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RemoveGateway: address}); err != nil {
-		return err
-	}
-	return printGateways(ctx, run, directory)
+	return nil
 }
 
 func printGateways(ctx context.Context, run *operatorRun, directory *wire.Directory) error {
-	rows := []map[string]string{}
+	rows := []map[string]any{}
 	var text strings.Builder
 	for _, address := range directory.GatewayAddresses {
 		state := "down"
 		if run.IsGatewayRunning(ctx, address) {
 			state = "running"
 		}
-		rows = append(rows, map[string]string{"address": address, "state": state})
-		fmt.Fprintf(&text, "%s  %s\n", address, state)
+		rows = append(rows, map[string]any{"address": address, "state": state, "stop_recorded": directory.IsGatewayStopped(address)})
+		note := ""
+		if state == "down" && !directory.IsGatewayStopped(address) {
+			note = "  no stop recorded; deletes by hash and revocations await it"
+		}
+		fmt.Fprintf(&text, "%s  %s%s\n", address, state, note)
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"gateways": rows}, text.String())
 }

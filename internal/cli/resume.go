@@ -35,7 +35,7 @@ func newResumeCommand() *cobra.Command {
 		if directory, err = run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{ResumeAccessKeys: accessKeys}); err != nil {
 			return err
 		}
-		if pending := run.SpreadRevocations(ctx, directory, ""); len(pending) > 0 {
+		if pending := run.WaitForGateways(ctx, directory); len(pending) > 0 {
 			run.command.PrintErrf("the gateways %v have not confirmed the change, and may refuse the credentials until they reach a coordinator\n", pending)
 		}
 		return cliutil.PrintResult(run.command, map[string]any{"resumed": accessKeys}, fmt.Sprintf("resumed %d credentials\n", len(accessKeys)))

@@ -28,7 +28,9 @@ func commitRevocation(ctx context.Context, run *operatorRun, request *wire.Updat
 	if err != nil {
 		return err
 	}
-	run.SpreadRevocations(ctx, directory, "") // An absent gateway learns of it when it returns.
+	if pending := run.WaitForGateways(ctx, directory); len(pending) > 0 {
+		run.command.PrintErrf("the gateways %v have not confirmed the revocation, and enforce it once they reach another server\n", pending)
+	}
 	return cliutil.PrintResult(run.command, map[string]string{field: value}, "revoked "+value+"\n")
 }
 

@@ -174,6 +174,8 @@ func newGatewayCommand() *cobra.Command {
 	server.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7400", "host:port of the HTTP API")
+	flags.BoolVar(&config.TrustDisk, "trust-disk", false,
+		"serve reads without waiting for a quorum of the catalog; can serve deleted files and accept revoked credentials")
 	flags.StringVar(&config.S3Address, "s3-address", "", "host:port of the S3 endpoint; without it, there is none")
 	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")

@@ -85,7 +85,7 @@ The change applies to later deletes and overwrites. Retained versions keep their
 		if err != nil {
 			return err
 		}
-		if pending := run.SpreadRevocations(ctx, directory, ""); len(pending) > 0 {
+		if pending := run.WaitForGateways(ctx, directory); len(pending) > 0 {
 			run.command.PrintErrf("the gateways %v have not confirmed the retention; they apply it once they reach a coordinator that has it\n", pending)
 		}
 		return printSettings(run.command, directory)

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"context"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -15,14 +13,6 @@ func (c *coordinator) getConfirmedRoot() (*consensus.Group, catalog.RootState) {
 		return group, catalog.RootState{}
 	}
 	return c.getRoot()
-}
-
-func (c *coordinator) getConfirmedDirectory(context.Context, *wire.Empty) (*wire.Directory, error) {
-	_, root := c.getConfirmedRoot()
-	if root.Directory == nil {
-		return nil, c.newUnconfirmedError()
-	}
-	return root.Directory, nil
 }
 
 func (c *coordinator) newUnconfirmedError() error {

@@ -23,8 +23,6 @@ const (
 	indexSweepInterval  = time.Second
 	// typicalHolderCount sizes buffers.
 	typicalHolderCount = 12
-	// replicaDeadCopiesPageSize is the number of tombstones in a page of listReplicaDeadCopies.
-	replicaDeadCopiesPageSize = 8192
 )
 
 // lookUpFile answers from the local replica when it is confirmed and has the file, and otherwise from the catalog's current state.
@@ -57,19 +55,6 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	}
 	// A recovery may have recorded the file, and ended, since the first read.
 	return c.readLocation(group, request.FileId)
-}
-
-// listReplicaDeadCopies needs no leader. Like lookUpFile, it refuses a replica that may be on an old disk.
-func (c *coordinator) listReplicaDeadCopies(_ context.Context, request *wire.ListDeadCopiesRequest) (page *wire.ListDeadCopiesResponse, err error) {
-	group := c.getShardGroup(request.Shard)
-	if group == nil || !group.IsConfirmed() {
-		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has no confirmed replica of shard %d", c.config.AdvertiseAddress, request.Shard)
-	}
-	err = group.View(func(reader pebble.Reader) (err error) {
-		page, err = group.StateMachine().(*catalog.Shard).ListDeadCopies(reader, request.Cursor, replicaDeadCopiesPageSize)
-		return err
-	})
-	return page, err
 }
 
 // getShardGroup returns this coordinator's replica of a shard, or nil.

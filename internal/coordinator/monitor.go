@@ -25,7 +25,6 @@ var peerStateNames = map[policy.State]string{
 }
 
 func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
-	wire.GetConfirmedDirectory.Handle(mux, c.getConfirmedDirectory)
 	wire.ReadRosterPage.Handle(mux, c.readRosterPage)
 	wire.ReadHistoryPage.Handle(mux, c.readHistoryPage)
 	handleOnLeader(c, mux, wire.GetShardUsage, (*shardleader.Leader).GetUsage)

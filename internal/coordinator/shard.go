@@ -14,7 +14,6 @@ import (
 
 func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookUpFile)
-	wire.ListReplicaDeadCopies.Handle(mux, c.listReplicaDeadCopies)
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)

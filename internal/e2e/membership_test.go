@@ -278,7 +278,7 @@ func TestCredentialsGatewaysAndRevocations(t *testing.T) {
 	cluster.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list")
 	for _, gateway := range list.Gateways {
 		if gateway.State == "down" {
-			cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", gateway.Address)
+			cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", gateway.Address, "--confirm-stopped")
 		}
 	}
 	if cluster.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list"); len(list.Gateways) != 1 || list.Gateways[0].State != "running" {

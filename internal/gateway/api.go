@@ -2,10 +2,10 @@
 //
 // Invariants:
 //   - No byte leaves the package before every byte of its response is verified.
-//   - Each read establishes for itself that the file exists, from a cached location under a valid lease or from a
-//     lookup. Only then may it use cached bytes or join a fetch, so neither can reveal a deleted file.
+//   - Each read establishes for itself, through package locate, that the file exists. Only then may it use cached bytes or
+//     join a fetch, so neither can reveal a deleted file.
 //   - A read fails for lack of holders only after a current location has failed, or every online peer was asked.
-//   - A delete by hash succeeds only after every registered gateway has stored its tombstone.
+//   - A delete by hash succeeds only after every gateway that may be running has confirmed it.
 //   - An upload is acknowledged only after its synced copies meet the acknowledgement rule and its record is committed.
 //
 // All methods of Gateway are safe for concurrent use.
@@ -20,6 +20,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -28,7 +29,7 @@ import (
 // Errors for errors.Is. The returned errors wrap them and name the cause.
 var (
 	// ErrNotFound means that the catalog's current state has no such file.
-	ErrNotFound = errors.New("file not found")
+	ErrNotFound = locate.ErrNotFound
 	// ErrUnavailable means that the catalog or the file's holders are unreachable.
 	ErrUnavailable = fetch.ErrUnavailable
 	// ErrRefused means that an upload was not acknowledged.
@@ -50,19 +51,13 @@ var (
 // Peers reaches peers and reports their presence. *hub.Hub implements it.
 type Peers interface {
 	health.Peers
-	// Route opens no link, so it suits a small call to each of many peers.
-	Route(peerID uint64) link.Caller
-	ListOnlinePeers() []uint64
+	locate.Peers
 }
 
 // Cluster reaches the coordinators. *clusterclient.Client implements it.
 type Cluster interface {
-	GetDirectory() *wire.Directory
+	locate.Cluster
 	WaitForDirectory(ctx context.Context) (*wire.Directory, error)
-	GetLeader(groupID uint32) link.Caller
-	GetLeaderAddress(groupID uint32) string
-	// ListReplicas returns comparable values.
-	ListReplicas(groupID uint32) []link.Caller
 }
 
 // Config configures a Gateway.
@@ -73,18 +68,6 @@ type Config struct {
 	// Address is this gateway's address in the directory, and GetGateway returns a caller for another's.
 	Address    string
 	GetGateway func(address string) link.Caller
-	// TombstonePath is the file that keeps the confirmed deletes across restarts.
-	TombstonePath string
-	// GetWitnessedTombstone, if not nil, returns the latest result of GetLastTombstone that the peers have on record, or nil.
-	GetWitnessedTombstone func() *wire.TimedTombstone
-	// GetWitnessedTombstoneTimes, if not nil, returns the latest results of GetTombstoneTimes that the peers have on record. It must not call the Gateway.
-	GetWitnessedTombstoneTimes func() []int64
-	// IsDiskConfirmed reports whether a quorum of the peers has shown its records. nil means that it has.
-	IsDiskConfirmed func() bool
-	// ReadsBeforeConfirmation permits reads without the catalog while IsDiskConfirmed is false, as public reads need.
-	ReadsBeforeConfirmation bool
-	// IsRemovalWitnessed, if not nil, reports whether the peers have a later directory that lacks this gateway.
-	IsRemovalWitnessed func() bool
 	// SpoolDirectory holds the bodies of large uploads. New removes the spool files that it finds there.
 	SpoolDirectory string
 	// CacheDirectory holds the disk cache and large responses. It is on the same disk as SpoolDirectory.

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -23,11 +23,12 @@ const (
 	deleteTimeout = 30 * time.Second
 	// deleteConfirmationTimeout outlasts one failed request for a lease, and its retry.
 	deleteConfirmationTimeout = 1500 * time.Millisecond
-	leasePollInterval         = 10 * time.Millisecond
+	// maxNamedGateways bounds the addresses in the message of ErrDeletePending.
+	maxNamedGateways = 16
 )
 
 // Delete deletes a file by hash, and returns nil once no gateway can serve it. It fails with ErrDeletePending while a
-// registered gateway has not confirmed that, even if the file is absent, and with ErrReferenced while names refer to it.
+// gateway that may be running has not confirmed that, even if the file is absent, and with ErrReferenced while names refer to it.
 func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err error) {
 	id := g.key.ComputeFileID(sha256)
 	shard, err := g.getFileShard(ctx, id)
@@ -59,7 +60,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 
 // deleteCurrentVersion names the version that it deletes, so that a retried request which is still in a connection's
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
-// deleted covers the generations that this call or an earlier one deleted. It lacks the epoch.
+// deleted covers the generations that this call or an earlier one deleted.
 func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
 	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
 	if err != nil {
@@ -101,7 +102,7 @@ func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest)
 		return nil, err
 	}
 	deadline := changeguard.NewDeadline(clock.LeaderTime)
-	request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeRequestKey(ctx, "delete_file", request.FileId)
+	request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeFileDeleteKey(ctx, request.FileId)
 	request.OperationMs = time.Now().UnixMilli()
 	if err := cmp.Or(changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, clock.DirectoryVersion), changeguard.CheckClient(ctx)); err != nil {
 		return nil, err
@@ -113,96 +114,63 @@ func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest)
 	return answer, err
 }
 
-// collectConfirmations asks every registered gateway to confirm a delete. It keeps no state, so a repeated delete gets
-// the same guarantee through any gateway and from any leader.
+// collectConfirmations follows the commit of a delete, and asks every gateway that may be running to confirm it. One that
+// registers later loads the delete itself. It keeps no state, so a repeated delete gets the same guarantee through any gateway.
 func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) error {
 	directory, err := g.readCurrentDirectory(ctx)
 	if err != nil {
 		return err
 	}
-	request := &wire.ConfirmDeleteRequest{FileId: id[:], Tombstones: deleted}
-	for _, tombstone := range deleted {
-		tombstone.Epoch |= directory.Epoch
+	failures := g.requestConfirmations(ctx, directory.ListAwaitedGateways(), &wire.ConfirmDeleteRequest{Epoch: directory.Epoch, FileId: id[:], Tombstones: deleted})
+	if len(failures) == 0 {
+		return nil
 	}
-	for {
-		if err := g.requestAllConfirmations(ctx, directory, request); err != nil {
-			return err
-		}
-		// A gateway that has registered meanwhile may have copied another's tombstones before this one arrived there.
-		current, err := g.readCurrentDirectory(ctx)
-		if err != nil || slices.Equal(current.GatewayAddresses, directory.GatewayAddresses) && maps.Equal(current.RegistrationIds, directory.RegistrationIds) {
-			return err
-		}
-		directory = current
+	// A gateway may have recorded its stop meanwhile.
+	if current, err := g.readCurrentDirectory(ctx); err == nil {
+		maps.DeleteFunc(failures, func(address string, _ error) bool { return !current.AwaitsGateway(address) })
 	}
+	addresses := slices.Sorted(maps.Keys(failures))
+	if len(addresses) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d gateways did not confirm (%s): gateway %s: %w", len(addresses), len(directory.GatewayAddresses),
+		strings.Join(addresses[:min(len(addresses), maxNamedGateways)], ", "), addresses[0], failures[addresses[0]])
 }
 
 // readCurrentDirectory is a linearizable read, because this gateway's directory may lack a gateway that has just registered.
 func (g *Gateway) readCurrentDirectory(ctx context.Context) (*wire.Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	directory, err := wire.UpdateDirectory.Call(ctx, g.cluster.GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	directory, err := wire.ReadDirectory.Call(ctx, g.cluster.GetLeader(wire.RootGroup), &wire.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("list the registered gateways: %w", err)
 	}
 	return directory, nil
 }
 
-func (g *Gateway) requestAllConfirmations(ctx context.Context, directory *wire.Directory, request *wire.ConfirmDeleteRequest) error {
+// requestConfirmations returns the errors of the gateways that did not confirm, by address.
+func (g *Gateway) requestConfirmations(ctx context.Context, addresses []string, request *wire.ConfirmDeleteRequest) map[string]error {
 	ctx, cancel := context.WithTimeout(ctx, deleteConfirmationTimeout)
 	defer cancel()
-	failures := make([]error, len(directory.GatewayAddresses))
+	failures := map[string]error{}
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for index, address := range directory.GatewayAddresses {
-		calls.Go(func() { failures[index] = g.requestConfirmation(ctx, address, request) })
+	for _, address := range addresses {
+		calls.Go(func() {
+			if _, err := g.requestConfirmation(ctx, address, request); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures[address] = err
+			}
+		})
 	}
 	calls.Wait()
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
-		return fmt.Errorf("%d of %d gateways did not confirm: %w", len(failures), len(directory.GatewayAddresses), failures[0])
-	}
-	return nil
+	return failures
 }
 
-func (g *Gateway) requestConfirmation(ctx context.Context, address string, request *wire.ConfirmDeleteRequest) (err error) {
+func (g *Gateway) requestConfirmation(ctx context.Context, address string, request *wire.ConfirmDeleteRequest) (*wire.Empty, error) {
 	if address == g.address {
-		// A stalled disk must not outlast ctx, as on another gateway.
-		result := make(chan error, 1)
-		g.startGoroutine(func() {
-			_, err := g.confirmDelete(ctx, request)
-			result <- err
-		})
-		select {
-		case err = <-result:
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	} else {
-		_, err = wire.ConfirmDelete.Call(ctx, g.getGateway(address), request)
+		return g.confirmDelete(ctx, request)
 	}
-	if err != nil {
-		return fmt.Errorf("gateway %s: %w", address, err)
-	}
-	return nil
-}
-
-// confirmDelete stores the tombstone and waits for the shard's lease. DeleteFile has returned, so any lease that is
-// valid now includes the delete.
-func (g *Gateway) confirmDelete(ctx context.Context, request *wire.ConfirmDeleteRequest) (*wire.Empty, error) {
-	id, err := crypt.ParseFileID(request.FileId)
-	if err != nil {
-		return nil, link.Errorf(link.CodeInvalid, "%w", err)
-	}
-	if err := g.storeTombstones(request.Tombstones); err != nil {
-		return nil, err
-	}
-	shard, err := g.getFileShard(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	for !shard.hasLease() {
-		if !syncutil.Sleep(ctx, leasePollInterval) {
-			return nil, link.Errorf(link.CodeUnavailable, "no lease of shard %d: %w", shard.index, ctx.Err())
-		}
-	}
-	return &wire.Empty{}, g.tombstones.syncFile()
+	return wire.ConfirmDelete.Call(ctx, g.getGateway(address), request)
 }

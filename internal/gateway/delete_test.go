@@ -1,13 +1,16 @@
 package gateway
 
 import (
-	"os"
-	"sync"
+	"errors"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // partitionedCluster gives one gateway its own connection to the leader, and none to the follower.
@@ -56,58 +59,104 @@ func TestDeleteIsPendingWhileGatewayIsPartitioned(t *testing.T) {
 	})
 }
 
-func TestDeletedFileStaysUnreadableAfterRestart(t *testing.T) {
-	for name, isWiped := range map[string]bool{"own disk": false, "other gateway": true} {
-		t.Run(name, func(t *testing.T) {
-			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-				other, deleted, kept := c.startGateway(t, withCache), c.addClaimedFile(), c.addFile(2, 100, 1)
-				deleteFile(t, other, deleted)
-				c.stopCoordinators()
-				g.Close()
-				c.gateways[other.address].isStopped.Store(!isWiped)
-				c.gateways[other.address].latency.Store(int64(tombstonePageTimeout / 2))
-				if isWiped {
-					testutil.RequireNoError(t, os.Remove(g.tombstones.path))
-				}
-				restarted := c.startGateway(t, Config{Address: g.address, TombstonePath: g.tombstones.path})
-				expectRead(t, restarted, deleted, ErrUnavailable)
-				expectRead(t, restarted, kept, nil)
-			})
-		})
-	}
+// deleteLastName deletes a file as the removal of its last name does, which asks no gateway for a confirmation.
+func (c *mockCluster) deleteLastName(t *testing.T, file testFile) {
+	_, err := c.deleteFile(t.Context(), &wire.DeleteFileRequest{FileId: file.id[:], Expected: &wire.FileVersion{Generation: file.entry.Generation}})
+	testutil.RequireNoError(t, err)
 }
 
-func TestDeleteIsPendingUntilTombstoneIsStored(t *testing.T) {
+func TestDeleteAwaitsAndNamesEveryGatewayWithoutStopRecord(t *testing.T) {
 	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addClaimedFile()
-		testutil.RequireNoError(t, g.tombstones.syncFile())
-		testutil.RequireNoError(t, os.Remove(g.tombstones.path))
-		testutil.RequireNoError(t, os.Mkdir(g.tombstones.path, 0o700))
-		expectDelete(t, g, file, true, ErrDeletePending)
-		testutil.RequireNoError(t, os.Remove(g.tombstones.path))
+		for _, address := range []string{"crashed", "cut-off", "orderly"} {
+			c.startGateway(t, Config{Address: address}).Close()
+			c.gateways[address].isStopped.Store(true)
+		}
+		recordStops := func(addresses ...string) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.incarnations = map[string]*wire.GatewayIncarnation{}
+			for _, address := range addresses {
+				c.incarnations[address] = &wire.GatewayIncarnation{Id: 1, IsStopped: true}
+			}
+		}
+		recordStops("orderly")
+		if _, err := g.Delete(t.Context(), file.sha256); !errors.Is(err, ErrDeletePending) || !strings.Contains(err.Error(), "(crashed, cut-off)") {
+			t.Errorf("Delete returned %v; expected ErrDeletePending with both gateways that have no stop record", err)
+		}
+		recordStops("crashed", "cut-off", "orderly")
 		expectDelete(t, g, file, false, nil)
 	})
 }
 
-func TestDeleteIsPendingWhileOwnDiskIsStalled(t *testing.T) {
-	// A goroutine that waits for a mutex would stop a fake clock.
-	c := newMockCluster(1)
-	g, file := c.startGateway(t, withCache), c.addClaimedFile()
-	g.tombstones.fileMutex.Lock()
-	resume := sync.OnceFunc(g.tombstones.fileMutex.Unlock)
-	defer resume()
-	defer time.AfterFunc(deleteTimeout, resume).Stop()
-	expectDelete(t, g, file, true, ErrDeletePending)
+func TestStartedGatewayServesNothingUntilItHasLoaded(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		deleted, kept := c.addClaimedFile(), c.addFile(2, 100, 1)
+		deleteFile(t, g, deleted)
+		c.stopCoordinators()
+		started := c.startGateway(t, withCache)
+		expectRead(t, started, deleted, ErrUnavailable)
+		expectRead(t, started, kept, ErrUnavailable)
+
+		c.leader.isStopped.Store(false)
+		testutil.WaitUntil(t, "the gateway is confirmed", started.IsConfirmed)
+		c.stopCoordinators()
+		g.Close()
+		time.Sleep(2 * mockLease)
+		expectRead(t, started, deleted, ErrUnavailable)
+		expectRead(t, started, kept, nil)
+	})
 }
 
-func TestUnregisteredGatewayReadsOnlyThroughCatalog(t *testing.T) {
-	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+func TestDeleteBetweenTwoRegistrationsIsNotMissed(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addClaimedFile()
-		c.mutex.Lock()
-		clear(c.gateways)
-		c.mutex.Unlock()
 		expectRead(t, g, file, nil)
-		c.stopCoordinators()
+		g.SetRegistration(locate.Registration{})
 		expectRead(t, g, file, ErrUnavailable)
+		c.stopCoordinators()
+		c.deleteLastName(t, file)
+		g.SetRegistration(locate.Registration{Epoch: 1, ShardCount: 1, IncarnationID: 2})
+		expectRead(t, g, file, ErrUnavailable)
+	})
+}
+
+func TestOldDiskCacheRevivesNoFile(t *testing.T) {
+	config := Config{Address: "restarted", CacheBytes: withCache.CacheBytes, CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+		purged, listed, kept := c.addFile(1, 1000, 1), c.addFile(2, 1000, 1), c.addFile(3, 1000, 1)
+		for _, file := range []testFile{purged, listed, kept} {
+			expectRead(t, g, file, nil)
+		}
+		synctest.Wait()
+		g.Close()
+		c.deleteLastName(t, purged)
+		c.deleteLastName(t, listed)
+		c.peers[0].setCopy(purged.id, nil)
+		c.purgedCount = 1
+
+		g = c.startGateway(t, config)
+		testutil.WaitUntil(t, "the segment with a tombstone is removed", func() bool { return len(listCacheFiles(t, config.CacheDirectory)) == 2 })
+		c.stopCoordinators()
+		time.Sleep(2 * mockLease)
+		expectRead(t, g, purged, ErrUnavailable)
+		expectRead(t, g, listed, ErrUnavailable)
+		if !expectRead(t, g, kept, nil) {
+			t.Error("the live file was not served from the disk cache")
+		}
+	})
+}
+
+func TestGatewayWithoutLeaseAsksOthersForMissedDeletes(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, _ *Gateway) {
+		view := &partitionedCluster{mockCluster: c, connection: mockNode{mux: c.leader.mux}}
+		other, paused, file := c.startGateway(t, Config{Cluster: view, CacheBytes: withCache.CacheBytes}), c.startGateway(t, Config{}), c.addClaimedFile()
+		view.connection.isPaused.Store(true)
+		c.gateways[paused.address].isPaused.Store(true)
+		time.Sleep(2 * mockLease)
+		expectRead(t, other, file, nil)
+		c.deleteLastName(t, file)
+		time.Sleep(mockLease / 2)
+		expectRead(t, other, file, ErrUnavailable)
 	})
 }

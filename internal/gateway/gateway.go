@@ -17,6 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -51,23 +52,14 @@ type Gateway struct {
 	address    string
 	getGateway func(address string) link.Caller
 
-	tombstones *tombstoneLog
-	// tombstonesChanged has an element when the log has records to sync.
-	tombstonesChanged chan struct{}
-	tombstoneSources  *tombstoneSources
-	// hasAskedForTombstones is closed once the other gateways have sent their tombstones or timed out.
-	hasAskedForTombstones   chan struct{}
-	getWitnessedTombstone   func() *wire.TimedTombstone
-	isDiskConfirmed         func() bool
-	readsBeforeConfirmation bool
-	isRemovalWitnessed      func() bool
+	// resolver is nil without a registration.
+	resolver       atomic.Pointer[locate.Resolver]
+	resolverConfig locate.Config
 
-	cache                *locationCache
-	reader               *read.Reader
-	spool                *spool
-	health               *health.Table
-	locator, slowLocator *locator
-	admission            *admissionControl
+	reader    *read.Reader
+	spool     *spool
+	health    *health.Table
+	admission *admissionControl
 
 	uploadMemory                              admission.Budget
 	backgroundUploads                         cancelQueue
@@ -78,18 +70,16 @@ type Gateway struct {
 
 	shards     atomic.Pointer[[]*shard]
 	shardsOnce sync.Once
-	// lookupBatchers maps a coordinator's address to its *lookupBatcher.
-	lookupBatchers sync.Map
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines goroutine.Pool
 }
 
-// New starts a gateway. It does not wait for the coordinators.
+// New starts a gateway. It does not wait for the coordinators. Reads need a call of SetRegistration.
 func New(config Config) (*Gateway, error) {
-	if config.Peers == nil || config.Cluster == nil || config.GetGateway == nil || config.SpoolDirectory == "" || config.CacheDirectory == "" || config.TombstonePath == "" {
-		return nil, errors.New("gateway configuration needs Peers, Cluster, GetGateway, SpoolDirectory, CacheDirectory and TombstonePath")
+	if config.Peers == nil || config.Cluster == nil || config.GetGateway == nil || config.SpoolDirectory == "" || config.CacheDirectory == "" {
+		return nil, errors.New("gateway configuration needs Peers, Cluster, GetGateway, SpoolDirectory and CacheDirectory")
 	}
 	if config.CacheBytes < 0 || config.MaxFileBytes < 0 || config.DiskCacheBytes < 0 {
 		return nil, fmt.Errorf("CacheBytes is %d, MaxFileBytes %d and DiskCacheBytes %d; expected no negative value",
@@ -99,35 +89,23 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("SizeScale is %v; expected 0 to 1", config.SizeScale)
 	}
 	g := &Gateway{
-		key:                     config.Key,
-		peers:                   config.Peers,
-		cluster:                 config.Cluster,
-		address:                 config.Address,
-		getGateway:              config.GetGateway,
-		getWitnessedTombstone:   config.GetWitnessedTombstone,
-		isDiskConfirmed:         config.IsDiskConfirmed,
-		readsBeforeConfirmation: config.ReadsBeforeConfirmation,
-		isRemovalWitnessed:      config.IsRemovalWitnessed,
-		logger:                  cmp.Or(config.Logger, slog.Default()),
-		maxFileBytes:            cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
-		uploadMemory:            admission.Budget{Limit: uploadMemoryBytes},
-		backgroundUploads:       cancelQueue{limit: maxBackgroundUploads},
-		writeBuffers:            semaphore.NewWeighted(writeBufferBytes),
-		copyBuffers:             semaphore.NewWeighted(copyBufferBytes),
-		slowSourceBuffers:       semaphore.NewWeighted(slowCopyBufferBytes),
-		slowDestinationBuffers:  semaphore.NewWeighted(slowCopyBufferBytes),
+		key:                    config.Key,
+		peers:                  config.Peers,
+		cluster:                config.Cluster,
+		address:                config.Address,
+		getGateway:             config.GetGateway,
+		logger:                 cmp.Or(config.Logger, slog.Default()),
+		maxFileBytes:           cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
+		uploadMemory:           admission.Budget{Limit: uploadMemoryBytes},
+		backgroundUploads:      cancelQueue{limit: maxBackgroundUploads},
+		writeBuffers:           semaphore.NewWeighted(writeBufferBytes),
+		copyBuffers:            semaphore.NewWeighted(copyBufferBytes),
+		slowSourceBuffers:      semaphore.NewWeighted(slowCopyBufferBytes),
+		slowDestinationBuffers: semaphore.NewWeighted(slowCopyBufferBytes),
 	}
-	g.tombstones, g.hasAskedForTombstones = newTombstoneLog(config.TombstonePath, retainedTombstoneCount), make(chan struct{})
-	g.tombstonesChanged, g.tombstoneSources = make(chan struct{}, 1), newTombstoneSources(g)
-	g.tombstones.getWitnessedTimes = config.GetWitnessedTombstoneTimes
 	disk, err := cache.OpenDisk(config.CacheDirectory, config.DiskCacheBytes)
 	if err != nil {
 		return nil, err
-	}
-	// An eviction must drop its files' segments, which the disk cache finds only after its scan.
-	g.tombstones.canEvict = disk.IsScanned
-	if err := g.tombstones.loadFile(); err != nil {
-		g.logger.Warn("some tombstones were not loaded", "path", config.TombstonePath, "error", err)
 	}
 	if g.spool, err = openSpool(config.SpoolDirectory, disk); err != nil {
 		return nil, err
@@ -136,7 +114,7 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.cache, g.metrics = newLocationCache(config.CacheBytes/locationShare), newMetrics(g)
+	g.metrics = newMetrics(g)
 	g.health = health.NewTable(health.Config{Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc})
 	g.reader = read.NewReader(read.Config{
 		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner,
@@ -152,25 +130,17 @@ func New(config Config) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
-	g.tombstones.onEviction = func(ids map[crypt.FileID]bool) { g.startGoroutine(func() { g.dropSegments(ids) }) }
+	g.resolverConfig = g.newResolverConfig(config.CacheBytes / locationShare)
 	g.startGoroutine(func() { disk.Run(g.ctx.Done()) })
-	g.locator, g.slowLocator = startLocator(g, locateCallTimeout), startLocator(g, slowLocateCallTimeout)
-	g.startGoroutine(g.syncTombstoneFile)
-	g.startGoroutine(func() {
-		if directory, err := g.cluster.WaitForDirectory(g.ctx); err == nil {
-			g.startShards(directory)
-			g.copyTombstones()
-		}
-	})
 	return g, nil
 }
 
 // Close cancels all background work and waits for it to end.
 func (g *Gateway) Close() {
+	g.SetRegistration(locate.Registration{})
 	g.cancel()
 	g.goroutines.Close()
 	g.admission.marker.Close()
-	g.cache.close()
 	g.reader.Memory.Close()
 }
 
@@ -180,46 +150,9 @@ func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.UploadFoundFile.Handle(mux, g.uploadFoundFile)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
-	wire.ListTombstones.Handle(mux, g.listTombstones)
+	wire.FindTombstones.Handle(mux, g.findTombstones)
 	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)
 }
 
 // startGoroutine runs a function that ends promptly once g.ctx is cancelled.
 func (g *Gateway) startGoroutine(run func()) { g.goroutines.Go(run) }
-
-func (g *Gateway) startShards(directory *wire.Directory) {
-	g.shardsOnce.Do(func() {
-		shards := make([]*shard, directory.GetSettings().GetShardCount())
-		for index := range shards {
-			shards[index] = newShard(g, uint32(index))
-			g.startGoroutine(shards[index].watchDeletes)
-			g.startGoroutine(func() { shards[index].syncTombstones(uint32(len(shards))) })
-			g.startGoroutine(shards[index].supplementFromReplicas)
-			g.startGoroutine(shards[index].reports.sendBatches)
-			g.startGoroutine(shards[index].writes.sendBatches)
-		}
-		g.shards.Store(&shards)
-	})
-}
-
-func (g *Gateway) listShards(ctx context.Context) ([]*shard, error) {
-	if shards := g.shards.Load(); shards != nil {
-		return *shards, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
-	defer cancel()
-	directory, err := g.cluster.WaitForDirectory(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("%w: no coordinator has sent the cluster directory: %w", ErrUnavailable, err)
-	}
-	g.startShards(directory)
-	return *g.shards.Load(), nil
-}
-
-func (g *Gateway) getFileShard(ctx context.Context, id crypt.FileID) (*shard, error) {
-	shards, err := g.listShards(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return shards[wire.GetFileShard(id, uint32(len(shards)))], nil
-}

@@ -128,8 +128,10 @@ func TestExpiredLeaseRequiresConfirmation(t *testing.T) {
 			t.Error("a confirmed file was not served from the cache")
 		}
 		c.leader.isStopped.Store(true)
-		if expectRead(t, g, kept, nil) {
-			t.Error("an unconfirmed file was served from the cache")
+		c.peers[0].isStopped.Store(true)
+		expectRead(t, g, deleted, ErrUnavailable)
+		if !expectRead(t, g, kept, nil) {
+			t.Error("the file was not served from the cache during the outage")
 		}
 	})
 }

@@ -51,7 +51,7 @@ func runShardedSimulation(t *testing.T, test func(*testing.T, *shardedCluster, *
 			})
 		}
 		g := c.startGateway(t, Config{Cluster: c})
-		for g.countLeases() < testShardCount {
+		for !g.IsConfirmed() {
 			time.Sleep(time.Millisecond)
 		}
 		test(t, c, g)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 )
 
 const metricPrefix = "holdfast_gateway_"
@@ -19,7 +20,7 @@ type metrics struct {
 	coalescedReads, forwardedBytes prometheus.Counter
 	readFailures, admissionWaits   *prometheus.CounterVec
 
-	lookups, lookupHedges, unconfirmedLookups, locateRounds prometheus.Counter
+	lookups locate.Metrics
 
 	fetches        fetch.Metrics
 	probes         prometheus.Counter
@@ -62,16 +63,18 @@ func newMetrics(g *Gateway) *metrics {
 	hedges := addVector("hedges_total", "Read requests sent while an earlier one was pending, by reason.", "reason")
 	fetchedBytes := &byteCounter{Counter: addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads.")}
 	m := &metrics{
-		reads:              &readMeter{},
-		fetchedBytes:       fetchedBytes,
-		coalescedReads:     addCounter("coalesced_reads_total", "Reads that shared another read's fetch."),
-		readFailures:       addVector("read_failures_total", "Failed reads, by reason.", "reason"),
-		admissionWaits:     addVector("admission_waits_total", "Requests that waited for admission, by kind and result.", "kind", "result"),
-		lookups:            addCounter("lookups_total", "Catalog lookups."),
-		lookupHedges:       addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
-		unconfirmedLookups: addCounter("unconfirmed_lookups_total", "Lookups that ended without a current answer from the catalog."),
-		locateRounds:       addCounter("locate_rounds_total", "Batched queries of all online peers."),
-		forwardedBytes:     addCounter("owner_fetched_bytes_total", "Bytes received from the gateways that own them."),
+		reads:          &readMeter{},
+		fetchedBytes:   fetchedBytes,
+		coalescedReads: addCounter("coalesced_reads_total", "Reads that shared another read's fetch."),
+		readFailures:   addVector("read_failures_total", "Failed reads, by reason.", "reason"),
+		admissionWaits: addVector("admission_waits_total", "Requests that waited for admission, by kind and result.", "kind", "result"),
+		lookups: locate.Metrics{
+			Lookups:            addCounter("lookups_total", "Catalog lookups."),
+			Hedges:             addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
+			UnconfirmedLookups: addCounter("unconfirmed_lookups_total", "Lookups that ended without a current answer from the catalog."),
+			SearchRounds:       addCounter("locate_rounds_total", "Batched queries of all online peers."),
+		},
+		forwardedBytes: addCounter("owner_fetched_bytes_total", "Bytes received from the gateways that own them."),
 		fetches: fetch.Metrics{
 			Successes: fetches.WithLabelValues("success"), Failures: fetches.WithLabelValues("failure"), Cancellations: fetches.WithLabelValues("cancelled"),
 			LatencyHedges: hedges.WithLabelValues("latency"), StallHedges: hedges.WithLabelValues("stall"),
@@ -103,7 +106,8 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("response_memory_bytes", "Memory reserved by responses.", func() int64 { return g.reader.ResponseMemory.GetUsed() })
 	addGauge("upload_memory_bytes", "Memory reserved by uploads.", g.uploadMemory.GetUsed)
 	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", g.backgroundUploads.countOperations)
-	addGauge("leased_shards", "Shards whose cache lease is valid.", g.countLeases)
+	addGauge("leased_shards", "Shards whose cache lease is valid.", g.newShardGauge((*locate.Resolver).CountLeases))
+	addGauge("confirmed_shards", "Shards whose deletes the gateway has loaded, so that it serves their files.", g.newShardGauge((*locate.Resolver).CountConfirmedShards))
 	collectors = append(collectors, m.reads)
 	m.collectors = collectors
 	return m
@@ -137,7 +141,7 @@ func classifyFailure(ctx context.Context, err error) string {
 		return "too_large"
 	case errors.Is(err, ErrIncompleteBody):
 		return "incomplete_body"
-	case errors.As(err, &catalogError):
+	case errors.As(err, &catalogError), errors.Is(err, locate.ErrNoCatalogAnswer):
 		return "catalog"
 	}
 	return "unavailable"

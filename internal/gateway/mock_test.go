@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -32,6 +32,8 @@ const (
 	mockVolumeID = 7
 	mockLease    = 4 * time.Second
 	mockTarget   = 8
+	// lookupHedgeDelay is that of package locate.
+	lookupHedgeDelay = 30 * time.Millisecond
 )
 
 var errConnectionRefused = link.Errorf(link.CodeUnavailable, "connection refused")
@@ -207,8 +209,10 @@ type mockCluster struct {
 	getGroup       func(peerID uint64) int32
 	// gateways has the registered gateways, by address.
 	gateways map[string]*mockNode
-	// registrationIDs is replaced, never modified.
-	registrationIDs map[string]uint64
+	// incarnations is replaced, never modified.
+	incarnations map[string]*wire.GatewayIncarnation
+	// purgedCount of the deletes are no longer listed as dead copies.
+	purgedCount int
 }
 
 func newMockCluster(peerCount int) *mockCluster {
@@ -249,7 +253,8 @@ func newMockCluster(peerCount int) *mockCluster {
 			return response, err
 		})
 	}
-	wire.UpdateDirectory.Handle(c.leader.mux, func(context.Context, *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
+	wire.ListDeadCopies.Handle(c.leader.mux, c.listDeadCopies)
+	wire.ReadDirectory.Handle(c.leader.mux, func(context.Context, *wire.Empty) (*wire.Directory, error) {
 		return c.GetDirectory(), nil
 	})
 	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
@@ -295,7 +300,7 @@ func (c *mockCluster) ListOnlinePeers() (peerIDs []uint64) {
 func (c *mockCluster) GetDirectory() *wire.Directory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, GatewayAddresses: slices.Sorted(maps.Keys(c.gateways)), RegistrationIds: c.registrationIDs}
+	return &wire.Directory{Epoch: 1, Settings: &wire.Settings{ShardCount: 1}, GatewayAddresses: slices.Sorted(maps.Keys(c.gateways)), GatewayIncarnations: c.incarnations}
 }
 
 func (c *mockCluster) getGateway(address string) link.Caller {
@@ -350,9 +355,21 @@ func (c *mockCluster) watchDeletes(ctx context.Context, request *wire.WatchDelet
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.leaseExpiry = time.Now().Add(mockLease)
-	return &wire.WatchDeletesResponse{
-		Epoch: 1, DeleteCount: uint64(len(c.deletes)), Files: c.deletes[request.DeleteCount:], LeaseMs: mockLease.Milliseconds(),
-	}, nil
+	response := &wire.WatchDeletesResponse{Epoch: 1, DeleteCount: uint64(len(c.deletes)), DropAll: request.Epoch != 1, LeaseMs: mockLease.Milliseconds()}
+	if !response.DropAll {
+		response.Files = c.deletes[request.DeleteCount:]
+	}
+	return response, nil
+}
+
+func (c *mockCluster) listDeadCopies(context.Context, *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	page := &wire.ListDeadCopiesResponse{}
+	for _, deleted := range c.deletes[c.purgedCount:] {
+		page.Tombstones = append(page.Tombstones, &wire.Tombstone{FileId: deleted.File.FileId, VolumeId: deleted.VolumeId, Generation: deleted.File.Generation})
+	}
+	return page, nil
 }
 
 // deleteFile leaves the copies on the peers, as a real delete does for a while.
@@ -516,12 +533,13 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 	config.Address = cmp.Or(config.Address, fmt.Sprint("gateway-", len(c.gateways)))
 	c.gateways[config.Address] = node
 	c.mutex.Unlock()
-	config.GetGateway, config.TombstonePath = c.getGateway, cmp.Or(config.TombstonePath, filepath.Join(t.TempDir(), "tombstones"))
+	config.GetGateway = c.getGateway
 	g, err := New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	g.RegisterHandlers(node.mux)
+	g.SetRegistration(locate.Registration{Epoch: 1, ShardCount: config.Cluster.GetDirectory().Settings.ShardCount, IncarnationID: 1})
 	t.Cleanup(func() {
 		g.Close()
 		for name, used := range map[string]int64{"spool": g.spool.usedBytes.Load(), "response": g.reader.ResponseMemory.GetUsed(), "upload": g.uploadMemory.GetUsed()} {
@@ -533,7 +551,7 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 			t.Error("a response or a transfer buffer was not released")
 		}
 	})
-	for (g.countLeases() == 0 || slices.ContainsFunc(g.listStartedShards(), (*shard).needsLoad)) && !c.leader.isStopped.Load() {
+	for !g.IsConfirmed() && !c.leader.isStopped.Load() {
 		time.Sleep(time.Millisecond)
 	}
 	return g

@@ -50,10 +50,6 @@ func (u *Upload) RetainAsPart() {
 	g := u.gateway
 	id, buffer := g.key.ComputeFileID(u.SHA256), bufferpool.Get(cache.SegmentBytes)
 	defer bufferpool.Put(buffer)
-	// The tombstone of an earlier generation can also arrive later.
-	if resolved, err := g.resolveFile(g.ctx, u.SHA256); err == nil && resolved.isConfirmed {
-		g.tombstones.markUploaded(id, resolved.file.VolumeID, resolved.file.Generation)
-	}
 	cipher := g.key.NewFileCipher(id, u.Size)
 	for offset := int64(0); offset < u.Size; offset += cache.SegmentBytes {
 		plain := buffer[:min(cache.SegmentBytes, u.Size-offset)]

@@ -113,7 +113,7 @@ func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
 func TestNewRefusesInvalidSizeScale(t *testing.T) {
 	cluster := newMockCluster(0)
 	for _, sizeScale := range []float64{-1, 366, math.NaN()} {
-		if g, err := New(Config{Peers: cluster, Cluster: cluster, GetGateway: cluster.getGateway, SpoolDirectory: t.TempDir(), CacheDirectory: t.TempDir(), TombstonePath: t.TempDir() + "/tombstones", SizeScale: sizeScale}); err == nil {
+		if g, err := New(Config{Peers: cluster, Cluster: cluster, GetGateway: cluster.getGateway, SpoolDirectory: t.TempDir(), CacheDirectory: t.TempDir(), SizeScale: sizeScale}); err == nil {
 			g.Close()
 			t.Errorf("New accepted SizeScale %v", sizeScale)
 		}

@@ -49,7 +49,6 @@ func (d *daemon) newMux() *link.Mux {
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
 	wire.ReadPosition.Handle(mux, d.handleReadPosition)
 	wire.StorePosition.Handle(mux, d.handleStorePosition)
-	wire.ExchangeRevocations.Handle(mux, d.handleExchangeRevocations)
 	wire.Inventory.Handle(mux, d.handleInventory)
 	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
 		return &wire.ListVolumesResponse{VolumeIds: d.store.ListVolumeIDs()}, nil

@@ -63,8 +63,6 @@ type daemon struct {
 	// defaultReserveBytes applies while Settings.FreeSpaceReserveBytes is 0.
 	defaultReserveBytes int64
 
-	// revocationMutex guards the file of revocations.
-	revocationMutex sync.Mutex
 	// enrollment is replaced, never modified, with enrollmentMutex held. A signal on saveWakeup has it written to disk.
 	enrollment      atomic.Pointer[enrollment]
 	enrollmentMutex sync.Mutex

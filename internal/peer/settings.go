@@ -179,6 +179,9 @@ func newNotEnrolledError(directory string) error {
 	return fmt.Errorf("data directory %s %w; check the path, or supply an invitation to enrol", directory, ErrNotEnrolled)
 }
 
+// revocationsFileName is a file that only an earlier release wrote.
+const revocationsFileName = "holdfast-revocations"
+
 // removePeerFiles deletes everything that a peer wrote but the lock file. The settings go last, so that a start after
 // a crash finishes the removal.
 func removePeerFiles(directory string) error {

@@ -16,52 +16,64 @@ const (
 	revocationPollInterval = 20 * time.Millisecond
 )
 
-// RevokeCredential returns nil once every registered gateway refuses a credential. If it fails with CodeUnavailable
-// after the change, a repetition only waits again.
+// RevokeCredential returns nil once no gateway can accept a credential. If it fails with CodeUnavailable after the change,
+// a repetition only waits again.
 func (s *Session) RevokeCredential(ctx context.Context, accessKey string) error {
 	directory, err := s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RemoveAccessKey: accessKey})
 	if err != nil {
 		return err
 	}
-	if pending := s.SpreadRevocations(ctx, directory, accessKey); len(pending) > 0 {
+	if pending := s.WaitForGateways(ctx, directory); len(pending) > 0 {
 		return link.Errorf(link.CodeUnavailable, "credential %s is revoked, but the gateways %v have not confirmed that and may still accept it for reads; "+
 			"repeat the command once they are back, or after holdfast gateways remove", accessKey, pending)
 	}
 	return nil
 }
 
-// SpreadRevocations waits until the gateways and their peers have the revocations of directory, and returns the gateways
-// that have not confirmed them in time. accessKey is that of a revoked credential, or empty.
-func (s *Session) SpreadRevocations(ctx context.Context, directory *wire.Directory, accessKey string) (pending []string) {
-	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
-	defer cancel()
-	pending = make([]string, len(directory.GatewayAddresses))
+// WaitForGateways waits until every gateway that may be running enforces committed, which is the root group's directory after
+// a change. It returns the gateways that have not confirmed that in time. One that registers later gets a later directory.
+func (s *Session) WaitForGateways(ctx context.Context, committed *wire.Directory) (pending []string) {
+	pending = committed.ListAwaitedGateways()
 	var calls sync.WaitGroup
-	for index, address := range directory.GatewayAddresses {
+	for index, address := range pending {
 		calls.Go(func() {
-			if !s.waitForRevocation(ctx, address, directory, accessKey) {
-				pending[index] = address
-				return
+			if s.waitForGateway(ctx, address, committed) {
+				pending[index] = ""
 			}
-			// The peers keep the revocation beyond the servers' disks. A gateway of an earlier release has no such method.
-			_, _ = wire.FlushRevocations.Call(ctx, s.pool.Get(address), &wire.Empty{})
 		})
 	}
 	calls.Wait()
 	return slices.DeleteFunc(pending, func(address string) bool { return address == "" })
 }
 
-// waitForRevocation reports whether a gateway has adopted committed, or a later directory, before ctx ends.
-func (s *Session) waitForRevocation(ctx context.Context, address string, committed *wire.Directory, accessKey string) bool {
+// waitForGateway reports whether a gateway adopts committed, or stops, within revocationTimeout.
+func (s *Session) waitForGateway(ctx context.Context, address string, committed *wire.Directory) bool {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	hasChange := func(directory *wire.Directory) bool {
+		return directory.GetEpoch() == committed.Epoch && directory.Version >= committed.Version
+	}
 	for {
-		directory, err := wire.GetConfirmedDirectory.Call(ctx, s.pool.Get(address), &wire.Empty{})
-		// After a rollback, a gateway's directory can have a higher version and still the credential.
-		if err == nil && directory.Epoch == committed.Epoch && directory.Version >= committed.Version &&
-			!slices.ContainsFunc(directory.Credentials, func(entry *wire.Credential) bool { return entry.AccessKey == accessKey }) {
+		enforced, _ := wire.GetConfirmedDirectory.Call(ctx, s.pool.Get(address), &wire.Empty{}) // It is nil after an error.
+		if latest := s.client.GetDirectory(); hasChange(enforced) || hasChange(latest) && !latest.AwaitsGateway(address) {
 			return true
 		}
 		if !syncutil.Sleep(ctx, revocationPollInterval) {
 			return false
 		}
 	}
+}
+
+// AnnounceCoordinators gives the running gateways the addresses of a restored directory's coordinators. It returns the
+// gateways that do not follow them in time.
+func (s *Session) AnnounceCoordinators(ctx context.Context, restored *wire.Directory) (pending []string) {
+	request := &wire.AnnounceCoordinatorsRequest{CoordinatorAddresses: restored.CoordinatorAddresses}
+	var calls sync.WaitGroup
+	for _, address := range restored.GatewayAddresses {
+		calls.Go(func() {
+			_, _ = wire.AnnounceCoordinators.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, request) // The wait reports a failure.
+		})
+	}
+	calls.Wait()
+	return s.WaitForGateways(ctx, restored)
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -18,34 +17,25 @@ func (s *Session) GetUpgradedDirectory(ctx context.Context) (*wire.Directory, er
 	return directory, err
 }
 
-// CloseInvitation stops enrolments with an invitation. It fails, after the change, if a running gateway would ignore that.
+// CloseInvitation stops enrolments with an invitation.
 func (s *Session) CloseInvitation(ctx context.Context, invitationID uint64) error {
-	if _, err := s.GetUpgradedDirectory(ctx); err != nil {
-		return err
-	}
 	directory, err := s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{CloseInvitationId: invitationID})
 	if err != nil {
 		return err
 	}
-	s.SpreadRevocations(ctx, directory, "") // The following calls report a gateway that is absent.
-	for _, address := range directory.GatewayAddresses {
-		err := wire.CheckProgramVersion(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, address, wire.CatalogVersion2)
-		if link.GetCode(err) == link.CodeConflict {
-			return fmt.Errorf("invitation %016x is revoked, but a gateway still accepts it: %w", invitationID, err)
-		} else if err != nil {
-			s.logger.Warn("a gateway does not answer, and accepts the invitation until it reaches a coordinator", "error", err)
-		}
+	if pending := s.WaitForGateways(ctx, directory); len(pending) > 0 {
+		s.logger.Warn("some gateways have not confirmed the revocation, and may accept the invitation until they reach another server", "gateways", pending)
 	}
 	return nil
 }
 
-// ListInvitedPeers returns the connected peers that joined with an invitation. Every gateway must answer.
+// ListInvitedPeers returns the connected peers that joined with an invitation. Every gateway that may be running must answer.
 func (s *Session) ListInvitedPeers(ctx context.Context, invitationID uint64) (peerIDs []uint64, err error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, address := range directory.GatewayAddresses {
+	for _, address := range directory.ListAwaitedGateways() {
 		response, err := wire.ListInvitedPeers.Call(ctx, s.getServer(address), &wire.InvitedPeersRequest{InvitationId: invitationID})
 		if err != nil {
 			return nil, link.Errorf(link.CodeUnavailable, "gateway %s did not list the invitation's peers: %v", address, err)

@@ -22,18 +22,14 @@ type Options struct {
 	Pool *link.Pool
 	// CoordinatorAddresses are watched in addition to those in the directory.
 	CoordinatorAddresses []string
-	// CachePath, when set, names a file that stores the directory, so that a gateway can restart with every
-	// coordinator down.
+	// CachePath, when set, names a file that stores the directory, so that a gateway which restarts with every
+	// coordinator down reaches the peers and the other gateways.
 	CachePath string
 	// OnDirectory, when set, receives each directory, in order and never concurrently. New calls it for a cached one.
 	// It must not call Close.
 	OnDirectory func(*wire.Directory)
-	// OnConfirmedDirectory, when set, is like OnDirectory, but receives a directory only after a coordinator quorum, or a
-	// server that kept running, has confirmed that it does not come from an old disk.
-	OnConfirmedDirectory func(*wire.Directory)
-	// AwaitsPeers, when set, delays the confirmations that may lack a revocation: one by a server without a quorum, and
-	// that of a restored epoch which the cache lacks.
-	AwaitsPeers func() bool
+	// AsksGateways makes the client follow the gateways' directories while most coordinators are unreachable.
+	AsksGateways bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -49,15 +45,14 @@ type Client struct {
 	hasDirectory chan struct{}
 	groups       sync.Map // group ID to *group
 
-	// cachedEpoch is the epoch of the directory that New loaded, or zero.
-	cachedEpoch        uint32
-	confirmedDirectory atomic.Pointer[wire.Directory]
-	// epochChanges has an element when a directory of an unconfirmed epoch was published since keepConfirmed last checked.
-	epochChanges chan struct{}
+	// cachedDirectory is the directory that New loaded, or nil.
+	cachedDirectory *wire.Directory
 
-	// watchMutex guards watchers and serializes the adoption of directories.
+	// watchMutex guards the next three fields, and serializes the adoption of directories.
 	watchMutex sync.Mutex
 	watchers   map[string]*watcher
+	// announcedAddresses are the coordinators that an operator or a gateway named last.
+	announcedAddresses []string
 	// cacheWrite is closed when the latest write of the cache has ended. It is nil before the first.
 	cacheWrite chan struct{}
 
@@ -74,7 +69,6 @@ func New(options Options) *Client {
 	c := &Client{
 		options:      options,
 		hasDirectory: make(chan struct{}),
-		epochChanges: make(chan struct{}, 1),
 		watchers:     make(map[string]*watcher),
 		members:      make(map[string]*member),
 	}
@@ -83,15 +77,15 @@ func New(options Options) *Client {
 	defer c.watchMutex.Unlock()
 	if options.CachePath != "" {
 		if directory, err := loadCache(options.CachePath); err == nil {
-			c.cachedEpoch = directory.Epoch
+			c.cachedDirectory = directory
 			c.publishDirectory(directory)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			options.Logger.Warn("ignoring the cached directory", "error", err)
 		}
 	}
 	c.updateWatchers()
-	if options.OnConfirmedDirectory != nil {
-		c.waitGroup.Go(c.keepConfirmed)
+	if options.AsksGateways {
+		c.waitGroup.Go(c.askGatewaysDuringOutages)
 	}
 	return c
 }

@@ -27,11 +27,11 @@ type watcher struct {
 	err       error
 }
 
-// updateWatchers watches the configured coordinators, those of the directory, and those that a directory of another
+// updateWatchers watches the configured and announced coordinators, those of the directory, and those that a directory of another
 // epoch names. The caller holds watchMutex.
 func (c *Client) updateWatchers() {
 	current := c.GetDirectory()
-	addresses := slices.Concat(c.options.CoordinatorAddresses, current.ListCoordinators())
+	addresses := slices.Concat(c.options.CoordinatorAddresses, c.announcedAddresses, current.ListCoordinators())
 	for _, address := range addresses {
 		if w := c.watchers[address]; w != nil && w.directory.GetEpoch() != current.GetEpoch() {
 			addresses = append(addresses, w.directory.GetCoordinatorAddresses()...)
@@ -83,7 +83,7 @@ func (c *Client) recordWatchResult(ctx context.Context, w *watcher, directory *w
 	previous := w.directory
 	w.directory, w.err = directory, err
 	own := c.GetDirectory()
-	next := selectDirectory(own, c.watchers).MergeRevocations(own).MergeRevocations(directory)
+	next := selectDirectory(own, c.watchers)
 	if next != own {
 		c.adoptDirectory(next)
 	}
@@ -107,11 +107,6 @@ func (c *Client) publishDirectory(directory *wire.Directory) {
 	if c.options.OnDirectory != nil {
 		c.options.OnDirectory(directory)
 	}
-	if directory.Epoch == c.GetConfirmedDirectory().GetEpoch() {
-		c.publishConfirmedDirectory(directory)
-	} else {
-		syncutil.Notify(c.epochChanges)
-	}
 	if isFirst {
 		close(c.hasDirectory)
 	}
@@ -134,8 +129,8 @@ func (c *Client) getWatchError() error {
 // selectDirectory returns the directory to follow, which is current unless a watcher has a better one.
 //
 // Another epoch replaces the current one only when a majority of its own coordinators report it, and never if it is
-// earlier. So a coordinator that starts with a disk from before a restore changes nothing. Before catalog version 3 epochs
-// have no order, so those coordinators must also outnumber the ones that report the current epoch or have yet to answer.
+// earlier. So a coordinator that starts with a disk from before a restore changes nothing. Epochs with the same time
+// have no order, so then those coordinators must also outnumber the ones that report the current epoch or have yet to answer.
 func selectDirectory(current *wire.Directory, watchers map[string]*watcher) *wire.Directory {
 	for _, address := range slices.Sorted(maps.Keys(watchers)) {
 		switch candidate := watchers[address].directory; {

@@ -14,14 +14,19 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// ListDeadCopies returns a page of at most limit tombstones: of the dead generations whose removal a holder has not
-// confirmed, and then of the bounds of deletes by hash. A cursor is a key of the manifest or of those deletes.
-func (s *Shard) ListDeadCopies(reader pebble.Reader, cursor []byte, limit int) (*wire.ListDeadCopiesResponse, error) {
-	if len(cursor) == 0 {
+// ListDeadCopies returns a page of at most limit tombstones: of the requested recent deletes, then of the dead generations whose
+// removal a holder has not confirmed, and then of the bounds of deletes by hash. A cursor is a key of one of those tables.
+func (s *Shard) ListDeadCopies(reader pebble.Reader, request *wire.ListDeadCopiesRequest, limit int) (*wire.ListDeadCopiesResponse, error) {
+	cursor, deleteCount := request.Cursor, s.GetMeta().DeleteCount
+	if recentCount := min(request.RecentDeleteCount, deleteCount, deleteLogLength); len(cursor) == 0 && recentCount > 0 {
+		cursor = makeKey(prefixDelete, deleteCount-recentCount)
+	} else if len(cursor) == 0 {
 		cursor = makeKey(prefixManifest, 0, 0)
 	}
 	page := &wire.ListDeadCopiesResponse{}
 	switch {
+	case cursor[0] == prefixDelete && len(cursor) == len(makeKey(prefixDelete, 0)):
+		return page, s.listRecentDeletes(reader, binary.BigEndian.Uint64(cursor[1:]), limit, page)
 	case cursor[0] == prefixManifest && len(cursor) == len(makeKey(prefixManifest, 0, 0)):
 		err := s.listUnremoved(reader, binary.BigEndian.Uint64(cursor[1:]), binary.BigEndian.Uint64(cursor[9:]), limit, page)
 		if err != nil || page.NextCursor != nil {

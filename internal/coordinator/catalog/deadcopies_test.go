@@ -31,7 +31,7 @@ func TestListDeadCopiesPagesThroughUnremovedGenerationsAndBounds(t *testing.T) {
 	for _, limit := range []int{1, 2, 3, 9, 100} {
 		listed := map[tombstone]int{}
 		for cursor, isLast := []byte(nil), false; !isLast; isLast = len(cursor) == 0 {
-			page, err := s.ListDeadCopies(s.db, cursor, limit)
+			page, err := s.ListDeadCopies(s.db, &wire.ListDeadCopiesRequest{Cursor: cursor}, limit)
 			if requireSuccess(t, err); len(page.Tombstones) > limit {
 				t.Fatalf("a page has %d tombstones; the limit is %d", len(page.Tombstones), limit)
 			}
@@ -44,7 +44,7 @@ func TestListDeadCopiesPagesThroughUnremovedGenerationsAndBounds(t *testing.T) {
 			t.Errorf("pages of %d list %v; expected %v", limit, listed, expected)
 		}
 	}
-	if _, err := s.ListDeadCopies(s.db, []byte{prefixManifest}, 1); err == nil {
+	if _, err := s.ListDeadCopies(s.db, &wire.ListDeadCopiesRequest{Cursor: []byte{prefixManifest}}, 1); err == nil {
 		t.Error("a truncated cursor was accepted")
 	}
 }

@@ -36,6 +36,9 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 		next.EpochTimeMs = max(next.EpochTimeMs, request.RaiseEpochTimeMs)
 	}
 	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
+	if err := next.ApplyIncarnationChanges(request); err != nil {
+		return Result{Err: err}
+	}
 	next.RevokedPeerIds = editList(next.RevokedPeerIds, request.RevokePeerId, 0)
 	next.RevokedInvitationIds = editList(next.RevokedInvitationIds, request.RevokeInvitationId, 0)
 	// A leader of release 1 proposes these fields without knowing them, and its replicas ignore them.

@@ -26,7 +26,7 @@ func (l *Leader) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopie
 		return nil, err
 	}
 	err = l.Group.View(func(reader pebble.Reader) (err error) {
-		page, err = l.Shard.ListDeadCopies(reader, request.Cursor, deadCopiesPageSize)
+		page, err = l.Shard.ListDeadCopies(reader, request, deadCopiesPageSize)
 		return err
 	})
 	return page, err

@@ -3,89 +3,204 @@
 package revocations
 
 import (
-	"encoding/hex"
-	"errors"
+	"bytes"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// copyGatewayDisks returns a function that kills the gateways, and puts the copies back.
-func copyGatewayDisks(c *clustertest.Cluster, file clustertest.File) (restoreDisks func()) {
-	gateways := c.ListNodes(localcluster.RoleGateway)
-	waitForRecentPeers(c)
-	c.ApplyToNodes(c.KillNode, gateways...)
-	restoreDisks = c.CopyDisks(gateways...)
-	c.ApplyToNodes(c.StartNode, gateways...)
-	c.WaitUntil(func() error { return c.CheckRead(file) })
-	return restoreDisks
-}
-
-func waitForTombstoneRecord(c *clustertest.Cluster, peer string, file clustertest.File) {
-	c.WaitUntil(func() error {
-		record, err := os.ReadFile(filepath.Join(c.GetNode(peer).DataDirectory, "holdfast-revocations"))
-		if err == nil && !strings.Contains(hex.EncodeToString(record), file.FileID) {
-			return errors.New("the peer's record lacks the tombstone")
-		}
-		return err
-	})
-}
-
-// One holder is offline during the delete, so only the gateway's tombstone hides its copy.
-func TestOldDiskWithoutTombstoneServesNothing(t *testing.T) {
-	c := startCluster(t, 1)
-	kept, deleted := c.Upload(clustertest.MakeContent(1000)), c.Upload(clustertest.MakeContent(1001))
-	gateways, holders := c.ListNodes(localcluster.RoleGateway), c.WaitForHolders(deleted, "online", 3)
-	restoreDisks := copyGatewayDisks(c, kept)
+func TestGatewayOnOldDiskProxiesReadsToRunningGateway(t *testing.T) {
+	c := startCluster(t, 3, useThreeCoordinators)
+	old, coordinators := getGateway(c, 0), c.ListNodes(localcluster.RoleCoordinator)
+	deleted, holders := uploadToAllPeers(c)
+	// The second is too large for a response in memory.
+	kept, large := c.Upload(clustertest.MakeContent(1000)), c.Upload(clustertest.MakeContent(9<<20))
+	revoked := createCredential(c)
+	restoreDisk := old.copyDisk(deleted)
 	c.ApplyToNodes(c.KillNode, holders[0])
-	deleteFile(c, deleted)
-	waitForTombstoneRecord(c, holders[1], deleted)
-	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), gateways)...)
-	c.ApplyToNodes(c.StartNode, holders[0], gateways[0])
-	c.WaitUntil(func() error { return c.CheckRead(kept) })
+	old.deleteFile(deleted)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", revoked.AccessKey)
+	newer := createCredential(c)
 
-	restoreDisks()
-	c.ApplyToNodes(c.StartNode, gateways...)
-	if clustertest.Poll(5*time.Second, func() error { return c.CheckRead(deleted) }) == nil {
-		t.Error("the gateway serves the deleted file from an old disk")
+	c.ApplyToNodes(c.KillNode, coordinators...)
+	restoreDisk()
+	c.ApplyToNodes(c.StartNode, old.name, holders[0])
+	waitForCopy(c, holders[0], deleted)
+	old.withCredential(newer).waitForFile(kept)
+	old.waitForFile(large)
+	old.waitForStatus(getPath(deleted), http.StatusServiceUnavailable)
+	old.withCredential(revoked).waitForStatus(getPath(kept), http.StatusUnauthorized)
+	old.waitForStatus("/healthz", http.StatusServiceUnavailable)
+	if response := c.WaitForAnswer(old.index, http.MethodGet, getPath(kept), nil, "Range", "bytes=5-9"); !bytes.Equal(response.Body, kept.Content[5:10]) {
+		t.Errorf("a range has status %d and the body %q", response.StatusCode, response.Body)
+	}
+
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleGateway)[1:]...)
+	waitForCopy(c, holders[0], deleted)
+	for _, g := range []testGateway{old, old.withCredential(revoked), old.withCredential(newer)} {
+		for _, path := range []string{getPath(kept), getPath(deleted), "/v1/limits"} {
+			g.waitForStatus(path, http.StatusServiceUnavailable)
+		}
+	}
+
+	c.ApplyToNodes(c.StartNode, slices.Concat(coordinators, c.ListNodes(localcluster.RoleGateway)[1:])...)
+	old.waitForStatus(getPath(deleted), http.StatusNotFound)
+	old.withCredential(revoked).waitForStatus(getPath(kept), http.StatusUnauthorized)
+	old.withCredential(newer).waitForFile(kept)
+}
+
+// disconnectPeers pauses peers until the gateway has closed their links, so that no call waits in their sockets.
+func disconnectPeers(c *clustertest.Cluster, peers ...string) (reconnect func()) {
+	// Just after a gateway's start, a shard leader also counts peers with open links as not online.
+	c.WaitForPeersOnline(len(c.Options.Peers))
+	c.ApplyToNodes(c.PauseNode, peers...)
+	c.WaitForPeersOnline(len(c.Options.Peers) - len(peers))
+	return func() { c.ApplyToNodes(c.ResumeNode, peers...) }
+}
+
+func stopPeers(c *clustertest.Cluster, peers ...string) (restart func()) {
+	c.ApplyToNodes(c.KillNode, peers...)
+	return func() { c.ApplyToNodes(c.StartNode, peers...) }
+}
+
+// Nothing that runs knows of the delete or the revocation.
+func TestSoleGatewayOnOldDiskAnswersNothingWithoutQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		isolatePeers func(*clustertest.Cluster, ...string) func()
+		configure    func(*localcluster.Options)
+	}{
+		"PeersKeptRunning": {disconnectPeers, nil},
+		"PeersRestarted":   {stopPeers, nil},
+		"PublicReads":      {stopPeers, allowPublicReads},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, test.configure)
+			g, revoked, coordinators := getGateway(c, 0), createCredential(c), c.ListNodes(localcluster.RoleCoordinator)
+			kept, _ := uploadToAllPeers(c)
+			deleted, holders := uploadToAllPeers(c)
+			restoreDisk := g.copyDisk(deleted)
+			returnPeers := test.isolatePeers(c, holders...)
+			g.deleteFile(deleted)
+			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", revoked.AccessKey)
+			c.ApplyToNodes(c.KillNode, coordinators...)
+			restoreDisk()
+			returnPeers()
+			// The first start must leave nothing on the disk that the second trusts.
+			for range 2 {
+				c.ApplyToNodes(c.KillNode, g.name)
+				c.ApplyToNodes(c.StartNode, g.name)
+				for _, holder := range holders {
+					waitForCopy(c, holder, deleted)
+				}
+				for _, path := range []string{getPath(deleted), getPath(kept), "/healthz"} {
+					g.waitForStatus(path, http.StatusServiceUnavailable)
+				}
+				g.withCredential(revoked).waitForStatus("/v1/limits", http.StatusServiceUnavailable)
+			}
+			c.ApplyToNodes(c.StartNode, coordinators...)
+			g.waitForStatus(getPath(deleted), http.StatusNotFound)
+			g.withCredential(revoked).waitForStatus("/v1/limits", http.StatusUnauthorized)
+			g.waitForFile(kept)
+		})
 	}
 }
 
-// checkLostRevocation returns an error if a token that was revoked during a fault of every peer is accepted within timeout.
-func checkLostRevocation(t *testing.T, fault peerFault, timeout time.Duration) error {
-	c := startCluster(t, 1)
-	file, curator := c.Upload(clustertest.MakeContent(1000)), createCredential(c)
-	loseChange(c, file, fault, c.ListNodes(localcluster.RolePeer), nil, func() {
-		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", curator.AccessKey)
-	})
-	refusal := clustertest.Poll(timeout, func() error {
-		response, err := c.SendRequest(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+curator.Token)
-		if err == nil && response.StatusCode != http.StatusOK {
-			err = fmt.Errorf("the token gets status %d", response.StatusCode)
+// The coordinator that keeps running was paused during the delete and the revocation.
+func TestCoordinatorWithoutQuorumConfirmsNoGateway(t *testing.T) {
+	c := startCluster(t, 1, useThreeCoordinators)
+	g, revoked, coordinators := getGateway(c, 0), createCredential(c), c.ListNodes(localcluster.RoleCoordinator)
+	deleted, holders := uploadToAllPeers(c)
+	restoreDisk := g.copyDisk(deleted)
+	c.ApplyToNodes(c.KillNode, holders[0])
+	c.ApplyToNodes(c.PauseNode, coordinators[2])
+	g.deleteFile(deleted)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", revoked.AccessKey)
+	restoreDisk()
+	c.ApplyToNodes(c.KillNode, coordinators[:2]...)
+	c.ApplyToNodes(c.ResumeNode, coordinators[2])
+	waitForLeaderCount(c, 0)
+	c.ApplyToNodes(c.StartNode, g.name, holders[0])
+	waitForCopy(c, holders[0], deleted)
+	g.waitForStatus(getPath(deleted), http.StatusServiceUnavailable)
+	g.withCredential(revoked).waitForStatus("/v1/limits", http.StatusServiceUnavailable)
+	c.ApplyToNodes(c.StartNode, coordinators[:2]...)
+	g.waitForStatus(getPath(deleted), http.StatusNotFound)
+	g.withCredential(revoked).waitForStatus("/v1/limits", http.StatusUnauthorized)
+}
+
+// The holder confirmed its removal, so the catalog lists no dead copy of the file.
+func TestHolderOnOldDiskRevivesNoFileAtRestartedGateway(t *testing.T) {
+	c := startCluster(t, 1, func(options *localcluster.Options) { options.Settings.ShardCount = 1 })
+	g := getGateway(c, 0)
+	kept, _ := uploadToAllPeers(c)
+	deleted, holders := uploadToAllPeers(c)
+	c.ApplyToNodes(c.KillNode, holders[0])
+	restoreDisk := c.CopyDisks(holders[0])
+	c.ApplyToNodes(c.StartNode, holders[0])
+	g.deleteFile(deleted)
+	c.WaitUntil(func() error {
+		page, err := wire.ListDeadCopies.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), &wire.ListDeadCopiesRequest{})
+		if err == nil && len(page.Tombstones) > 0 {
+			err = fmt.Errorf("the shard lists %v", page)
 		}
 		return err
 	})
-	if refusal == nil {
-		return errors.New("the revoked token is accepted")
+	c.ApplyToNodes(c.KillNode, g.name)
+	c.ApplyToNodes(c.StartNode, g.name)
+	g.waitForFile(kept)
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
+	restoreDisk()
+	c.ApplyToNodes(c.StartNode, holders[0])
+	waitForCopy(c, holders[0], deleted)
+	g.waitForFile(kept)
+	g.waitForStatus(getPath(deleted), http.StatusServiceUnavailable)
+}
+
+func TestTrustDiskServesReadsWithoutQuorum(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	g, coordinators := getGateway(c, 0), c.ListNodes(localcluster.RoleCoordinator)
+	file, _ := uploadToAllPeers(c)
+	c.ApplyToNodes(c.KillNode, append(coordinators, g.name)...)
+	arguments := append(c.GetNode(g.name).Command[1:], "--trust-disk")
+	kill := c.StartCommand(c.NewCommand(arguments...))
+	g.waitForFile(file)
+	g.waitForStatus("/healthz", http.StatusOK)
+
+	kill()
+	c.ApplyToNodes(c.StartNode, g.name)
+	g.waitForStatus(getPath(file), http.StatusServiceUnavailable)
+
+	c.ApplyToNodes(c.KillNode, g.name)
+	c.StartCommand(c.NewCommand(arguments...))
+	g.waitForFile(file)
+	c.ApplyToNodes(c.StartNode, coordinators...)
+	g.deleteFile(file)
+	g.waitForStatus(getPath(file), http.StatusNotFound)
+}
+
+func TestConfirmedGatewaysServeFromCachesWithoutCatalogAndHolders(t *testing.T) {
+	c := startCluster(t, 2, func(options *localcluster.Options) { options.GatewayCacheBytes = 16 << 20 })
+	file, holders := uploadToAllPeers(c)
+	gateways := []testGateway{getGateway(c, 0), getGateway(c, 1)}
+	for _, g := range gateways {
+		g.waitForFile(file)
 	}
-	return nil
-}
-
-func TestRevocationThatEveryStoppedPeerMissed(t *testing.T) {
-	testutil.RequireNoError(t, checkLostRevocation(t, stopPeers, confirmationPeriod))
-}
-
-// Nothing that runs differs from a cluster in which the gateway crashed before the revocation.
-func TestRevocationThatEveryReachablePeerMissed(t *testing.T) {
-	testutil.ExpectFailure(t, "a revocation that no running server and no reachable peer has", checkLostRevocation(t, disconnectPeers, time.Minute))
+	c.ApplyToNodes(c.KillNode, slices.Concat(holders, c.ListNodes(localcluster.RoleCoordinator))...)
+	for _, g := range gateways {
+		c.WaitUntil(func() error {
+			if !bytes.Contains(g.waitForStatus("/metrics", http.StatusOK).Body, []byte("\nholdfast_gateway_leased_shards 0\n")) {
+				return fmt.Errorf("%s still has a lease", g.name)
+			}
+			return nil
+		})
+	}
+	for _, g := range gateways {
+		g.waitForFile(file)
+	}
 }

@@ -27,8 +27,6 @@ type Credential struct {
 	buckets []string
 	// bucketError is the refusal of everything outside buckets.
 	bucketError error
-	// isUnconfirmed is set if only peers have confirmed the directory.
-	isUnconfirmed bool
 }
 
 // NewEntry returns the directory entry of a new credential, which may not purge. buckets is empty for the whole cluster.
@@ -96,13 +94,10 @@ func (c *Credential) CheckBucket(bucket string) error {
 // CheckCluster returns ErrForbidden unless the credential may use what belongs to no bucket, such as a hash or the status.
 func (c *Credential) CheckCluster() error { return c.bucketError }
 
-// CheckWrite returns ErrForbidden unless the credential may add data, and ErrNotReady while it is confirmed for reads only.
+// CheckWrite returns ErrForbidden unless the credential may add data.
 func (c *Credential) CheckWrite() error {
 	if c.access != wire.CredentialLimits_ACCESS_APPEND_ONLY && c.access != wire.CredentialLimits_ACCESS_READ_WRITE {
 		return fmt.Errorf("%w: credential %s is read-only", ErrForbidden, c.AccessKey)
-	}
-	if c.isUnconfirmed {
-		return ErrNotReady
 	}
 	return nil
 }

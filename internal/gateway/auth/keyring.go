@@ -26,8 +26,6 @@ var (
 type Keyring struct {
 	authority   *identity.Authority
 	credentials atomic.Pointer[map[string]*Credential]
-	// unconfirmedCredentials apply while credentials is nil.
-	unconfirmedCredentials atomic.Pointer[map[string]*Credential]
 	// ConfirmAbsence, if set before the first check, reports whether the cluster lacks an access key that the directory
 	// lacks. It may block.
 	ConfirmAbsence func(accessKey string) bool
@@ -36,30 +34,17 @@ type Keyring struct {
 // NewKeyring returns a Keyring that fails with ErrNotReady until SetDirectory is called.
 func NewKeyring(authority *identity.Authority) *Keyring { return &Keyring{authority: authority} }
 
-// SetDirectory replaces all credentials with those of directory.
+// SetDirectory replaces all credentials with those of directory. After nil, every check fails with ErrNotReady.
 func (k *Keyring) SetDirectory(directory *wire.Directory) {
-	k.credentials.Store(k.deriveCredentials(directory, false))
-}
-
-// SetUnconfirmedDirectory accepts the credentials of directory, which may be nil, for reads until SetDirectory is called.
-// The directory may lack newer credentials, so those still fail with ErrNotReady.
-func (k *Keyring) SetUnconfirmedDirectory(directory *wire.Directory) {
-	k.unconfirmedCredentials.Store(k.deriveCredentials(directory, true))
-}
-
-// HasCredentials reports whether any request can be authenticated.
-func (k *Keyring) HasCredentials() bool {
-	unconfirmed := k.unconfirmedCredentials.Load()
-	return k.credentials.Load() != nil || unconfirmed != nil && len(*unconfirmed) > 0
-}
-
-func (k *Keyring) deriveCredentials(directory *wire.Directory, isUnconfirmed bool) *map[string]*Credential {
-	credentials := make(map[string]*Credential, len(directory.GetCredentials()))
-	for _, entry := range directory.GetCredentials() {
-		credentials[entry.AccessKey] = DeriveCredential(k.authority, entry)
-		credentials[entry.AccessKey].isUnconfirmed = isUnconfirmed
+	if directory == nil {
+		k.credentials.Store(nil)
+		return
 	}
-	return &credentials
+	credentials := make(map[string]*Credential, len(directory.Credentials))
+	for _, entry := range directory.Credentials {
+		credentials[entry.AccessKey] = DeriveCredential(k.authority, entry)
+	}
+	k.credentials.Store(&credentials)
 }
 
 // FindCredential returns the credential with an access key. It authenticates nothing: the caller must verify a
@@ -67,9 +52,6 @@ func (k *Keyring) deriveCredentials(directory *wire.Directory, isUnconfirmed boo
 func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 	credentials := k.credentials.Load()
 	if credentials == nil {
-		if unconfirmed := k.unconfirmedCredentials.Load(); unconfirmed != nil && (*unconfirmed)[accessKey] != nil {
-			return (*unconfirmed)[accessKey], nil
-		}
 		return nil, ErrNotReady
 	}
 	if credential := (*credentials)[accessKey]; credential != nil {
@@ -79,8 +61,8 @@ func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 		return nil, ErrInvalidCredential
 	}
 	// A newer directory may have arrived during ConfirmAbsence.
-	if credential := (*k.credentials.Load())[accessKey]; credential != nil {
-		return credential, nil
+	if credentials = k.credentials.Load(); credentials != nil && (*credentials)[accessKey] != nil {
+		return (*credentials)[accessKey], nil
 	}
 	return nil, ErrNotReady
 }

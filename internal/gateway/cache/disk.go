@@ -42,10 +42,11 @@ type Disk struct {
 	reads, offers, pins admission.Budget
 	openFiles           admission.Budget
 	errorCount          atomic.Int64
-	isScanned           atomic.Bool
 
 	mutex sync.Mutex
 	index index
+	// droppedFiles has the files whose segments the scan of the directory must remove. It is nil after the scan.
+	droppedFiles map[crypt.FileID]bool
 }
 
 // OpenDisk returns a cache in directory. It is empty until Run has listed the directory.
@@ -53,8 +54,9 @@ func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 	d := &Disk{
 		files: segmentFiles{directory: directory, processID: rand.Uint32(), guard: fsutil.StallGuard{Timeout: stallTimeout}},
 		reads: admission.Budget{Limit: maxConcurrentReads}, offers: admission.Budget{Limit: maxConcurrentOffers},
-		pins:      admission.Budget{Limit: maxConcurrentPins},
-		openFiles: admission.Budget{Limit: int64(min(fsutil.GetDescriptorLimit()/descriptorDivisor, maxOpenFiles))},
+		pins:         admission.Budget{Limit: maxConcurrentPins},
+		openFiles:    admission.Budget{Limit: int64(min(fsutil.GetDescriptorLimit()/descriptorDivisor, maxOpenFiles))},
+		droppedFiles: map[crypt.FileID]bool{},
 		index: index{
 			capacityBytes: capacityBytes, frequencies: newSketch(capacityBytes / SegmentBytes),
 			entries: map[Key]*entry{}, largeFiles: map[crypt.FileID]map[*entry]struct{}{},
@@ -91,7 +93,7 @@ func (d *Disk) editIndex(edit func(*index)) {
 func (d *Disk) Run(done <-chan struct{}) {
 	d.files.scanDirectory(done, func(key Key, serial uint64, sealedBytes int64) {
 		d.editIndex(func(x *index) {
-			if x.entries[key] != nil {
+			if x.entries[key] != nil || d.droppedFiles[key.ID] {
 				x.garbage = append(x.garbage, &entry{key: key, serial: serial})
 				return
 			}
@@ -104,12 +106,7 @@ func (d *Disk) Run(done <-chan struct{}) {
 			x.collectIfUnused(e)
 		})
 	})
-	select {
-	case <-done: // The scan may be incomplete.
-		return
-	default:
-		d.isScanned.Store(true)
-	}
+	d.editIndex(func(*index) { d.droppedFiles = nil })
 	ticker := time.NewTicker(RetentionTime / 8)
 	defer ticker.Stop()
 	for {
@@ -122,9 +119,6 @@ func (d *Disk) Run(done <-chan struct{}) {
 		}
 	}
 }
-
-// IsScanned reports whether Run has listed the whole directory. Until then, DropFile can miss segments of earlier processes.
-func (d *Disk) IsScanned() bool { return d.isScanned.Load() }
 
 // relieveShortage reports whether the disk's space is low, and then removes as many bytes of parts and cached segments
 // as it lacks, but stops after maxBytes.
@@ -405,14 +399,6 @@ func (d *Disk) DropFile(id crypt.FileID) {
 		e.isWritten = false
 		d.index.dropEntry(e)
 	}
-}
-
-// DropFiles calls DropFile for each of ids, and removes the unpinned segments' files unless the disk has stalled.
-func (d *Disk) DropFiles(ids map[crypt.FileID]bool) {
-	for id := range ids {
-		d.DropFile(id)
-	}
-	d.editIndex(func(*index) {})
 }
 
 // GetCachedBytes returns the disk space of the cached segments.

@@ -63,18 +63,6 @@ func (m *Memory) DropFile(id crypt.FileID, fileSize int64) {
 	}
 }
 
-// DropFiles removes the whole and partial segments of several files. It visits every cached buffer.
-func (m *Memory) DropFiles(ids map[crypt.FileID]bool) {
-	if m == nil {
-		return
-	}
-	for key := range m.buffers.Keys() {
-		if ids[key.id] {
-			m.buffers.Invalidate(key)
-		}
-	}
-}
-
 // GetBytes returns the size of the cached buffers.
 func (m *Memory) GetBytes() int64 {
 	if m == nil {

@@ -19,7 +19,10 @@ import (
 const aliasCheckInterval = 2 * time.Second
 
 func (d *daemon) getIdentity(context.Context, *wire.Empty) (*wire.GatewayIdentity, error) {
-	return &wire.GatewayIdentity{AdvertisedAddress: d.config.AdvertiseAddress, InstanceId: d.instanceID}, nil
+	return &wire.GatewayIdentity{
+		AdvertisedAddress: d.config.AdvertiseAddress, InstanceId: d.instanceID, IsConfirmed: d.files.IsConfirmed(),
+		AllowsPublicRead: d.config.PublicRead, ServesS3: d.config.S3Address != "", EpochTimeMs: d.registrar.getConfirmedDirectory().GetEpochTimeMs(),
+	}, nil
 }
 
 // identifyGateway reports whether this gateway or another is server. Both are false without an answer.
@@ -33,21 +36,36 @@ func (d *daemon) identifyGateway(ctx context.Context, server link.Caller) (isSel
 	return false, err == nil || liveness.IsResponse(err) && link.GetCode(err) == link.CodeInvalid
 }
 
-// verifyAdvertisedAddress waits until a server answers at the advertised address or ctx ends. It fails if that is
-// another server, because deletes and revocations would then not wait for this gateway.
-func (d *daemon) verifyAdvertisedAddress(ctx context.Context) error {
+// claimAdvertisedAddress keeps the gateway registered until ctx ends. It fails if another server answers at the advertised address,
+// because deletes and revocations would then not wait for this gateway. The registration awaits only the first check, because a
+// network may not route a host's public address back to it.
+func (d *daemon) claimAdvertisedAddress(ctx context.Context) error {
+	var registration sync.WaitGroup
+	defer registration.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := d.checkAdvertisedAddress(ctx)
+	if err == nil {
+		registration.Go(func() { d.registrar.keepRegistered(ctx, d.cluster) })
+	}
+	for err == nil && !d.isAddressVerified.Load() && syncutil.Sleep(ctx, aliasCheckInterval) {
+		err = d.checkAdvertisedAddress(ctx)
+	}
+	if err == nil {
+		d.removeAliases(ctx)
+	}
+	return err
+}
+
+func (d *daemon) checkAdvertisedAddress(ctx context.Context) error {
 	// Nothing else calls this address, so its connection is not kept.
 	pool := link.NewPool(identity.NewAuthority(d.config.Cluster.Key).NewClientTLS())
 	defer pool.Close()
-	for ; ctx.Err() == nil; syncutil.Sleep(ctx, aliasCheckInterval) {
-		isSelf, isForeign := d.identifyGateway(ctx, pool.Get(d.config.AdvertiseAddress))
-		if isForeign {
-			return fmt.Errorf("another server answers at the advertised address %s; pass an --advertise-address that leads only to this gateway", d.config.AdvertiseAddress)
-		}
-		if isSelf {
-			break
-		}
+	isSelf, isForeign := d.identifyGateway(ctx, pool.Get(d.config.AdvertiseAddress))
+	if isForeign {
+		return fmt.Errorf("another server answers at the advertised address %s; pass an --advertise-address that leads only to this gateway", d.config.AdvertiseAddress)
 	}
+	d.isAddressVerified.Store(isSelf)
 	return nil
 }
 

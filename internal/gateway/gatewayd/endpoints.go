@@ -1,6 +1,7 @@
 package gatewayd
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -15,18 +16,27 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpserver"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
 	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
+	"github.com/selwyn-commons/holdfast/internal/gateway/readproxy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// endpoint is an HTTP server with its listener.
+// endpoint is an HTTP server.
 type endpoint struct {
-	server   *httpserver.Server
-	listener net.Listener
+	serve    func() error
+	shutdown func(context.Context) error
 }
 
-func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listener net.Listener) endpoint {
-	return endpoint{httpserver.New(httpserver.Config{Handler: handler, TLS: tlsConfig, Logger: d.config.Logger}), listener}
+// newEndpoint serves handler to clients and to other gateways. isProxied is an argument of readproxy.Proxy.Wrap.
+func (d *daemon) newEndpoint(name readproxy.Endpoint, handler http.Handler, isProxied func(*http.Request) bool, tlsConfig *tls.Config, listener net.Listener) endpoint {
+	d.proxiedReads.Handle(name, handler)
+	server := httpserver.New(httpserver.Config{Handler: d.proxy.Wrap(name, handler, isProxied), TLS: tlsConfig, Logger: d.config.Logger})
+	return endpoint{shutdown: server.Shutdown, serve: func() error {
+		if err := server.Serve(listener); err != nil {
+			return fmt.Errorf("serve HTTP address: %w", err)
+		}
+		return nil
+	}}
 }
 
 // newHTTPHandler returns the handler of the HTTP API and the dashboard.
@@ -42,7 +52,7 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 
 func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *dashboard.Dashboard {
 	getState := func() *wire.GatewayStatus {
-		return &wire.GatewayStatus{IsReady: d.isReady.Load(), IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
+		return &wire.GatewayStatus{IsReady: d.isServing(), IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
 	}
 	return dashboard.New(dashboard.Config{
 		Cluster: d.cluster, GetGateway: d.getGateway, GetCoordinator: func(address string) link.Caller { return d.pool.Get(address) },
@@ -56,11 +66,4 @@ func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registe
 		Names: d.names, Files: files, Keyring: d.keyring, MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead,
 		Metrics: metrics, Logger: d.config.Logger,
 	})
-}
-
-func (e endpoint) serve() error {
-	if err := e.server.Serve(e.listener); err != nil {
-		return fmt.Errorf("serve HTTP address: %w", err)
-	}
-	return nil
 }

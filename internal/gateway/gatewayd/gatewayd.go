@@ -1,8 +1,8 @@
 // Package gatewayd runs the gateway role: it connects the peer hub, the coordinator client, the read and upload paths
 // and the HTTP API.
 //
-// A gateway's data directory holds only a cached directory, tombstones that other gateways have too, cached segments,
-// spooled bodies and chart samples, so it can be wiped between runs.
+// A gateway takes no credentials and no tombstones from its data directory. That holds a cached directory, for the addresses of
+// the other servers, and cached segments, spooled bodies and chart samples.
 package gatewayd
 
 import (
@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -25,13 +26,15 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/ballast"
 	"github.com/selwyn-commons/holdfast/internal/base/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpapi"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/gateway/hub"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/gateway/readproxy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -72,6 +75,10 @@ type Config struct {
 	PartitionCache bool
 	MaxFileBytes   int64
 	PublicRead     bool
+	// TrustDisk serves reads with the cached directory's credentials, and without tombstones, until the catalog confirms the
+	// gateway. It is off because that can serve deleted files and accept revoked credentials. Turn it on for one start if the catalog
+	// has no quorum and no gateway kept running; see journal/gateway-confirmation.md.
+	TrustDisk bool
 	// PeerSendDelay is hub.Config.PeerSendDelay.
 	PeerSendDelay time.Duration
 	// SizeScale is gateway.Config.SizeScale.
@@ -84,20 +91,21 @@ type Config struct {
 
 // daemon holds the components of a running gateway.
 type daemon struct {
-	config    Config
-	pool      *link.Pool
-	keyring   *auth.Keyring
-	peers     *hub.Hub
-	names     *names.Store
-	cluster   *clusterclient.Client
-	dashboard *dashboard.Dashboard
-	// directoryChanges has an element when the directory changed since keepRegistered last read it.
-	directoryChanges chan struct{}
-	isReady          atomic.Bool
-	instanceID       uint64
-	files            *gateway.Gateway
-	revocations      *revocationExchange
-	startTime        time.Time
+	config       Config
+	pool         *link.Pool
+	keyring      *auth.Keyring
+	peers        *hub.Hub
+	names        *names.Store
+	cluster      *clusterclient.Client
+	dashboard    *dashboard.Dashboard
+	files        *gateway.Gateway
+	registrar    *registrar
+	proxy        *readproxy.Proxy
+	proxiedReads *readproxy.Server
+	instanceID   uint64
+	isReady      atomic.Bool
+	// isAddressVerified is set once this gateway has answered at its advertised address.
+	isAddressVerified atomic.Bool
 }
 
 // Run serves until ctx ends, then lets running requests finish and returns nil. It needs no coordinator to start.
@@ -139,30 +147,26 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
 	mux := link.NewMux()
-	d := &daemon{config: config, pool: pool, keyring: auth.NewKeyring(authority), directoryChanges: make(chan struct{}, 1), instanceID: rand.Uint64() | 1}
+	d := &daemon{
+		config: config, pool: pool, keyring: auth.NewKeyring(authority), instanceID: rand.Uint64() | 1,
+		registrar: newRegistrar(config), proxiedReads: readproxy.NewServer(config.Logger),
+	}
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
-		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.isDirectoryConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
-		AreTombstonesConfirmed: func() bool { return !d.files.NeedsStoredPeers() },
+		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.registrar.isConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
+		ServerProtocols: map[string]func(net.Conn){readproxy.ServerName: d.proxiedReads.AddConnection},
 	})
-	d.startTime, d.revocations = time.Now(), &revocationExchange{
-		key: config.Cluster.Key, address: config.AdvertiseAddress, peers: d.peers, getOwnRecord: d.newRecordSource(),
-		adoptRevocations: func(other *wire.Directory) { d.cluster.AdoptRevocations(other) },
-		hasAllLeases:     func() bool { return d.files.HasAllLeases() },
-		flushes:          make(chan chan struct{}), offers: map[uint64]recordOffer{}, answered: map[uint64]bool{},
-	}
-	d.revocations.setRecentPeers(d.peers.GetStoredBootIDs())
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
-		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger, AwaitsPeers: d.awaitsPeers,
-		OnDirectory: d.applyDirectory, OnConfirmedDirectory: d.keyring.SetDirectory,
+		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger,
+		OnDirectory: d.applyDirectory, AsksGateways: true,
 	})
 	defer d.cluster.Close()
 	accessKeys := &accessKeyChecker{getDirectory: d.cluster.GetDirectory, root: d.cluster.GetLeader(wire.RootGroup)}
 	d.keyring.ConfirmAbsence = func(accessKey string) bool { return accessKeys.confirmAbsence(ctx, accessKey) }
-	wire.GetConfirmedDirectory.Handle(mux, d.getConfirmedDirectory)
+	wire.GetConfirmedDirectory.Handle(mux, d.registrar.serveConfirmedDirectory)
 	wire.GetStoredDirectory.Handle(mux, d.getStoredDirectory)
-	wire.FlushRevocations.Handle(mux, d.revocations.flushRevocations)
+	wire.AnnounceCoordinators.Handle(mux, d.watchAnnouncedCoordinators)
 	wire.GetGatewayIdentity.Handle(mux, d.getIdentity)
 
 	metrics := prometheus.NewRegistry()
@@ -174,35 +178,46 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	defer files.Close()
 	d.files = files
 	files.RegisterHandlers(mux)
+	d.registrar.start(func(directory *wire.Directory, registration locate.Registration) {
+		files.SetRegistration(registration)
+		d.keyring.SetDirectory(directory)
+	})
+	defer d.registrar.stop()
+	d.proxy = readproxy.New(readproxy.Config{
+		Address: config.AdvertiseAddress, PublicRead: config.PublicRead, TLS: authority.NewClientTLS(),
+		IsConfirmed: files.IsConfirmed, GetDirectory: d.cluster.GetDirectory, GetGateway: d.getGateway, Logger: config.Logger,
+	})
+	defer d.proxy.Close()
 	d.names = names.New(names.Config{
 		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
 	})
 	defer d.names.Close()
+	d.names.RegisterHandlers(mux)
 	d.dashboard = d.newDashboard(files, tlsConfig)
 	wire.GetGatewayStatus.Handle(mux, d.dashboard.GetGatewayStatus)
 	metrics.MustRegister(d.dashboard, newCertificateGauge(tlsConfig))
-	endpoints := []endpoint{d.newEndpoint(d.newHTTPHandler(files, metrics), tlsConfig, httpListener)}
+	endpoints := []endpoint{
+		d.newEndpoint(readproxy.EndpointAPI, d.newHTTPHandler(files, metrics), httpapi.IsArchivePath, tlsConfig, httpListener),
+		{serve: d.proxiedReads.Serve, shutdown: d.proxiedReads.Shutdown},
+	}
 	if config.S3Address != "" {
 		s3Listener, err := net.Listen("tcp", config.S3Address)
 		if err != nil {
 			return fmt.Errorf("S3 address: %w", err)
 		}
 		defer s3Listener.Close()
-		endpoints = append(endpoints, d.newEndpoint(d.newS3Handler(files, metrics), tlsConfig, s3Listener))
+		endpoints = append(endpoints, d.newEndpoint(readproxy.EndpointS3, d.newS3Handler(files, metrics), func(*http.Request) bool { return true }, tlsConfig, s3Listener))
 	}
+	config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "s3_address", config.S3Address, "link_address", config.AdvertiseAddress)
 	return d.serve(ctx, endpoints, linkListener)
 }
 
 func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, error) {
 	config := gateway.Config{
 		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, "spool"),
-		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway, TombstonePath: filepath.Join(d.config.DataDirectory, "tombstones"),
+		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway,
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
 		MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
-		GetWitnessedTombstone:      func() *wire.TimedTombstone { return d.revocations.getEvidence().lastTombstone },
-		GetWitnessedTombstoneTimes: func() []int64 { return d.revocations.getEvidence().tombstoneTimesMs },
-		IsDiskConfirmed:            d.isDiskConfirmed, ReadsBeforeConfirmation: d.config.PublicRead,
-		IsRemovalWitnessed: d.isRemovalWitnessed,
 	}
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway
@@ -211,8 +226,6 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 }
 
 func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener net.Listener) error {
-	d.config.Logger.Info("gateway listening", "http_address", endpoints[0].listener.Addr().String(), "s3_address", d.config.S3Address,
-		"link_address", d.config.AdvertiseAddress)
 	group, ctx := errgroup.WithContext(ctx)
 	// Draining requests need the peers, so the hub stops after the HTTP server.
 	hubContext, stopHub := context.WithCancel(context.WithoutCancel(ctx))
@@ -225,17 +238,8 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 	for _, current := range endpoints {
 		group.Go(current.serve)
 	}
-	group.Go(func() error { d.keepRegistered(ctx); return nil })
-	group.Go(func() error {
-		if err := d.verifyAdvertisedAddress(ctx); err != nil {
-			return err
-		}
-		d.removeAliases(ctx)
-		return nil
-	})
+	group.Go(func() error { return d.claimAdvertisedAddress(ctx) })
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
-	group.Go(func() error { d.revocations.run(ctx); return nil })
-	group.Go(func() error { d.followPeerEvidence(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()
 	drainContext, cancel := context.WithTimeout(hubContext, drainTimeout)
@@ -243,23 +247,39 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 	var draining sync.WaitGroup
 	for _, current := range endpoints {
 		draining.Go(func() {
-			if current.server.Shutdown(drainContext) != nil {
+			if current.shutdown(drainContext) != nil {
 				d.config.Logger.Warn("closed connections with unfinished requests", "drain_timeout", drainTimeout)
 			}
 		})
 	}
 	draining.Wait()
+	// At an address that is another gateway's, the record would end the wait for that one.
+	if d.registrar.stop(); d.isAddressVerified.Load() {
+		d.registrar.recordStop(hubContext, d.cluster.GetLeader(wire.RootGroup))
+	}
 	stopHub()
 	return group.Wait()
 }
 
 func (d *daemon) getGateway(address string) link.Caller { return d.pool.Get(address) }
 
-// applyDirectory receives directories that may be old. They serve only to reach peers and other servers.
+// applyDirectory receives directories that may be old. Only the registrar passes one on to the checks of clients' requests.
 func (d *daemon) applyDirectory(directory *wire.Directory) {
 	if d.config.onShardCount != nil {
 		d.config.onShardCount(directory.GetSettings().GetShardCount())
 	}
 	d.peers.SetDirectory(directory)
-	syncutil.Notify(d.directoryChanges)
+	d.registrar.applyDirectory(directory)
+}
+
+func (d *daemon) getStoredDirectory(context.Context, *wire.Empty) (*wire.Directory, error) {
+	if directory := d.cluster.GetDirectory(); directory != nil {
+		return directory, nil
+	}
+	return nil, link.Errorf(link.CodeUnavailable, "gateway %s has no directory yet", d.config.AdvertiseAddress)
+}
+
+func (d *daemon) watchAnnouncedCoordinators(_ context.Context, request *wire.AnnounceCoordinatorsRequest) (*wire.Empty, error) {
+	d.cluster.WatchCoordinators(request.CoordinatorAddresses)
+	return &wire.Empty{}, nil
 }

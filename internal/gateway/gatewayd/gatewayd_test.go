@@ -66,18 +66,24 @@ func newFakeCoordinator(directory *atomic.Pointer[wire.Directory]) *link.Mux {
 	})
 	wire.UpdateDirectory.Handle(mux, func(_ context.Context, request *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
 		updated := proto.CloneOf(directory.Load())
-		if request.ExpectedVersion != updated.Version {
-			return updated, nil
+		if err := updated.ApplyIncarnationChanges(request); err != nil {
+			return nil, err
 		}
 		updated.Version++
-		updated.GatewayAddresses = []string{request.AddGateway}
 		directory.Store(updated)
 		return updated, nil
+	})
+	wire.ReadDirectory.Handle(mux, func(context.Context, *wire.Empty) (*wire.Directory, error) { return directory.Load(), nil })
+	wire.WatchDeletes.Handle(mux, func(context.Context, *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+		return &wire.WatchDeletesResponse{Epoch: directory.Load().Epoch}, nil
+	})
+	wire.ListDeadCopies.Handle(mux, func(context.Context, *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
+		return &wire.ListDeadCopiesResponse{}, nil
 	})
 	return mux
 }
 
-func TestGatewayRegistersAndRestartsWithoutCoordinator(t *testing.T) {
+func TestGatewayRegistersAndRecordsItsStop(t *testing.T) {
 	coordinatorListener, linkListener, httpListener := openListener(t), openListener(t), openListener(t)
 	clusterFile := &identity.ClusterFile{Key: crypt.Key{1}, CoordinatorAddresses: []string{coordinatorListener.Addr().String()}}
 	settings := wire.NewDefaultSettings()
@@ -109,8 +115,11 @@ func TestGatewayRegistersAndRestartsWithoutCoordinator(t *testing.T) {
 		t.Errorf("registered address is %s; expected %s", address, config.LinkAddress)
 	}
 	stopGateway()
+	if !directory.Load().IsGatewayStopped(config.LinkAddress) {
+		t.Error("the gateway recorded no stop")
+	}
 	stopCoordinator()
-	config.PublicRead = true
+	config.TrustDisk = true
 	startService(t, runGateway)
-	testutil.WaitUntil(t, "the gateway is ready for public reads from its cached directory", isReady)
+	testutil.WaitUntil(t, "the gateway is ready with its cached directory", isReady)
 }

@@ -22,5 +22,6 @@ func runForEachShardCount(ctx context.Context, config Config, run func(context.C
 		if cancel(); err != nil || !hasChanged {
 			return err
 		}
+		config.TrustDisk = false
 	}
 }

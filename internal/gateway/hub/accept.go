@@ -33,7 +33,7 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		return link.Options{}, err
 	}
 	if principal.Role == identity.RoleServer {
-		return link.Options{Handler: &serverHandler{hub: h}, IdleTimeout: serverIdleTimeout}, nil
+		return link.Options{Handler: &serverHandler{hub: h}, IdleTimeout: serverIdleTimeout, TakeOver: h.config.ServerProtocols[state.ServerName]}, nil
 	}
 	if h.pendingCount.Load() >= maxPendingConnections {
 		return link.Options{}, link.Errorf(link.CodeOverloaded,

@@ -29,14 +29,6 @@ type changeLog struct {
 	online      map[uint64]*wire.PeerPresence
 	// departures holds when peers were last online. When it is full, it replaces olderDepartures.
 	departures, olderDepartures map[uint64]time.Time
-	// storedBootIDs is constant once the hub exists.
-	storedBootIDs map[uint64]uint64
-	// witnessBootIDs has the latest process of each peer that keeps a record, and witnessChangeCount counts its changes.
-	witnessBootIDs     map[uint64]uint64
-	witnessChangeCount uint64
-	// saveHints starts a save at once. witnessSaved is closed when hasSavedWitness is set.
-	saveHints, witnessSaved chan struct{}
-	hasSavedWitness         bool
 	// cursor counts the changes. Change i is entries[i%len(entries)]: a peer's presence, or nil for settling.
 	cursor  uint64
 	entries []*wire.PeerPresence
@@ -50,10 +42,6 @@ func newChangeLog(capacity int) *changeLog {
 		departures: make(map[uint64]time.Time),
 		entries:    make([]*wire.PeerPresence, capacity),
 		changed:    make(chan struct{}),
-
-		witnessBootIDs: make(map[uint64]uint64),
-		saveHints:      make(chan struct{}, 1),
-		witnessSaved:   make(chan struct{}),
 	}
 	log.startIncarnation()
 	return log
@@ -186,8 +174,7 @@ func (h *Hub) watchPresence(ctx context.Context, request *wire.WatchPresenceRequ
 // history that no client has seen. coordinator may be nil.
 func checkWatchingCoordinator(coordinator *wire.WatchingCoordinator, directory *wire.Directory) error {
 	switch {
-	// From catalog version 3 on, a root group that went back in time exceeds the gateway's version, which ends the refusal.
-	case coordinator == nil || !directory.HasCatalogVersion(wire.CatalogVersion3):
+	case coordinator == nil:
 	case coordinator.Epoch != directory.Epoch:
 		if coordinator.EpochTimeMs < directory.EpochTimeMs {
 			return link.Errorf(link.CodeConflict, "coordinator %s has epoch %d, which a restore replaced with epoch %d",

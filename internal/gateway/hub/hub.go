@@ -37,8 +37,8 @@ type Config struct {
 	PeerSendDelay time.Duration
 	// IsDirectoryConfirmed reports whether the directory is known not to come from an old disk. nil means that it is.
 	IsDirectoryConfirmed func() bool
-	// AreTombstonesConfirmed is false while only the stored recent peers can show whether the gateway's tombstones are old. nil means true.
-	AreTombstonesConfirmed func() bool
+	// ServerProtocols has, by TLS server name, the functions that take over the servers' connections of other protocols.
+	ServerProtocols map[string]func(net.Conn)
 	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.
 	LastSeenPath string
 	// Logger defaults to slog.Default().
@@ -127,7 +127,6 @@ func New(config Config) *Hub {
 	}
 	wire.WatchPresence.Handle(h.serverMux, h.watchPresence)
 	wire.GetLastSeen.Handle(h.serverMux, h.log.getLastSeen)
-	wire.ListSeenPeers.Handle(config.ServerMux, h.log.listSeenPeers)
 	wire.ListInvitedPeers.Handle(config.ServerMux, h.listInvitedPeers)
 	wire.ClaimIdentity.Handle(config.ServerMux, h.handleClaim)
 	wire.HandleProgramVersion(config.ServerMux)

@@ -23,8 +23,6 @@ const (
 type lastSeenFile struct {
 	Version int              `json:"version"`
 	TimesMs map[uint64]int64 `json:"times_ms"`
-	// RecentBootIDs, by peer ID, changes only while the directory is confirmed, so that a start from an old disk keeps it.
-	RecentBootIDs map[uint64]uint64 `json:"recent_boot_ids,omitempty"`
 }
 
 // loadLastSeen reads the visits of earlier processes, which no coordinator may have seen. An unusable file counts as empty.
@@ -37,9 +35,6 @@ func (h *Hub) loadLastSeen() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.config.Logger.Warn("the peers' last-seen times are unusable", "path", h.config.LastSeenPath, "error", err)
 	}
-	if h.log.storedBootIDs = file.RecentBootIDs; len(file.RecentBootIDs) > 0 {
-		h.log.markWitnessSaved()
-	}
 	for peerID, timeMs := range file.TimesMs {
 		// A time in the future would keep a peer from expiring.
 		h.log.departures[peerID] = time.Now().Add(-max(time.Since(time.UnixMilli(timeMs)), 0))
@@ -48,20 +43,17 @@ func (h *Hub) loadLastSeen() {
 
 // saveLastSeen keeps the file current until ctx ends.
 func (h *Hub) saveLastSeen(ctx context.Context) {
-	var savedCursor, savedWitnessChangeCount uint64
+	var savedCursor uint64
 	var savedAt time.Time
-	recentBootIDs := h.log.storedBootIDs
 	for interval, isRunning := minSaveInterval, true; isRunning; {
 		select {
 		case <-ctx.Done():
 			isRunning = false
-		case <-h.log.saveHints:
 		case <-time.After(interval):
 		}
-		l, isConfirmed := h.log, h.canReplaceRecentPeers()
+		l := h.log
 		l.mutex.RLock()
-		hasNewWitnesses := isConfirmed && l.witnessChangeCount != savedWitnessChangeCount
-		if l.cursor == savedCursor && !hasNewWitnesses && (len(l.online) == 0 || isRunning && time.Since(savedAt) < maxSaveInterval) {
+		if l.cursor == savedCursor && (len(l.online) == 0 || isRunning && time.Since(savedAt) < maxSaveInterval) {
 			l.mutex.RUnlock()
 			continue
 		}
@@ -75,21 +67,11 @@ func (h *Hub) saveLastSeen(ctx context.Context) {
 		for peerID := range l.online {
 			file.TimesMs[peerID] = savedAt.UnixMilli()
 		}
-		if isConfirmed {
-			savedWitnessChangeCount = l.witnessChangeCount
-			if current := selectRecentPeers(l.witnessBootIDs, file.TimesMs, savedAt); len(current) > 0 {
-				recentBootIDs = current
-			}
-		}
 		l.mutex.RUnlock()
-		file.RecentBootIDs = recentBootIDs
 		interval = minSaveInterval + time.Duration(len(file.TimesMs)/savedPeersPerSecond)*time.Second
 		if err := fsutil.WriteJSONAtomic(h.config.LastSeenPath, file); err != nil {
 			h.config.Logger.Warn("cannot save the peers' last-seen times", "error", err)
 			savedCursor, interval = 0, maxSaveInterval
-		}
-		if len(recentBootIDs) > 0 {
-			l.markWitnessSaved()
 		}
 	}
 }

@@ -13,8 +13,8 @@ func TestWatchOfReplacedCoordinatorIsRefused(t *testing.T) {
 	c := startCluster(t, 1, shortHeartbeat)
 	g := c.gateways[0]
 	for name, test := range map[string]struct {
-		coordinator            *wire.WatchingCoordinator
-		hasVersion2, isRefused bool
+		coordinator *wire.WatchingCoordinator
+		isRefused   bool
 	}{
 		"other server":             {},
 		"lagging":                  {coordinator: &wire.WatchingCoordinator{Address: "listed", Epoch: 7, DirectoryVersion: 4}},
@@ -22,16 +22,12 @@ func TestWatchOfReplacedCoordinatorIsRefused(t *testing.T) {
 		"added in a later version": {coordinator: &wire.WatchingCoordinator{Address: "other", Epoch: 7, DirectoryVersion: 6}},
 		"later epoch":              {coordinator: &wire.WatchingCoordinator{Address: "other", Epoch: 2, EpochTimeMs: 101}},
 		"epoch without an order":   {coordinator: &wire.WatchingCoordinator{Address: "other", Epoch: 2, EpochTimeMs: 100}},
-		"before catalog version 3": {coordinator: &wire.WatchingCoordinator{Address: "other", Epoch: 7, DirectoryVersion: 4}, hasVersion2: true},
 		"released":                 {coordinator: &wire.WatchingCoordinator{Address: "other", Epoch: 7, DirectoryVersion: 4}, isRefused: true},
 		"earlier epoch":            {coordinator: &wire.WatchingCoordinator{Address: "listed", Epoch: 2, EpochTimeMs: 99, DirectoryVersion: 9}, isRefused: true},
 	} {
 		directory := proto.CloneOf(c.directory)
-		directory.Epoch, directory.EpochTimeMs, directory.Version, directory.CatalogVersion = 7, 100, 5, wire.CatalogVersion3
+		directory.Epoch, directory.EpochTimeMs, directory.Version = 7, 100, 5
 		directory.CoordinatorAddresses, directory.Groups = []string{"listed"}, []*wire.GroupMembers{{Voters: []string{"listed"}, Learners: []string{"leaving"}}}
-		if test.hasVersion2 {
-			directory.CatalogVersion = wire.CatalogVersion2
-		}
 		g.SetDirectory(directory)
 		_, err := wire.WatchPresence.Call(c.ctx, g.serverMux, &wire.WatchPresenceRequest{Coordinator: test.coordinator})
 		if test.isRefused && link.GetCode(err) != link.CodeConflict || !test.isRefused && err != nil {

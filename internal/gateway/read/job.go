@@ -109,7 +109,7 @@ func copySegment(buffer *cache.Buffer, chunks crypt.ChunkRange) *cache.Buffer {
 // loadFromDisk returns the flights that remain.
 func (j *job) loadFromDisk() []*flight {
 	r := j.reader
-	if !j.file.IsConfirmed || !slices.ContainsFunc(j.flights, func(f *flight) bool { return r.Disk.Contains(cache.GetKey(j.file.ID, f.chunks)) }) {
+	if !slices.ContainsFunc(j.flights, func(f *flight) bool { return r.Disk.Contains(cache.GetKey(j.file.ID, f.chunks)) }) {
 		return j.flights
 	}
 	done, timer := make(chan struct{}), time.NewTimer(diskTimeout)
@@ -160,7 +160,6 @@ func (j *job) GetBuffer(chunkIndex int64) []byte {
 func (j *job) FinishChunk(chunkIndex int64) {
 	s := j.getFetch(chunkIndex)
 	if s.missingCount--; s.missingCount == 0 {
-		j.file.IsStored.Store(true)
 		j.finishFlight(s.flight, piece{buffer: s.buffer, source: sourceHolders, cost: j.cost}, nil)
 	}
 }
@@ -180,7 +179,7 @@ func (j *job) finishFlight(f *flight, result piece, err error) {
 	}
 	f.isDone, f.buffer, f.source, f.cost, f.err = true, result.buffer, result.source, result.cost, err
 	// Until the job has stored a flight, later readers may share it under the same conditions as the cache.
-	if (err != nil || !j.file.IsConfirmed || !r.Disk.HasCapacity() && !j.isReadAhead) && r.flights.entries[f.key] == f {
+	if (err != nil || !r.Disk.HasCapacity() && !j.isReadAhead) && r.flights.entries[f.key] == f {
 		delete(r.flights.entries, f.key)
 	}
 	close(f.done)

@@ -24,7 +24,7 @@ type flightKey struct {
 	id                               crypt.FileID
 	chunks                           crypt.ChunkRange
 	volumeID, generation, holderHash uint64
-	isConfirmed, isBulk, isOwned     bool
+	isBulk, isOwned                  bool
 }
 
 var holderHashSeed = maphash.MakeSeed()
@@ -75,12 +75,11 @@ func (c *Content) appendRange(ctx context.Context, pieces []piece, chunks crypt.
 
 // appendBlock is appendRange within one block.
 func (c *Content) appendBlock(ctx context.Context, pieces []piece, chunks crypt.ChunkRange) ([]piece, error) {
-	r, file, start, isComplete, isOnDisk := c.reader, &c.file, len(pieces), true, c.file.IsConfirmed
+	r, file, start, isComplete, isOnDisk := c.reader, &c.file, len(pieces), true, true
 	for segment := range chunks.SplitAt(cache.SegmentChunks) {
 		p, key := piece{chunks: segment, cost: 1}, cache.GetKey(file.ID, segment)
-		if r.Disk.RecordAccess(key); file.IsConfirmed {
-			p.buffer = r.Memory.Get(file.ID, file.Size, segment)
-		}
+		r.Disk.RecordAccess(key)
+		p.buffer = r.Memory.Get(file.ID, file.Size, segment)
 		if pieces = append(pieces, p); p.buffer == nil {
 			isComplete, isOnDisk = false, isOnDisk && r.Disk.Contains(key)
 		}
@@ -117,7 +116,7 @@ func (r *Reader) joinFlights(file *File, request *Request, pieces []piece, isOwn
 	flights := make([]*flight, len(pieces))
 	key := flightKey{
 		id: file.ID, volumeID: file.VolumeID, generation: file.Generation, holderHash: hashHolders(file.Holders),
-		isConfirmed: file.IsConfirmed, isBulk: request.IsBulk, isOwned: isOwned,
+		isBulk: request.IsBulk, isOwned: isOwned,
 	}
 	r.flights.mutex.Lock()
 	for index, p := range pieces {

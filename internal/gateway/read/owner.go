@@ -46,7 +46,7 @@ func (t *popularityTable) addRequest(file *File, offset int64, threshold uint64)
 
 // findOwner returns the gateway to ask for a request within one block, or nil if this one must load it.
 func (r *Reader) findOwner(file *File, request *Request) link.Caller {
-	if r.GetOwner == nil || request.IsForwarded || request.skipsOwner || !file.IsConfirmed {
+	if r.GetOwner == nil || request.IsForwarded || request.skipsOwner {
 		return nil
 	}
 	return r.GetOwner(owner.ComputeKey(file.SHA256, request.Offset))

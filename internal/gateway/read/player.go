@@ -72,9 +72,6 @@ func (c *Content) loadForPlayer(ctx context.Context) (err error) {
 
 // hasSegment reports whether the whole segment that has chunks is in memory or on disk.
 func (r *Reader) hasSegment(file *File, chunks crypt.ChunkRange) bool {
-	if !file.IsConfirmed {
-		return false
-	}
 	if buffer := r.Memory.Get(file.ID, file.Size, chunks.ExtendTo(cache.SegmentChunks, file.Size)); buffer != nil {
 		buffer.Release()
 		return true
@@ -85,15 +82,12 @@ func (r *Reader) hasSegment(file *File, chunks crypt.ChunkRange) bool {
 // readAheadFrom has the owners load the chunks from firstChunk on. Each unit is due when a player reaches it.
 func (c *Content) readAheadFrom(firstChunk int64) {
 	r, file := c.reader, &c.file
-	if !file.IsConfirmed {
-		return
-	}
 	end := crypt.CoverBytes(firstChunk*crypt.ChunkSize, readAheadBytes).ExtendTo(readAheadChunks, file.Size).End
 	for unit := range (crypt.ChunkRange{First: firstChunk, End: end}).SplitAt(readAheadChunks) {
 		deadline := time.Now().Add(r.ComputeDeadline((unit.End - firstChunk + cache.SegmentChunks) * crypt.ChunkSize))
 		request := Request{
 			Offset: unit.GetPlainOffset(), Length: unit.GetPlainLength(file.Size), Terms: fetch.Terms{Deadline: deadline, IsContinuation: true, ClientID: c.ClientID},
-			// A gateway that serves a block in place of its owner, such as one of release 1, also reads it ahead.
+			// A gateway that serves a block in place of its owner also reads it ahead.
 			skipsOwner: (c.IsForwarded || c.skipsOwner) && unit.First/blockChunks == c.Offset/owner.BlockBytes,
 		}
 		caller := r.findOwner(file, &request)
@@ -120,7 +114,7 @@ func (r *Reader) startReadAhead(file File, request Request) {
 		}
 	}
 	size := int64(len(pieces)) * cache.SegmentBytes
-	if size == 0 || !file.IsConfirmed || !r.tryAcquireTransferMemory(size) {
+	if size == 0 || !r.tryAcquireTransferMemory(size) {
 		return
 	}
 	r.StartGoroutine(func() {

@@ -37,12 +37,8 @@ const (
 type File struct {
 	*fetch.File
 	SHA256 [32]byte
-	// IsConfirmed means that the file existed after the read began, so cached bytes may be used.
-	IsConfirmed bool
 	// IsHashed is set once a whole read had the expected SHA-256.
 	IsHashed *atomic.Bool
-	// IsStored is set once a holder has returned a segment.
-	IsStored *atomic.Bool
 }
 
 // Request is a range within a file.

@@ -47,6 +47,8 @@ type Options struct {
 	SendDelay time.Duration
 	// OnOpen, if set, is called before the first frame is read. It must not block.
 	OnOpen func(*Conn)
+	// TakeOver, if set by the accept function of Serve, receives the connection after its handshake, for another protocol.
+	TakeOver func(net.Conn)
 	// DialSocket, if set, replaces the direct TCP connection of Dial.
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 }

@@ -116,6 +116,9 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, accep
 				_ = socket.Close()
 				return
 			}
+			if conn == nil {
+				return
+			}
 			// A new goroutine, because the handshake has grown this one's stack.
 			connections.Go(func() {
 				defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -139,6 +142,7 @@ func handleAcceptError(ctx context.Context, listener net.Listener, err error) er
 	return nil
 }
 
+// acceptConn returns neither a connection nor an error after Options.TakeOver.
 func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, accept func(tls.ConnectionState) (Options, error)) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -152,6 +156,10 @@ func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, accept
 		context.AfterFunc(ctx, func() { _ = socket.Close() })
 		sendRefusal(stream, err)
 		return nil, err
+	}
+	if options.TakeOver != nil {
+		options.TakeOver(stream)
+		return nil, nil
 	}
 	return newConn(stream, transport, options), nil
 }

@@ -26,7 +26,7 @@ const (
 // Tombstone states that a file's generations in a volume, up to and including generation, are deleted.
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Earlier releases apply a tombstone only in this epoch. wire.DeleteBoundFlag may be added.
+	// Only wire.DeleteBoundFlag has an effect.
 	Epoch         uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	FileId        []byte `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	VolumeId      uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -98,7 +98,9 @@ type ConfirmDeleteRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	FileId []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	// Empty if the catalog has no record of the file.
-	Tombstones    []*Tombstone `protobuf:"bytes,2,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Tombstones []*Tombstone `protobuf:"bytes,2,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// A gateway that follows another epoch refuses the request.
+	Epoch         uint32 `protobuf:"varint,140,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,30 +149,36 @@ func (x *ConfirmDeleteRequest) GetTombstones() []*Tombstone {
 	return nil
 }
 
-// ListTombstonesRequest reads a page of a gateway's tombstones, oldest first. The first page has start_index 0.
-type ListTombstonesRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	// That of the response which had start_index. If the log has another, the page is its first. Zero matches any log.
-	LogId         uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+func (x *ConfirmDeleteRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// FindTombstonesRequest asks a gateway of one epoch for its tombstones of some files.
+type FindTombstonesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FileIds       [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListTombstonesRequest) Reset() {
-	*x = ListTombstonesRequest{}
+func (x *FindTombstonesRequest) Reset() {
+	*x = FindTombstonesRequest{}
 	mi := &file_wire_confirm_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListTombstonesRequest) String() string {
+func (x *FindTombstonesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListTombstonesRequest) ProtoMessage() {}
+func (*FindTombstonesRequest) ProtoMessage() {}
 
-func (x *ListTombstonesRequest) ProtoReflect() protoreflect.Message {
+func (x *FindTombstonesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_confirm_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -182,54 +190,46 @@ func (x *ListTombstonesRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListTombstonesRequest.ProtoReflect.Descriptor instead.
-func (*ListTombstonesRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FindTombstonesRequest.ProtoReflect.Descriptor instead.
+func (*FindTombstonesRequest) Descriptor() ([]byte, []int) {
 	return file_wire_confirm_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ListTombstonesRequest) GetStartIndex() uint64 {
+func (x *FindTombstonesRequest) GetEpoch() uint32 {
 	if x != nil {
-		return x.StartIndex
+		return x.Epoch
 	}
 	return 0
 }
 
-func (x *ListTombstonesRequest) GetLogId() uint64 {
+func (x *FindTombstonesRequest) GetFileIds() [][]byte {
 	if x != nil {
-		return x.LogId
+		return x.FileIds
 	}
-	return 0
+	return nil
 }
 
-type ListTombstonesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty after the last page.
-	Tombstones []*Tombstone `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	NextIndex  uint64       `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// Random for each start of the gateway.
-	LogId uint64 `protobuf:"fixed64,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// By shard, the load mark of the registration during which the gateway obtained all of that shard's tombstones, since its start.
-	LoadMarks map[uint32]uint64 `protobuf:"bytes,4,rep,name=load_marks,json=loadMarks,proto3" json:"load_marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The load marks from before its start, once the peers have confirmed its disk.
-	ConfirmedLoadMarks map[uint32]uint64 `protobuf:"bytes,5,rep,name=confirmed_load_marks,json=confirmedLoadMarks,proto3" json:"confirmed_load_marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+type FindTombstonesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tombstones    []*Tombstone           `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListTombstonesResponse) Reset() {
-	*x = ListTombstonesResponse{}
+func (x *FindTombstonesResponse) Reset() {
+	*x = FindTombstonesResponse{}
 	mi := &file_wire_confirm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListTombstonesResponse) String() string {
+func (x *FindTombstonesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListTombstonesResponse) ProtoMessage() {}
+func (*FindTombstonesResponse) ProtoMessage() {}
 
-func (x *ListTombstonesResponse) ProtoReflect() protoreflect.Message {
+func (x *FindTombstonesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_confirm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -241,42 +241,14 @@ func (x *ListTombstonesResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListTombstonesResponse.ProtoReflect.Descriptor instead.
-func (*ListTombstonesResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use FindTombstonesResponse.ProtoReflect.Descriptor instead.
+func (*FindTombstonesResponse) Descriptor() ([]byte, []int) {
 	return file_wire_confirm_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ListTombstonesResponse) GetTombstones() []*Tombstone {
+func (x *FindTombstonesResponse) GetTombstones() []*Tombstone {
 	if x != nil {
 		return x.Tombstones
-	}
-	return nil
-}
-
-func (x *ListTombstonesResponse) GetNextIndex() uint64 {
-	if x != nil {
-		return x.NextIndex
-	}
-	return 0
-}
-
-func (x *ListTombstonesResponse) GetLogId() uint64 {
-	if x != nil {
-		return x.LogId
-	}
-	return 0
-}
-
-func (x *ListTombstonesResponse) GetLoadMarks() map[uint32]uint64 {
-	if x != nil {
-		return x.LoadMarks
-	}
-	return nil
-}
-
-func (x *ListTombstonesResponse) GetConfirmedLoadMarks() map[uint32]uint64 {
-	if x != nil {
-		return x.ConfirmedLoadMarks
 	}
 	return nil
 }
@@ -286,9 +258,11 @@ type ListDeadCopiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The previous page's next_cursor, or empty.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The pages begin with the tombstones of this many latest deletes, as far as the shard still logs them.
+	RecentDeleteCount uint64 `protobuf:"varint,140,opt,name=recent_delete_count,json=recentDeleteCount,proto3" json:"recent_delete_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListDeadCopiesRequest) Reset() {
@@ -333,6 +307,13 @@ func (x *ListDeadCopiesRequest) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ListDeadCopiesRequest) GetRecentDeleteCount() uint64 {
+	if x != nil {
+		return x.RecentDeleteCount
+	}
+	return 0
 }
 
 type ListDeadCopiesResponse struct {
@@ -399,35 +380,24 @@ const file_wire_confirm_proto_rawDesc = "" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"i\n" +
+	"generation\"\x80\x01\n" +
 	"\x14ConfirmDeleteRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x128\n" +
 	"\n" +
 	"tombstones\x18\x02 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
-	"tombstones\"O\n" +
-	"\x15ListTombstonesRequest\x12\x1f\n" +
-	"\vstart_index\x18\x01 \x01(\x04R\n" +
-	"startIndex\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x06R\x05logId\"\xd3\x03\n" +
-	"\x16ListTombstonesResponse\x128\n" +
+	"tombstones\x12\x15\n" +
+	"\x05epoch\x18\x8c\x01 \x01(\rR\x05epoch\"H\n" +
+	"\x15FindTombstonesRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"R\n" +
+	"\x16FindTombstonesResponse\x128\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
-	"tombstones\x12\x1d\n" +
-	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x06R\x05logId\x12S\n" +
-	"\n" +
-	"load_marks\x18\x04 \x03(\v24.holdfast.wire.ListTombstonesResponse.LoadMarksEntryR\tloadMarks\x12o\n" +
-	"\x14confirmed_load_marks\x18\x05 \x03(\v2=.holdfast.wire.ListTombstonesResponse.ConfirmedLoadMarksEntryR\x12confirmedLoadMarks\x1a<\n" +
-	"\x0eLoadMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aE\n" +
-	"\x17ConfirmedLoadMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"E\n" +
+	"tombstones\"v\n" +
 	"\x15ListDeadCopiesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"s\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12/\n" +
+	"\x13recent_delete_count\x18\x8c\x01 \x01(\x04R\x11recentDeleteCount\"s\n" +
 	"\x16ListDeadCopiesResponse\x128\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
@@ -447,28 +417,24 @@ func file_wire_confirm_proto_rawDescGZIP() []byte {
 	return file_wire_confirm_proto_rawDescData
 }
 
-var file_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_confirm_proto_goTypes = []any{
 	(*Tombstone)(nil),              // 0: holdfast.wire.Tombstone
 	(*ConfirmDeleteRequest)(nil),   // 1: holdfast.wire.ConfirmDeleteRequest
-	(*ListTombstonesRequest)(nil),  // 2: holdfast.wire.ListTombstonesRequest
-	(*ListTombstonesResponse)(nil), // 3: holdfast.wire.ListTombstonesResponse
+	(*FindTombstonesRequest)(nil),  // 2: holdfast.wire.FindTombstonesRequest
+	(*FindTombstonesResponse)(nil), // 3: holdfast.wire.FindTombstonesResponse
 	(*ListDeadCopiesRequest)(nil),  // 4: holdfast.wire.ListDeadCopiesRequest
 	(*ListDeadCopiesResponse)(nil), // 5: holdfast.wire.ListDeadCopiesResponse
-	nil,                            // 6: holdfast.wire.ListTombstonesResponse.LoadMarksEntry
-	nil,                            // 7: holdfast.wire.ListTombstonesResponse.ConfirmedLoadMarksEntry
 }
 var file_wire_confirm_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.ConfirmDeleteRequest.tombstones:type_name -> holdfast.wire.Tombstone
-	0, // 1: holdfast.wire.ListTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
-	6, // 2: holdfast.wire.ListTombstonesResponse.load_marks:type_name -> holdfast.wire.ListTombstonesResponse.LoadMarksEntry
-	7, // 3: holdfast.wire.ListTombstonesResponse.confirmed_load_marks:type_name -> holdfast.wire.ListTombstonesResponse.ConfirmedLoadMarksEntry
-	0, // 4: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 1: holdfast.wire.FindTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
+	0, // 2: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wire_confirm_proto_init() }
@@ -482,7 +448,7 @@ func file_wire_confirm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_confirm_proto_rawDesc), len(file_wire_confirm_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -285,8 +285,10 @@ type Directory struct {
 	InvitationReadmissionCounts map[uint64]uint32 `protobuf:"bytes,43,rep,name=invitation_readmission_counts,json=invitationReadmissionCounts,proto3" json:"invitation_readmission_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Absent unless the epoch began with the restore of a backup, at catalog version 3.
 	RestoreSource *RestoreSource `protobuf:"bytes,50,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
-	// Identifies each gateway's registration, by address. One from before catalog version 3 has no entry.
+	// Only the rules of catalog version 3 use it.
 	RegistrationIds map[string]uint64 `protobuf:"bytes,60,rep,name=registration_ids,json=registrationIds,proto3" json:"registration_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// By gateway address. A gateway that has not started since an upgrade or an accepted loss has no entry.
+	GatewayIncarnations map[string]*GatewayIncarnation `protobuf:"bytes,140,rep,name=gateway_incarnations,json=gatewayIncarnations,proto3" json:"gateway_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A restore without a backup took settings.shard_count from the operator, so a file's copies may be in another shard's volume.
 	IsShardCountUnverified bool `protobuf:"varint,70,opt,name=is_shard_count_unverified,json=isShardCountUnverified,proto3" json:"is_shard_count_unverified,omitempty"`
 	// An accepted loss may include the revocation of these credentials, so they authorize nothing until they are resumed.
@@ -449,6 +451,13 @@ func (x *Directory) GetRestoreSource() *RestoreSource {
 func (x *Directory) GetRegistrationIds() map[string]uint64 {
 	if x != nil {
 		return x.RegistrationIds
+	}
+	return nil
+}
+
+func (x *Directory) GetGatewayIncarnations() map[string]*GatewayIncarnation {
+	if x != nil {
+		return x.GatewayIncarnations
 	}
 	return nil
 }
@@ -885,6 +894,10 @@ type UpdateDirectoryRequest struct {
 	// When not zero, the request succeeds without effect if one with this ID has changed the directory, whatever
 	// expected_version is. It needs catalog version 3.
 	OperationId uint64 `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// Adds the gateway if the directory lacks it.
+	RegisterGateway *IncarnationChange `protobuf:"bytes,140,opt,name=register_gateway,json=registerGateway,proto3" json:"register_gateway,omitempty"`
+	// Has no effect unless the address has this incarnation.
+	StopGateway *IncarnationChange `protobuf:"bytes,141,opt,name=stop_gateway,json=stopGateway,proto3" json:"stop_gateway,omitempty"`
 	// Makes suspended credentials valid again.
 	ResumeAccessKeys []string         `protobuf:"bytes,130,rep,name=resume_access_keys,json=resumeAccessKeys,proto3" json:"resume_access_keys,omitempty"`
 	SetRetention     *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
@@ -1046,6 +1059,20 @@ func (x *UpdateDirectoryRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetRegisterGateway() *IncarnationChange {
+	if x != nil {
+		return x.RegisterGateway
+	}
+	return nil
+}
+
+func (x *UpdateDirectoryRequest) GetStopGateway() *IncarnationChange {
+	if x != nil {
+		return x.StopGateway
+	}
+	return nil
 }
 
 func (x *UpdateDirectoryRequest) GetResumeAccessKeys() []string {
@@ -1497,7 +1524,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\xf6\x02\n" +
+	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\x1a\x0fwire/peer.proto\"\xf6\x02\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
@@ -1514,7 +1541,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\x9e\f\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xf0\r\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1534,7 +1561,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x17peer_readmission_counts\x18* \x03(\v23.holdfast.wire.Directory.PeerReadmissionCountsEntryR\x15peerReadmissionCounts\x12}\n" +
 	"\x1dinvitation_readmission_counts\x18+ \x03(\v29.holdfast.wire.Directory.InvitationReadmissionCountsEntryR\x1binvitationReadmissionCounts\x12C\n" +
 	"\x0erestore_source\x182 \x01(\v2\x1c.holdfast.wire.RestoreSourceR\rrestoreSource\x12X\n" +
-	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x129\n" +
+	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x12e\n" +
+	"\x14gateway_incarnations\x18\x8c\x01 \x03(\v21.holdfast.wire.Directory.GatewayIncarnationsEntryR\x13gatewayIncarnations\x129\n" +
 	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12O\n" +
 	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12`\n" +
 	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x1aH\n" +
@@ -1546,7 +1574,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
 	"\x14RegistrationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aD\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1ai\n" +
+	"\x18GatewayIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
+	"\x05value\x18\x02 \x01(\v2!.holdfast.wire.GatewayIncarnationR\x05value:\x028\x01\x1aD\n" +
 	"\x16BucketRetentionMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbc\x01\n" +
@@ -1582,7 +1613,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe2\a\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\b\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1603,7 +1634,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
 	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\x12-\n" +
 	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\x12!\n" +
-	"\foperation_id\x18+ \x01(\x06R\voperationId\x12-\n" +
+	"\foperation_id\x18+ \x01(\x06R\voperationId\x12L\n" +
+	"\x10register_gateway\x18\x8c\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\x0fregisterGateway\x12D\n" +
+	"\fstop_gateway\x18\x8d\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\vstopGateway\x12-\n" +
 	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12D\n" +
 	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\"b\n" +
 	"\x0fRetentionChange\x12\x16\n" +
@@ -1654,7 +1687,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1677,8 +1710,11 @@ var file_wire_directory_proto_goTypes = []any{
 	nil,                            // 18: holdfast.wire.Directory.PeerReadmissionCountsEntry
 	nil,                            // 19: holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	nil,                            // 20: holdfast.wire.Directory.RegistrationIdsEntry
-	nil,                            // 21: holdfast.wire.Directory.BucketRetentionMsEntry
-	(*PeerSpec)(nil),               // 22: holdfast.wire.PeerSpec
+	nil,                            // 21: holdfast.wire.Directory.GatewayIncarnationsEntry
+	nil,                            // 22: holdfast.wire.Directory.BucketRetentionMsEntry
+	(*IncarnationChange)(nil),      // 23: holdfast.wire.IncarnationChange
+	(*PeerSpec)(nil),               // 24: holdfast.wire.PeerSpec
+	(*GatewayIncarnation)(nil),     // 25: holdfast.wire.GatewayIncarnation
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
@@ -1689,25 +1725,29 @@ var file_wire_directory_proto_depIdxs = []int32{
 	19, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
 	20, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
-	6,  // 8: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
-	21, // 9: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
-	7,  // 10: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 11: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 12: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	6,  // 13: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 14: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	12, // 15: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 16: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	11, // 17: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
-	16, // 18: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	15, // 19: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
-	22, // 20: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	14, // 21: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 8: holdfast.wire.Directory.gateway_incarnations:type_name -> holdfast.wire.Directory.GatewayIncarnationsEntry
+	6,  // 9: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
+	22, // 10: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	7,  // 11: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 12: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 13: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 14: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 15: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	12, // 16: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 17: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	23, // 18: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
+	23, // 19: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
+	11, // 20: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
+	16, // 21: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	15, // 22: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
+	24, // 23: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	14, // 24: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	25, // 25: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1715,6 +1755,7 @@ func file_wire_directory_proto_init() {
 	if File_wire_directory_proto != nil {
 		return
 	}
+	file_wire_incarnation_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_directory_proto_msgTypes[0].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[5].OneofWrappers = []any{}
@@ -1726,7 +1767,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

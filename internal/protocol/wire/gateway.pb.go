@@ -629,7 +629,13 @@ type GatewayIdentity struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	AdvertisedAddress string                 `protobuf:"bytes,1,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
 	// Random for each start of a gateway, and never zero.
-	InstanceId    uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	InstanceId uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// The gateway has the credentials and every shard's tombstones, so it can answer another's reads.
+	IsConfirmed      bool `protobuf:"varint,140,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	AllowsPublicRead bool `protobuf:"varint,141,opt,name=allows_public_read,json=allowsPublicRead,proto3" json:"allows_public_read,omitempty"`
+	ServesS3         bool `protobuf:"varint,142,opt,name=serves_s3,json=servesS3,proto3" json:"serves_s3,omitempty"`
+	// That of its confirmed directory.
+	EpochTimeMs   int64 `protobuf:"varint,143,opt,name=epoch_time_ms,json=epochTimeMs,proto3" json:"epoch_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +680,34 @@ func (x *GatewayIdentity) GetAdvertisedAddress() string {
 func (x *GatewayIdentity) GetInstanceId() uint64 {
 	if x != nil {
 		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *GatewayIdentity) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *GatewayIdentity) GetAllowsPublicRead() bool {
+	if x != nil {
+		return x.AllowsPublicRead
+	}
+	return false
+}
+
+func (x *GatewayIdentity) GetServesS3() bool {
+	if x != nil {
+		return x.ServesS3
+	}
+	return false
+}
+
+func (x *GatewayIdentity) GetEpochTimeMs() int64 {
+	if x != nil {
+		return x.EpochTimeMs
 	}
 	return 0
 }
@@ -970,11 +1004,15 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf7\x01\n" +
 	"\x0fGatewayIdentity\x12-\n" +
 	"\x12advertised_address\x18\x01 \x01(\tR\x11advertisedAddress\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
-	"instanceId\"*\n" +
+	"instanceId\x12\"\n" +
+	"\fis_confirmed\x18\x8c\x01 \x01(\bR\visConfirmed\x12-\n" +
+	"\x12allows_public_read\x18\x8d\x01 \x01(\bR\x10allowsPublicRead\x12\x1c\n" +
+	"\tserves_s3\x18\x8e\x01 \x01(\bR\bservesS3\x12#\n" +
+	"\repoch_time_ms\x18\x8f\x01 \x01(\x03R\vepochTimeMs\"*\n" +
 	"\x0fLastSeenRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"E\n" +
 	"\x10LastSeenResponse\x12\x12\n" +

@@ -15,19 +15,12 @@ var ShareConfirmation = link.Method[ShareConfirmationRequest, ShareConfirmationR
 var (
 	ReadPosition  = link.Method[PeerPosition, PeerPosition]{ID: 146, Name: "ReadPosition"}
 	StorePosition = link.Method[PeerPosition, Empty]{ID: 147, Name: "StorePosition"}
-	// ExchangeRevocations returns the record that the peer has after the request.
-	ExchangeRevocations = link.Method[ExchangeRevocationsRequest, SealedRevocations]{ID: 148, Name: "ExchangeRevocations"}
 )
-
-// MaxSealedRevocationsBytes bounds the record of ExchangeRevocations.
-const MaxSealedRevocationsBytes = 512 << 10
 
 // Methods that a gateway serves to operators' commands.
 var (
-	// GetStoredDirectory returns the gateway's directory even if it may be old. Its revocations and epoch time still hold.
+	// GetStoredDirectory returns the gateway's directory even if it may be old.
 	GetStoredDirectory = link.Method[Empty, Directory]{ID: 145, Name: "GetStoredDirectory"}
-	// FlushRevocations returns once the gateway has offered its revocations to every peer that is connected to it.
-	FlushRevocations = link.Method[Empty, Empty]{ID: 144, Name: "FlushRevocations"}
 )
 
 // AppendWitnessReport returns a copy of an encoded message that also has report.

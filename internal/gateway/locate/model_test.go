@@ -1,0 +1,191 @@
+package locate
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	modelEpoch    = 1
+	modelVolumeID = 7
+	modelLease    = 4 * time.Second
+)
+
+var errRefused = link.Errorf(link.CodeUnavailable, "connection refused")
+
+// catalogState is immutable.
+type catalogState struct {
+	liveGenerations map[crypt.FileID]uint64
+	deleteCount     uint64
+}
+
+// model is one shard with a leader, a replica that lags by any amount, and a holder that removes dead copies at any later time.
+type model struct {
+	leader, replica, holder *link.Mux
+
+	mutex               sync.Mutex
+	random              *rand.Rand
+	current, replicated catalogState
+	lastGeneration      uint64
+	// deletes is the shard's log, of which the first truncatedCount are no longer listed.
+	deletes        []*wire.LocatedFile
+	truncatedCount uint64
+	copies         []*wire.LocatedFile
+	leases         map[uint64]modelLeaseState
+}
+
+type modelLeaseState struct {
+	expiry      time.Time
+	deleteCount uint64
+}
+
+func newModel(seed uint64) *model {
+	m := &model{
+		leader: link.NewMux(), replica: link.NewMux(), holder: link.NewMux(), random: rand.New(rand.NewPCG(seed, 1)),
+		current: catalogState{liveGenerations: map[crypt.FileID]uint64{}}, leases: map[uint64]modelLeaseState{},
+	}
+	m.handleLookups(m.leader, &m.current)
+	m.handleLookups(m.replica, &m.replicated)
+	wire.WatchDeletes.Handle(m.leader, m.watchDeletes)
+	wire.ListDeadCopies.Handle(m.leader, m.listDeadCopies)
+	wire.Locate.Handle(m.holder, func(context.Context, *wire.LocateRequest) (*wire.LocateResponse, error) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return &wire.LocateResponse{Files: slices.Clone(m.copies)}, nil
+	})
+	return m
+}
+
+// delayMessage usually takes a few milliseconds, and sometimes almost half of locateCallTimeout.
+func (m *model) delayMessage(ctx context.Context) bool {
+	m.mutex.Lock()
+	delay := time.Duration(m.random.Int64N(int64(8 * time.Millisecond)))
+	if m.random.IntN(8) == 0 {
+		delay *= 60
+	}
+	m.mutex.Unlock()
+	return syncutil.Sleep(ctx, delay)
+}
+
+// connect delays requests and responses, and loses them while isCutOff returns true.
+func (m *model) connect(server link.Caller, isCutOff func() bool) link.Caller {
+	caller := link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if isCutOff() || !m.delayMessage(ctx) {
+			return link.Response{}, errRefused
+		}
+		response, err := server.Call(ctx, request)
+		if !m.delayMessage(ctx) || isCutOff() {
+			return link.Response{}, errRefused
+		}
+		return response, err
+	})
+	return &caller
+}
+
+func describeGeneration(id crypt.FileID, generation uint64) *wire.LocatedFile {
+	return &wire.LocatedFile{VolumeId: modelVolumeID, File: &wire.FileEntry{FileId: id[:], Generation: generation, SealedSize: crypt.ComputeSealedSize(1)}}
+}
+
+func (m *model) handleLookups(mux *link.Mux, state *catalogState) {
+	lookUp := func(id crypt.FileID) *wire.LookupResponse {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		generation := state.liveGenerations[id]
+		return &wire.LookupResponse{
+			Found: generation != 0, VolumeId: modelVolumeID, File: describeGeneration(id, generation).File, PeerIds: []uint64{1}, DeleteCount: state.deleteCount,
+		}
+	}
+	wire.Lookup.Handle(mux, func(_ context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+		return lookUp(crypt.FileID(request.FileId)), nil
+	})
+	wire.LookupBatch.Handle(mux, func(_ context.Context, request *wire.LookupBatchRequest) (*wire.LookupBatchResponse, error) {
+		response := &wire.LookupBatchResponse{}
+		fileCount, err := request.CountFiles()
+		for index := range fileCount {
+			found := lookUp(*request.GetFileID(index)).GetLocation()
+			response.AddLocation(&found)
+		}
+		return response, err
+	})
+}
+
+func (m *model) watchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+	m.update(func() {
+		m.leases[request.GatewayId] = modelLeaseState{m.leases[request.GatewayId].expiry, request.DeleteCount}
+	})
+	if !request.Immediate {
+		syncutil.Sleep(ctx, modelLease/8)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.leases[request.GatewayId] = modelLeaseState{time.Now().Add(modelLease), request.DeleteCount}
+	response := &wire.WatchDeletesResponse{Epoch: modelEpoch, DeleteCount: m.current.deleteCount, LeaseMs: modelLease.Milliseconds()}
+	if response.DropAll = request.Epoch != modelEpoch || request.DeleteCount < m.truncatedCount; !response.DropAll {
+		response.Files = slices.Clone(m.deletes[request.DeleteCount:])
+	}
+	return response, nil
+}
+
+// isDead requires m.mutex.
+func (m *model) isDead(stored *wire.LocatedFile) bool {
+	return m.current.liveGenerations[crypt.FileID(stored.File.FileId)] != stored.File.Generation
+}
+
+// listDeadCopies omits the recent deletes, on which the rule must not depend.
+func (m *model) listDeadCopies(context.Context, *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	page := &wire.ListDeadCopiesResponse{}
+	for _, stored := range m.copies {
+		if m.isDead(stored) {
+			page.Tombstones = append(page.Tombstones, &wire.Tombstone{FileId: stored.File.FileId, VolumeId: modelVolumeID, Generation: stored.File.Generation})
+		}
+	}
+	return page, nil
+}
+
+func (m *model) fetchChunk(ctx context.Context, chunks fetch.Range) error {
+	m.mutex.Lock()
+	hasCopy := slices.ContainsFunc(m.copies, func(stored *wire.LocatedFile) bool { return stored.File.Generation == chunks.File.Generation })
+	m.mutex.Unlock()
+	if !m.delayMessage(ctx) || !hasCopy {
+		return ErrUnavailable
+	}
+	return nil
+}
+
+func (m *model) update(change func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change()
+}
+
+// setLiveGeneration requires m.mutex.
+func (m *model) setLiveGeneration(id crypt.FileID, generation uint64) {
+	m.current = catalogState{maps.Clone(m.current.liveGenerations), uint64(len(m.deletes))}
+	m.current.liveGenerations[id] = generation
+}
+
+// waitForLeases returns once every current lease has ended or includes the deletes so far.
+func (m *model) waitForLeases(ctx context.Context) {
+	m.mutex.Lock()
+	leases, deleteCount := maps.Clone(m.leases), m.current.deleteCount
+	m.mutex.Unlock()
+	for len(leases) > 0 && syncutil.Sleep(ctx, 20*time.Millisecond) {
+		m.update(func() {
+			maps.DeleteFunc(leases, func(gatewayID uint64, earlier modelLeaseState) bool {
+				return time.Now().After(earlier.expiry) || m.leases[gatewayID].deleteCount >= deleteCount
+			})
+		})
+	}
+}

@@ -1,0 +1,279 @@
+package locate
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	maxQueuedSearches = 4096
+	maxLocateBatch    = 512
+	// locateCallsPerSecond limits a gateway's queries over all peers; minLocateInterval limits them for each peer.
+	locateCallsPerSecond = 20000
+	minLocateInterval    = 25 * time.Millisecond
+	maxLocateRounds      = 64
+	maxLocateCalls       = 512
+	locateCallTimeout    = time.Second
+	searchTimeout        = 5 * time.Second
+	// slowLocateCallTimeout applies to the search that follows one in which a peer did not answer. It is below searchTimeout.
+	slowLocateCallTimeout = 4500 * time.Millisecond
+	// While a check of claims is running, those that arrived since get their own after claimHedgeDelay.
+	claimHedgeDelay = 100 * time.Millisecond
+	// A slow fetch from the holders that a search found repeats the search every searchRefreshInterval.
+	searchRefreshInterval = 5 * time.Second
+	// searchTimeout ends the wait for claims. Their checks end when a fetch gives up, or after claimCheckTimeout.
+	claimCheckTimeout = time.Minute
+	// maxClaims bounds the peers that are heard about one file.
+	maxClaims = 128
+)
+
+// locator finds files by asking every online peer, for use when the catalog gives no current answer.
+type locator struct {
+	resolver    *Resolver
+	searches    chan *search
+	callTimeout time.Duration
+}
+
+// search receives the claims about one file. The round closes claims when every peer has answered or timed out.
+type search struct {
+	id     crypt.FileID
+	claims chan claim
+	// hasTimeout is set, before claims is closed, if a peer did not answer in time.
+	hasTimeout *atomic.Bool
+}
+
+// claim is a peer's unverified statement that it has a file.
+type claim struct {
+	peerID, volumeID, generation uint64
+	size                         int64
+}
+
+// startLocator returns a locator that runs until the Resolver closes.
+func startLocator(r *Resolver, callTimeout time.Duration) *locator {
+	l := &locator{resolver: r, searches: make(chan *search, maxQueuedSearches), callTimeout: callTimeout}
+	r.config.StartGoroutine(l.runRounds)
+	return l
+}
+
+// searchPeers returns a location whose size a chunk has authenticated, or nil. A silent peer delays a search that finds
+// the file by at most locateCallTimeout. Only a failed search waits longer, because that peer may be a slow holder.
+func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
+	var hasTimeout atomic.Bool
+	file := r.locator.locateFile(shard, key, &hasTimeout)
+	// With a lease, the failed fetch has already waited for the current holders.
+	if file != nil || !hasTimeout.Load() || key.mode == lookupPeers && shard.hasLease() {
+		return file
+	}
+	if file = r.slowLocator.locateFile(shard, lookupKey{key.id, lookupFast}, &hasTimeout); file != nil {
+		return file
+	}
+	// Later reads share this search, so it must find a holder that connected during the wait.
+	return r.locator.locateFile(shard, key, &hasTimeout)
+}
+
+// startSearch returns the claims of the next round, or nil if too many searches are queued.
+func (l *locator) startSearch(id crypt.FileID, hasTimeout *atomic.Bool) <-chan claim {
+	pending := &search{id: id, claims: make(chan claim, maxClaims), hasTimeout: hasTimeout}
+	select {
+	case l.searches <- pending:
+		return pending.claims
+	default:
+		return nil
+	}
+}
+
+// locateFile is one search of searchPeers. It sets hasTimeout if a peer did not answer in time.
+func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Bool) *Location {
+	ctx, cancel := context.WithTimeout(l.resolver.ctx, claimCheckTimeout)
+	defer cancel()
+	cacheVersion := shard.cacheVersion.Load()
+	arrivals := l.startSearch(key.id, hasTimeout)
+	if arrivals == nil {
+		return nil
+	}
+
+	var claims []claim
+	var verified *Location
+	// Checks run beside each other, so that no slow claimant holds up another's claim.
+	results, hedges := make(chan *Location, maxClaims), time.NewTicker(claimHedgeDelay)
+	defer hedges.Stop()
+	arrivalTimer := time.NewTimer(searchTimeout)
+	defer arrivalTimer.Stop()
+	checkedCount, runningCount, isHedgeDue := 0, 0, false
+	for ctx.Err() == nil && (verified == nil || arrivals != nil && (key.mode != lookupFast || len(arrivals) > 0)) {
+		// Take every claim that has arrived before checking any, so that one fetch can hedge across them.
+		if unchecked := claims[checkedCount:]; verified == nil && len(arrivals) == 0 && len(unchecked) > 0 && (runningCount == 0 || isHedgeDue) {
+			checkedCount, runningCount, isHedgeDue = len(claims), runningCount+1, false
+			hedges.Reset(claimHedgeDelay)
+			l.resolver.config.StartGoroutine(func() {
+				select {
+				case results <- l.verifyClaims(ctx, shard, key.id, unchecked):
+				case <-ctx.Done():
+				}
+			})
+		}
+		if arrivals == nil && runningCount == 0 {
+			break
+		}
+		select {
+		case next, ok := <-arrivals:
+			if !ok {
+				arrivals = nil
+			} else if len(claims) < maxClaims && !slices.Contains(claims, next) && !shard.tombstones.covers(key.id, next.volumeID, next.generation) {
+				claims = append(claims, next)
+			}
+		case result := <-results:
+			verified, runningCount = cmp.Or(verified, result), runningCount-1
+		case <-arrivalTimer.C:
+			// Later reads share this search, so it must find a holder that connects during a slow check.
+			if arrivals = nil; verified == nil && runningCount > 0 {
+				arrivals = l.startSearch(key.id, hasTimeout)
+				arrivalTimer.Reset(searchTimeout)
+			}
+		case <-hedges.C:
+			isHedgeDue = true
+		case <-ctx.Done():
+		}
+	}
+	if verified == nil {
+		return nil
+	}
+	file := buildClaimedLocation(shard, key.id, claims, claim{volumeID: verified.VolumeID, size: verified.Size})
+	file.cacheVersion, file.Source = cacheVersion, file
+	return file
+}
+
+// buildClaimedLocation lists the peers that agree with model about the file's volume and size.
+func buildClaimedLocation(shard *shard, id crypt.FileID, claims []claim, model claim) *Location {
+	file := &Location{File: fetch.File{ID: id, Size: model.size, VolumeID: model.volumeID}, shard: shard, createdAt: time.Now()}
+	for _, other := range claims {
+		if other.volumeID == model.volumeID && other.size == model.size {
+			file.Holders, file.Generation = append(file.Holders, other.peerID), max(file.Generation, other.generation)
+		}
+	}
+	file.RecordedCount = len(file.Holders)
+	return file
+}
+
+// verifyClaims reads the last chunk for each distinct claim. A chunk is bound to the file's size, so it opens only
+// under the true one.
+func (l *locator) verifyClaims(ctx context.Context, shard *shard, id crypt.FileID, claims []claim) *Location {
+	for index, model := range claims {
+		if slices.ContainsFunc(claims[:index], func(c claim) bool { return c.volumeID == model.volumeID && c.size == model.size }) {
+			continue
+		}
+		file := buildClaimedLocation(shard, id, claims, model)
+		last := crypt.CoverBytes(max(file.Size-1, 0), 1)
+		if l.resolver.config.Fetch(ctx, fetch.Range{
+			Terms: fetch.Terms{Deadline: time.Now().Add(locateCallTimeout), IsContinuation: true}, File: &file.File, Chunks: last,
+			Cipher: l.resolver.config.Key.NewFileCipher(id, file.Size), Sink: make(discardingSink, last.GetPlainLength(file.Size)),
+		}) == nil {
+			return file
+		}
+	}
+	return nil
+}
+
+// discardingSink is the buffer of a fetch of one chunk.
+type discardingSink []byte
+
+func (s discardingSink) GetBuffer(int64) []byte { return s }
+func (discardingSink) FinishChunk(int64)        {}
+
+// runRounds starts one round for each batch of searches. Rounds overlap, so that silent peers do not delay the next.
+func (l *locator) runRounds() {
+	r := l.resolver
+	var rounds errgroup.Group
+	rounds.SetLimit(maxLocateRounds)
+	defer rounds.Wait() //nolint:errcheck // Rounds return no error.
+	for {
+		batch := map[crypt.FileID][]*search{}
+		select {
+		case first := <-l.searches:
+			batch[first.id] = []*search{first}
+		case <-r.ctx.Done():
+			return
+		}
+		for len(batch) < maxLocateBatch && len(l.searches) > 0 {
+			next := <-l.searches
+			batch[next.id] = append(batch[next.id], next)
+		}
+		peerIDs := slices.Clone(r.config.Peers.ListOnlinePeers())
+		rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
+		rounds.Go(func() error {
+			l.runRound(batch, peerIDs)
+			return nil
+		})
+		// Longer rounds start less often, so that no more of them overlap.
+		interval := max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond)
+		syncutil.Sleep(r.ctx, time.Duration(float64(interval)*l.callTimeout.Seconds()/locateCallTimeout.Seconds()))
+	}
+}
+
+func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
+	l.resolver.config.Metrics.SearchRounds.Inc()
+	request := &wire.LocateRequest{}
+	for id := range batch {
+		request.FileIds = append(request.FileIds, id[:])
+	}
+	var calls errgroup.Group
+	var hasTimeout atomic.Bool
+	calls.SetLimit(maxLocateCalls)
+	for _, peerID := range peerIDs {
+		calls.Go(func() error {
+			if !l.askPeer(peerID, request, batch) {
+				hasTimeout.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // The calls return no error.
+	for _, searches := range batch {
+		for _, pending := range searches {
+			if hasTimeout.Load() {
+				pending.hasTimeout.Store(true)
+			}
+			close(pending.claims)
+		}
+	}
+}
+
+// askPeer reports whether the call ended before its timeout.
+func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[crypt.FileID][]*search) bool {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(l.resolver.ctx, l.callTimeout)
+	defer cancel()
+	answer, err := wire.Locate.Call(ctx, l.resolver.config.Peers.Route(peerID), request)
+	if err != nil {
+		// A relay or the peer may report the deadline just before ctx does.
+		return time.Since(startedAt) < l.callTimeout/2
+	}
+	isClaimed := map[crypt.FileID]bool{}
+	for _, located := range answer.Files {
+		id, idErr := crypt.ParseFileID(located.GetFile().GetFileId())
+		size, sizeErr := crypt.ComputePlainSize(located.GetFile().GetSealedSize())
+		// A peer has one claim for each file, which a deleted copy in another volume must not use up.
+		if idErr != nil || sizeErr != nil || isClaimed[id] || l.resolver.getShard(id).tombstones.covers(id, located.VolumeId, located.GetFile().GetGeneration()) {
+			continue
+		}
+		isClaimed[id] = true
+		for _, pending := range batch[id] {
+			select {
+			case pending.claims <- claim{peerID: peerID, volumeID: located.VolumeId, generation: located.GetFile().GetGeneration(), size: size}:
+			default:
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package locate
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// tombstone states that a file's generations up to generation are dead: in one volume or, for a bound, in all.
+type tombstone struct {
+	volumeID, generation uint64
+	isBound              bool
+}
+
+func (t tombstone) covers(volumeID, generation uint64) bool {
+	return generation <= t.generation && (t.isBound || t.volumeID == volumeID)
+}
+
+func (t tombstone) encode(id crypt.FileID) *wire.Tombstone {
+	message := &wire.Tombstone{FileId: id[:], VolumeId: t.volumeID, Generation: t.generation}
+	if t.isBound {
+		message.Epoch = wire.DeleteBoundFlag
+	}
+	return message
+}
+
+func decodeTombstone(message *wire.Tombstone) (crypt.FileID, tombstone, error) {
+	id, err := crypt.ParseFileID(message.GetFileId())
+	return id, tombstone{message.GetVolumeId(), message.GetGeneration(), message.GetEpoch()&wire.DeleteBoundFlag != 0}, err
+}
+
+type tombstoneEntry struct {
+	tombstone
+	// sequence is the table's additionCount at the entry's addition, and loadNumber its loadCount when it last arrived.
+	sequence, loadNumber uint64
+}
+
+// tombstoneTable has the dead generations of one shard that peers or stale replicas may still have.
+type tombstoneTable struct {
+	// retainedCount is the number of latest tombstones that stay although every holder has confirmed its removal. They cover a
+	// holder that returns with an old disk.
+	retainedCount uint64
+
+	mutex                    sync.RWMutex
+	entries                  map[crypt.FileID][]tombstoneEntry
+	additionCount, loadCount uint64
+}
+
+func newTombstoneTable(retainedCount uint64) *tombstoneTable {
+	return &tombstoneTable{retainedCount: retainedCount, entries: map[crypt.FileID][]tombstoneEntry{}}
+}
+
+// add reports whether the table lacked the tombstone.
+func (t *tombstoneTable) add(id crypt.FileID, added tombstone) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entries := t.entries[id]
+	index := slices.IndexFunc(entries, func(entry tombstoneEntry) bool {
+		return entry.volumeID == added.volumeID && entry.isBound == added.isBound
+	})
+	if index >= 0 {
+		if added.generation <= entries[index].generation {
+			entries[index].loadNumber = t.loadCount
+			return false
+		}
+		entries = slices.Delete(entries, index, index+1)
+	}
+	t.additionCount++
+	t.entries[id] = append(entries, tombstoneEntry{added, t.additionCount, t.loadCount})
+	return true
+}
+
+func (t *tombstoneTable) covers(id crypt.FileID, volumeID, generation uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.ContainsFunc(t.entries[id], func(entry tombstoneEntry) bool { return entry.covers(volumeID, generation) })
+}
+
+func (t *tombstoneTable) appendMessages(messages []*wire.Tombstone, id crypt.FileID) []*wire.Tombstone {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, entry := range t.entries[id] {
+		messages = append(messages, entry.encode(id))
+	}
+	return messages
+}
+
+// getCounts returns the number of additions so far, and the number of files with a tombstone.
+func (t *tombstoneTable) getCounts() (additionCount, fileCount uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.additionCount, uint64(len(t.entries))
+}
+
+// beginLoad precedes the first page of a load. Loads do not overlap.
+func (t *tombstoneTable) beginLoad() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.loadCount++
+}
+
+// finishLoad follows the last page. It evicts the tombstones that have not arrived since beginLoad, except the latest.
+func (t *tombstoneTable) finishLoad() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, entries := range t.entries {
+		if t.entries[id] = slices.DeleteFunc(entries, func(entry tombstoneEntry) bool {
+			return entry.loadNumber < t.loadCount && entry.sequence+t.retainedCount <= t.additionCount
+		}); len(t.entries[id]) == 0 {
+			delete(t.entries, id)
+		}
+	}
+}
