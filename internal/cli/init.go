@@ -24,6 +24,7 @@ type initFlags struct {
 	clusterFilePath      string
 	coordinatorAddresses []string
 	timeout              time.Duration
+	isTrial              bool
 	settings             *cliutil.SettingsFlags
 }
 
@@ -42,13 +43,14 @@ with copies of it, and bootstraps them. An interrupted init can be run again; a 
 	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "file for the cluster key and the coordinators' addresses")
 	flags.StringSliceVar(&f.coordinatorAddresses, "coordinators", nil, "advertised host:port of each coordinator; required for a new cluster file")
 	flags.DurationVar(&f.timeout, "timeout", 30*time.Minute, "how long to wait for the coordinators")
+	flags.BoolVar(&f.isTrial, "trial", false, "create a trial cluster, whose nodes may all share one computer, for files that need not be safe (or "+trialVariable+"=1)")
 	f.settings = cliutil.AddSettingsFlags(flags, wire.NewDefaultSettings())
 	cliutil.RequireFlags(command, "cluster-file")
 	return command
 }
 
 func (f *initFlags) runInit(command *cobra.Command) error {
-	clusterFile, settings, err := f.prepareClusterFile()
+	clusterFile, settings, err := f.prepareClusterFile(command)
 	if err != nil {
 		return err
 	}
@@ -83,7 +85,7 @@ func (f *initFlags) runInit(command *cobra.Command) error {
 }
 
 // prepareClusterFile loads the cluster file, or creates it once the flags are known to be valid.
-func (f *initFlags) prepareClusterFile() (*identity.ClusterFile, *wire.Settings, error) {
+func (f *initFlags) prepareClusterFile(command *cobra.Command) (*identity.ClusterFile, *wire.Settings, error) {
 	clusterFile, err := identity.LoadClusterFile(f.clusterFilePath)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
@@ -107,6 +109,11 @@ func (f *initFlags) prepareClusterFile() (*identity.ClusterFile, *wire.Settings,
 	settings.ReplicaCount = wire.ChooseReplicaCount(len(clusterFile.CoordinatorAddresses))
 	if err := cmp.Or(cliutil.ApplyRetentionVariable(settings), f.settings.Apply(settings)); err != nil {
 		return nil, nil, err
+	}
+	if settings.IsTrial = &f.isTrial; !command.Flags().Changed("trial") {
+		if err := applyTrialVariable(settings); err != nil {
+			return nil, nil, err
+		}
 	}
 	if _, err := wire.NewDirectory(clusterFile.CoordinatorAddresses, settings, &wire.Credential{}); err != nil {
 		return nil, nil, cliutil.WithExitCode(cliutil.ExitUsage, err)

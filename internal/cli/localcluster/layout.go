@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -100,6 +102,10 @@ func resolveLayout(options *Options) (*layout, error) {
 		CoordinatorCount: cmp.Or(options.CoordinatorCount, defaults.CoordinatorCount),
 		AccessKey:        defaults.AccessKey,
 		Settings:         cmp.Or(options.Settings, defaults.Settings),
+	}
+	if result.Settings.IsTrial == nil {
+		result.Settings = proto.CloneOf(result.Settings)
+		result.Settings.IsTrial = new(true)
 	}
 	for _, peer := range options.Peers {
 		result.Peers = append(result.Peers, peer.Spec)

@@ -71,9 +71,10 @@ type PeerOptions struct {
 	Stopped bool
 }
 
-// NewDefaultSettings returns the settings of a local cluster: the production defaults with faster heartbeats.
+// NewDefaultSettings returns the settings of a local cluster: a trial with the production defaults and faster heartbeats.
 func NewDefaultSettings(coordinatorCount int) *wire.Settings {
 	settings := wire.NewDefaultSettings()
+	settings.IsTrial = new(true)
 	settings.ReplicaCount = wire.ChooseReplicaCount(coordinatorCount)
 	settings.HeartbeatIntervalMs = defaultHeartbeatInterval.Milliseconds()
 	return settings

@@ -14,11 +14,7 @@ const credentialName = "local"
 
 // adaptToRevocations lets a reopened cluster start after the operator revoked its credential or some of its peers.
 // It undoes no revocation.
-func (c *Cluster) adaptToRevocations(ctx context.Context) error {
-	directory, err := c.updateDirectory(ctx, "the root group has a leader", &wire.UpdateDirectoryRequest{})
-	if err != nil {
-		return err
-	}
+func (c *Cluster) adaptToRevocations(ctx context.Context, directory *wire.Directory) error {
 	c.options.Peers = slices.Clone(c.options.Peers)
 	for index, peer := range c.options.Peers {
 		if name := peer.Spec.GetName(); c.isPeerRevoked(directory, name) {
@@ -35,7 +31,7 @@ func (c *Cluster) adaptToRevocations(ctx context.Context) error {
 		return err
 	}
 	credential := &wire.Credential{AccessKey: c.layout.AccessKey, Name: credentialName}
-	_, err = c.updateDirectory(ctx, "the new credential is stored", &wire.UpdateDirectoryRequest{AddCredential: credential})
+	_, err := c.updateDirectory(ctx, "the new credential is stored", &wire.UpdateDirectoryRequest{AddCredential: credential})
 	return err
 }
 

@@ -28,10 +28,20 @@ const (
 func (c *Cluster) startNodes(ctx context.Context) error {
 	logger := c.options.Logger
 	logger.Info("starting servers", "coordinators", c.layout.CoordinatorCount, "gateways", c.layout.GatewayCount, "base_port", c.layout.BasePort)
+	isReopened := c.clusterFile.Initialized
 	if err := c.startCoordinators(ctx); err != nil {
 		return err
 	}
-	if err := c.startGateways(ctx); err != nil {
+	// A reopened catalog needs the gateways' log stores before it has a leader.
+	if err := c.startRole(ctx, RoleGateway); err != nil {
+		return err
+	}
+	if isReopened {
+		if err := c.adaptToDirectory(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.waitForGateways(ctx); err != nil {
 		return err
 	}
 	if c.options.BeforePeers != nil {
@@ -61,8 +71,7 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 		return err
 	}
 	addresses := c.layout.listCoordinatorAddresses()
-	isReopened := c.clusterFile.Initialized
-	if !isReopened {
+	if !c.clusterFile.Initialized {
 		credential := &wire.Credential{AccessKey: c.layout.AccessKey, Name: credentialName}
 		err := c.waitUntil(ctx, "the coordinators are bootstrapped", func(ctx context.Context) error {
 			return clusterclient.Bootstrap(ctx, c.pool, addresses, c.layout.Settings, credential)
@@ -76,16 +85,22 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 		}
 	}
 	c.client = clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: addresses, Logger: c.options.Logger})
-	if isReopened {
-		return c.adaptToRevocations(ctx)
-	}
 	return nil
 }
 
-func (c *Cluster) startGateways(ctx context.Context) error {
-	if err := c.startRole(ctx, RoleGateway); err != nil {
+// adaptToDirectory prepares a reopened cluster. One that an earlier release created becomes a trial.
+func (c *Cluster) adaptToDirectory(ctx context.Context) error {
+	directory, err := c.updateDirectory(ctx, "the root group has a leader", &wire.UpdateDirectoryRequest{})
+	if err == nil && directory.Settings.IsTrial == nil {
+		_, err = c.updateDirectory(ctx, "the cluster is marked as a trial", &wire.UpdateDirectoryRequest{SetTrial: c.layout.Settings.IsTrial})
+	}
+	if err != nil {
 		return err
 	}
+	return c.adaptToRevocations(ctx, directory)
+}
+
+func (c *Cluster) waitForGateways(ctx context.Context) error {
 	err := c.waitUntil(ctx, "the gateways are registered", func(context.Context) error {
 		registered := c.client.GetDirectory().GetGatewayAddresses()
 		for _, address := range c.layout.listGatewayAddresses() {

@@ -53,6 +53,9 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 			}
 		}
 	}
+	if request.SetTrial != nil {
+		next.Settings.IsTrial = request.SetTrial
+	}
 	if request.SetRetention != nil {
 		if err := next.ApplyRetentionChange(request.SetRetention); err != nil {
 			return reject(link.CodeInvalid, "%v", err)

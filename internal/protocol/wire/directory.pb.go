@@ -87,6 +87,9 @@ type Settings struct {
 	MaxVolumeBytes      int64 `protobuf:"varint,8,opt,name=max_volume_bytes,json=maxVolumeBytes,proto3" json:"max_volume_bytes,omitempty"`
 	// The placement and repair policy; empty means "holdfast".
 	Policy string `protobuf:"bytes,9,opt,name=policy,proto3" json:"policy,omitempty"`
+	// A trial cluster may count declared churn groups, and ignores that its voters and log stores share a host.
+	// It is absent, and so false, in a cluster that an earlier release created.
+	IsTrial *bool `protobuf:"varint,110,opt,name=is_trial,json=isTrial,proto3,oneof" json:"is_trial,omitempty"`
 	// How long a deleted or overwritten object is kept, in real time. Absent means 30 days.
 	RetentionMs   *int64 `protobuf:"varint,150,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -184,6 +187,13 @@ func (x *Settings) GetPolicy() string {
 		return x.Policy
 	}
 	return ""
+}
+
+func (x *Settings) GetIsTrial() bool {
+	if x != nil && x.IsTrial != nil {
+		return *x.IsTrial
+	}
+	return false
 }
 
 func (x *Settings) GetRetentionMs() int64 {
@@ -894,6 +904,8 @@ type UpdateDirectoryRequest struct {
 	// When not zero, the request succeeds without effect if one with this ID has changed the directory, whatever
 	// expected_version is. It needs catalog version 3.
 	OperationId uint64 `protobuf:"fixed64,43,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// The new Settings.is_trial.
+	SetTrial *bool `protobuf:"varint,110,opt,name=set_trial,json=setTrial,proto3,oneof" json:"set_trial,omitempty"`
 	// Adds the gateway if the directory lacks it.
 	RegisterGateway *IncarnationChange `protobuf:"bytes,140,opt,name=register_gateway,json=registerGateway,proto3" json:"register_gateway,omitempty"`
 	// Has no effect unless the address has this incarnation.
@@ -1059,6 +1071,13 @@ func (x *UpdateDirectoryRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetSetTrial() bool {
+	if x != nil && x.SetTrial != nil {
+		return *x.SetTrial
+	}
+	return false
 }
 
 func (x *UpdateDirectoryRequest) GetRegisterGateway() *IncarnationChange {
@@ -1524,7 +1543,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\x1a\x0fwire/peer.proto\"\xf6\x02\n" +
+	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\x1a\x0fwire/peer.proto\"\xa3\x03\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
@@ -1535,8 +1554,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x14departure_timeout_ms\x18\x06 \x01(\x03R\x12departureTimeoutMs\x122\n" +
 	"\x15heartbeat_interval_ms\x18\a \x01(\x03R\x13heartbeatIntervalMs\x12(\n" +
 	"\x10max_volume_bytes\x18\b \x01(\x03R\x0emaxVolumeBytes\x12\x16\n" +
-	"\x06policy\x18\t \x01(\tR\x06policy\x12'\n" +
-	"\fretention_ms\x18\x96\x01 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
+	"\x06policy\x18\t \x01(\tR\x06policy\x12\x1e\n" +
+	"\bis_trial\x18n \x01(\bH\x00R\aisTrial\x88\x01\x01\x12'\n" +
+	"\fretention_ms\x18\x96\x01 \x01(\x03H\x01R\vretentionMs\x88\x01\x01B\v\n" +
+	"\t_is_trialB\x0f\n" +
 	"\r_retention_ms\"S\n" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
@@ -1613,7 +1634,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\b\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa6\t\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1634,11 +1655,14 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10raise_redundancy\x18\x14 \x01(\v2\x19.holdfast.wire.RedundancyR\x0fraiseRedundancy\x12A\n" +
 	"\x0fmerge_directory\x18) \x01(\v2\x18.holdfast.wire.DirectoryR\x0emergeDirectory\x12-\n" +
 	"\x13raise_epoch_time_ms\x18* \x01(\x03R\x10raiseEpochTimeMs\x12!\n" +
-	"\foperation_id\x18+ \x01(\x06R\voperationId\x12L\n" +
+	"\foperation_id\x18+ \x01(\x06R\voperationId\x12 \n" +
+	"\tset_trial\x18n \x01(\bH\x00R\bsetTrial\x88\x01\x01\x12L\n" +
 	"\x10register_gateway\x18\x8c\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\x0fregisterGateway\x12D\n" +
 	"\fstop_gateway\x18\x8d\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\vstopGateway\x12-\n" +
 	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12D\n" +
-	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\"b\n" +
+	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetentionB\f\n" +
+	"\n" +
+	"_set_trial\"b\n" +
 	"\x0fRetentionChange\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12&\n" +
 	"\fretention_ms\x18\x02 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
@@ -1759,6 +1783,7 @@ func file_wire_directory_proto_init() {
 	file_wire_peer_proto_init()
 	file_wire_directory_proto_msgTypes[0].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[5].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[9].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[10].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
