@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ Exit code 8 means that something was left unrecorded; its copies are kept.`,
 }
 
 func formatRecoveredFile(file operator.RecoveredFile) string {
-	return fmt.Sprintf("%s %d %s\n", file.SHA256, file.Size, file.FileID)
+	return fmt.Sprintf("%s %d %s\n", cmp.Or(file.SHA256, "-"), file.Size, file.FileID)
 }
 
 // recoverWithList appends the recovered files to listPath, unless that is empty.

@@ -35,7 +35,6 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.GetRecoveryStatus, (*shardleader.Leader).GetRecoveryStatus)
 	handleOnLeader(c, mux, wire.FinishRecovery, (*shardleader.Leader).FinishRecovery)
 	handleOnLeader(c, mux, wire.ListRecoveredFiles, (*shardleader.Leader).ListRecoveredFiles)
-	handleOnLeader(c, mux, wire.IgnoreExpiredPeers, (*shardleader.Leader).IgnoreExpiredPeers)
 	handleOnLeader(c, mux, wire.PinFiles, (*shardleader.Leader).PinFiles)
 }
 

@@ -152,7 +152,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	}
 	file := t.readFile(command.FileId)
 	var replaced *catalogpb.FileRecord
-	if pending := GetPendingReplacement(file, t.getVolume); pending != nil && pending.VolumeId == command.VolumeId {
+	if pending := getPendingReplacement(file, t.getVolume); pending != nil && pending.VolumeId == command.VolumeId {
 		file, replaced = pending, file
 	}
 	if !HasGeneration(file) || file.VolumeId != command.VolumeId || file.Generation != command.Generation {

@@ -12,15 +12,15 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// NeedsAcknowledgement reports whether a lost history may have deleted a committed file's generation. That
+// needsAcknowledgement reports whether a lost history may have deleted a committed file's generation. That
 // includes one that the current term issued in an earlier term's volume, because a purge of the volume covers every generation.
-func NeedsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord) bool {
+func needsAcknowledgement(meta *catalogpb.ShardMeta, file *catalogpb.FileRecord) bool {
 	return meta.CatalogVersion == wire.CatalogVersion3 && !IsOfCurrentTerm(meta, file.VolumeId) && meta.GenerationBase != 0
 }
 
 // markAcknowledged precedes every answer that reports a committed file as stored. The caller writes file.
 func (t *shardTransaction) markAcknowledged(file *catalogpb.FileRecord) {
-	if NeedsAcknowledgement(t.meta, file) {
+	if needsAcknowledgement(t.meta, file) {
 		file.Acknowledgement = t.meta.GenerationBase
 	}
 }

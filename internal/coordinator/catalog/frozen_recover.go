@@ -24,28 +24,24 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	if len(command.MarkedCopies) > 0 && t.hasCatalogVersion3() {
 		return t.protectMarkedCopies(command)
 	}
-	volume, outcome := t.editVolume(command.VolumeId), &wire.RecoverVolumeResponse{}
+	volume := t.editVolume(command.VolumeId)
 	t.skipEarlierNumbers(volume)
 	unknown, live := volume.Unknown, volume.Live
 	holders := slices.Concat(command.Copies, t.listUnconfirmedHolders(command))
 	t.adoptMarks(volume, command)
 	for _, entry := range command.RemovedFiles {
-		if t.deleteInheritedFile(volume, entry, command) {
-			outcome.DeletedCount++
-		} else if file := t.readCoveredFile(volume, entry); file != nil {
-			t.keepFile(entry.FileId, file, outcome)
-		}
+		t.deleteInheritedFile(volume, entry, command)
 		if !t.hasUnconfirmedMarkAfterDelete(command, entry) {
 			t.killRestoredUpload(volume, entry)
 			t.recordGeneration(volume, entry, t.getListedAcknowledgement(command, entry.Generation))
 		}
 	}
 	if t.hasCatalogVersion3() {
-		t.applyUnauthenticatedTombstones(volume, command, outcome)
+		t.applyUnauthenticatedTombstones(volume, command)
 	}
 	for _, entry := range command.Files {
 		if volume.Unknown.Contains(entry.Generation) {
-			t.recoverFile(volume, entry, command, outcome)
+			t.recoverFile(volume, entry, command)
 		}
 	}
 	for _, entry := range command.UnconfirmedFiles {
@@ -53,10 +49,9 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 		case !volume.Unknown.Contains(entry.Generation):
 		case HasGeneration(t.readFile(entry.FileId)) && !command.IsDisputed:
 			// The catalog has the content, so the copy is a duplicate and brings no deleted file back.
-			t.recoverFile(volume, entry, command, outcome)
+			t.recoverFile(volume, entry, command)
 		case t.isWithinDeleteBound(entry) && !command.IsDisputed:
 			// The generation stays unknown, because one peer's claim must not kill another file's.
-			outcome.DeletedUnconfirmedFiles = append(outcome.DeletedUnconfirmedFiles, entry)
 		default:
 			t.recordUnconfirmedCopy(command, entry)
 		}
@@ -71,15 +66,7 @@ func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Res
 	for _, copies := range holders {
 		t.applyCopyUpdate(volume, &catalogpb.CopyUpdate{PeerId: copies.PeerId, Listed: []byte(decided.Intersect(seqset.Set(copies.Generations)))})
 	}
-	if len(command.RemovedFiles) > 0 || outcome.RecoveredCount+outcome.MergedCount+outcome.DeletedCount > 0 {
-		t.shard.nextRecoveryCount++
-	}
-	return Result{Recovery: outcome}
-}
-
-// keepFile reports a file that stays although it has tombstones.
-func (t *shardTransaction) keepFile(fileID []byte, file *catalogpb.FileRecord, outcome *wire.RecoverVolumeResponse) {
-	outcome.KeptFiles = append(outcome.KeptFiles, &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize})
+	return Result{}
 }
 
 // recordGeneration adds an unknown generation to the manifest. Unless the caller makes it live, it is dead, and its delete
@@ -98,7 +85,7 @@ func (t *shardTransaction) recordGeneration(volume *Volume, entry *wire.FileEntr
 	}
 }
 
-func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, command *wire.RecoverVolumeRequest, outcome *wire.RecoverVolumeResponse) {
+func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, command *wire.RecoverVolumeRequest) {
 	file := t.readFile(entry.FileId)
 	isSameVolume, acknowledgement := file.VolumeId == volume.ID, t.getKnownAcknowledgement(command, entry)
 	switch {
@@ -112,25 +99,19 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		return
 	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
-		outcome.DeletedCount++
 	case t.mergeDuplicate(volume, entry, file, command):
-		outcome.MergedCount++
 		return
 	case HasGeneration(file):
 		// If the upload is aborted, or a tombstone deletes the recorded generation, these copies are the file's only ones.
 		if t.hasCatalogVersion3() {
 			t.recordUnconfirmedCopy(command, entry)
 		}
-		outcome.DuplicateCount++
-		outcome.DuplicateGenerations = append(outcome.DuplicateGenerations, entry.Generation)
 		return
 	}
 	t.transferRecoveredSlots(volume, entry.Generation, file, command)
 	file = &catalogpb.FileRecord{Acknowledgement: acknowledgement}
 	t.commitFoundFile(volume, entry, file)
 	t.recordRecoveredHash(entry, command.Sha256[entry.Generation])
-	outcome.RecoveredCount++
-	outcome.RecoveredGenerations = append(outcome.RecoveredGenerations, entry.Generation)
 }
 
 // commitFoundFile makes an unknown generation the live one of file.
@@ -282,4 +263,23 @@ func (t *shardTransaction) mayBeReplacedByRecovery(command *catalogpb.RemoveRefe
 	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.FileId)
 	t.fail(err)
 	return !isDeleted
+}
+
+// isDeletedByClient reports whether a client deleted a file after an unknown generation of it was issued.
+func (t *shardTransaction) isDeletedByClient(entry *wire.FileEntry) bool {
+	if t.meta.History == nil {
+		return t.readFile(entry.FileId).DeletedEpoch == t.meta.Epoch
+	}
+	record := &catalogpb.HashDeleteRecord{}
+	if !t.read(makeIDKey(prefixHashDelete, entry.FileId), record) {
+		return false
+	}
+	return !hasBound(record) || entry.Generation <= record.GenerationBase
+}
+
+// isWithinDeleteBound is isDeletedByClient without the records of earlier releases, which do not order later uploads.
+func (t *shardTransaction) isWithinDeleteBound(entry *wire.FileEntry) bool {
+	bound, err := ReadDeleteBound(t.batch, entry.FileId)
+	t.fail(err)
+	return bound != nil && entry.Generation <= bound.Generation
 }

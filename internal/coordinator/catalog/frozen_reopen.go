@@ -16,9 +16,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// MayPrecedeLostAcknowledgement reports whether a lost history may have acknowledged a file after its dead generation
+// mayPrecedeLostAcknowledgement reports whether a lost history may have acknowledged a file after its dead generation
 // was deleted. entry is from the manifest, or has no acknowledgement.
-func MayPrecedeLostAcknowledgement(meta *catalogpb.ShardMeta, volumeID uint64, entry *wire.FileEntry) bool {
+func mayPrecedeLostAcknowledgement(meta *catalogpb.ShardMeta, volumeID uint64, entry *wire.FileEntry) bool {
 	rollbackTimeMs := meta.History.GetRollbackTimeMs()
 	return meta.CatalogVersion >= wire.CatalogVersion3 && rollbackTimeMs != 0 && isRecoverable(meta, volumeID) &&
 		entry.Acknowledgement < computeGenerationBase(time.UnixMilli(rollbackTimeMs))
@@ -32,22 +32,17 @@ func (t *shardTransaction) getFinalAcknowledgement() uint64 {
 	return t.meta.GenerationBase
 }
 
-// protectMarkedCopies returns the copies that must not be removed, and reopens those that are dead.
+// protectMarkedCopies reopens the dead generations that were acknowledged after their delete.
 func (t *shardTransaction) protectMarkedCopies(command *wire.RecoverVolumeRequest) Result {
-	outcome := &wire.RecoverVolumeResponse{}
 	for _, marked := range command.MarkedCopies {
 		volume := t.getVolume(command.VolumeId)
 		isDead := volume == nil && t.shard.nextPurgedVolumes.Contains(truncateVolumeID(command.VolumeId)) ||
 			volume != nil && volume.ListDead().Contains(marked.Generation)
-		if isDead {
-			if !t.isAcknowledgedAfterDelete(command.VolumeId, marked) {
-				continue
-			}
+		if isDead && t.isAcknowledgedAfterDelete(command.VolumeId, marked) {
 			t.reopenGeneration(command.VolumeId, marked.Generation)
 		}
-		outcome.KeptFiles = append(outcome.KeptFiles, marked)
 	}
-	return Result{Recovery: outcome}
+	return Result{}
 }
 
 func (t *shardTransaction) isAcknowledgedAfterDelete(volumeID uint64, marked *wire.FileEntry) bool {
@@ -56,7 +51,7 @@ func (t *shardTransaction) isAcknowledgedAfterDelete(volumeID uint64, marked *wi
 		t.fail(err)
 	}
 	return marked.Generation <= t.meta.GenerationBase && deleted.Acknowledgement < marked.Acknowledgement &&
-		MayPrecedeLostAcknowledgement(t.meta, volumeID, deleted) && !t.isDeletedByClient(marked)
+		mayPrecedeLostAcknowledgement(t.meta, volumeID, deleted) && !t.isDeletedByClient(marked)
 }
 
 // reopenGeneration makes a dead generation unknown, and cancels the orders to remove it.
@@ -78,7 +73,7 @@ func (t *shardTransaction) reopenGeneration(volumeID, generation uint64) {
 
 // applyUnauthenticatedTombstones reports the covered files as kept, except those of which no copy is known. Their records
 // are deleted, but their generations become unknown, so that a later recovery records any copy that returns.
-func (t *shardTransaction) applyUnauthenticatedTombstones(volume *Volume, command *wire.RecoverVolumeRequest, outcome *wire.RecoverVolumeResponse) {
+func (t *shardTransaction) applyUnauthenticatedTombstones(volume *Volume, command *wire.RecoverVolumeRequest) {
 	for _, tombstone := range command.UnauthenticatedTombstones {
 		file := t.readCoveredFile(volume, tombstone)
 		if file == nil {
@@ -89,9 +84,6 @@ func (t *shardTransaction) applyUnauthenticatedTombstones(volume *Volume, comman
 		})
 		if !mayHaveCopy && t.deleteInheritedFile(volume, tombstone, command) {
 			t.reopenGeneration(volume.ID, file.Generation)
-			outcome.DeletedCount++
-		} else {
-			t.keepFile(tombstone.FileId, file, outcome)
 		}
 	}
 }

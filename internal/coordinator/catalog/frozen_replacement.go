@@ -11,8 +11,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
-// GetPendingReplacement returns the record of a file's replacement while that is being uploaded, or else nil.
-func GetPendingReplacement(file *catalogpb.FileRecord, getVolume func(uint64) *Volume) *catalogpb.FileRecord {
+// getPendingReplacement returns the record of a file's replacement while that is being uploaded, or else nil.
+func getPendingReplacement(file *catalogpb.FileRecord, getVolume func(uint64) *Volume) *catalogpb.FileRecord {
 	replacement := file.Replacement
 	if replacement == nil {
 		return nil
@@ -30,7 +30,7 @@ func (t *shardTransaction) beginReplacement(command *catalogpb.BeginUpload, file
 	if t.hasCatalogVersion4() {
 		return Result{File: file}
 	}
-	if pending := GetPendingReplacement(file, t.getVolume); pending != nil {
+	if pending := getPendingReplacement(file, t.getVolume); pending != nil {
 		return Result{File: pending}
 	}
 	if refused := command.Refused; file.State != catalogpb.FileRecord_STATE_COMMITTED || refused.GetVolumeId() != file.VolumeId ||
@@ -69,7 +69,7 @@ func (t *shardTransaction) moveReferences(fileID []byte, file, replacement *cata
 
 // abortReplacement ends the pending replacement of a file that is being deleted.
 func (t *shardTransaction) abortReplacement(fileID []byte, file *catalogpb.FileRecord) {
-	if pending := GetPendingReplacement(file, t.getVolume); pending != nil {
+	if pending := getPendingReplacement(file, t.getVolume); pending != nil {
 		t.editVolume(pending.VolumeId).killGeneration(pending.Generation)
 		t.logDelete(fileID, pending)
 	}

@@ -17,12 +17,13 @@ import (
 // No command of version 4 is subject to them.
 const (
 	prefixTermEnd    = 't' // term ID -> the change count at which the term ended
+	prefixSeenPeer   = 'W' // peer ID -> empty; the peers that a recovery awaits even if the roster lacks them
 	prefixUnrecorded = 'q' // file ID -> wire.RecoverVolumeRequest; the verified files that recovery found on too few peers
 )
 
-// IsPositionLost reports whether a gateway has seen a state that neither precedes meta nor belongs to a recorded
+// isPositionLost reports whether a gateway has seen a state that neither precedes meta nor belongs to a recorded
 // rollback. meta must be current, and reader at least as new.
-func IsPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *wire.HistoryPosition) (bool, error) {
+func isPositionLost(reader pebble.Reader, meta *catalogpb.ShardMeta, position *wire.HistoryPosition) (bool, error) {
 	if hasHigherBase(position, meta) {
 		return true, nil
 	}
@@ -54,7 +55,7 @@ func precedesRestore(position *wire.HistoryPosition, meta *catalogpb.ShardMeta) 
 // applyDetectedRollback treats the volumes of earlier terms as a restore does. lostPosition may be nil.
 func (t *shardTransaction) applyDetectedRollback(lostPosition *wire.HistoryPosition, now time.Time) (isRecorded bool) {
 	if lostPosition != nil {
-		isLost, err := IsPositionLost(t.batch, t.meta, lostPosition)
+		isLost, err := isPositionLost(t.batch, t.meta, lostPosition)
 		if t.fail(err); !isLost {
 			return false
 		}
@@ -90,10 +91,10 @@ func (t *shardTransaction) adoptNumberBases(position *wire.HistoryPosition) {
 	t.meta.PlacementBase = max(t.meta.PlacementBase, position.PlacementBase)
 }
 
-// MayReusePlacements reports whether position precedes a recorded rollback, and meta's placement base is less than
+// mayReusePlacements reports whether position precedes a recorded rollback, and meta's placement base is less than
 // minPlacementGap above its base. Each rollback puts the base ahead of the clock, so that is possible if the lost history
 // had rollbacks of its own. It is false for every position of meta's own history.
-func MayReusePlacements(meta *catalogpb.ShardMeta, position *wire.HistoryPosition) bool {
+func mayReusePlacements(meta *catalogpb.ShardMeta, position *wire.HistoryPosition) bool {
 	base := position.GetPlacementBase()
 	if base == 0 || base > math.MaxUint32-2*minPlacementGap {
 		return false
@@ -105,7 +106,7 @@ func MayReusePlacements(meta *catalogpb.ShardMeta, position *wire.HistoryPositio
 // skipLostPlacements renumbers the holders of earlier terms' volumes above the placements of a lost history, because a
 // peer ignores an order below the placement of its copy. Evictions and drops stay on record, since their orders may be in transit.
 func (t *shardTransaction) skipLostPlacements(position *wire.HistoryPosition) {
-	if !MayReusePlacements(t.meta, position) {
+	if !mayReusePlacements(t.meta, position) {
 		return
 	}
 	t.meta.PlacementBase = position.PlacementBase + minPlacementGap
@@ -139,4 +140,14 @@ func (t *shardTransaction) beginRollback(now time.Time) {
 	t.advanceNumberBases(now)
 	t.meta.GenerationBase += generationsPerSecond
 	t.meta.PlacementBase += minPlacementGap
+}
+
+// closePublicBuckets ends anonymous reads, because the lost history may have ended them.
+func (t *shardTransaction) closePublicBuckets() {
+	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
+		if record.ClosePublicRead() {
+			t.write(key, record)
+		}
+		return nil
+	}))
 }

@@ -12,19 +12,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// CountUnconfirmedCopies returns, by peer ID, the number of copies for which HasUnconfirmedCopy is true.
-func CountUnconfirmedCopies(reader pebble.Reader) (map[uint64]int64, error) {
-	counts := map[uint64]int64{}
-	return counts, scanRecords(reader, prefixUnrecorded, func(_ []byte, stored *wire.RecoverVolumeRequest) error {
-		for _, record := range splitGenerations(stored) {
-			for _, copies := range record.Copies {
-				counts[copies.PeerId]++
-			}
-		}
-		return nil
-	})
-}
-
 // splitGenerations returns one record for each generation in an unconfirmed file's stored record, which it modifies.
 func splitGenerations(stored *wire.RecoverVolumeRequest) []*wire.RecoverVolumeRequest {
 	records := append([]*wire.RecoverVolumeRequest{stored}, stored.OtherGenerations...)
@@ -148,7 +135,7 @@ func (t *shardTransaction) forgetCoveredFiles(command *wire.RecoverVolumeRequest
 			t.forgetCoveredCopies(command.VolumeId, entry, command.Marks[entry.Generation].GetDeleted())
 		}
 	}
-	return Result{Recovery: &wire.RecoverVolumeResponse{}}
+	return Result{}
 }
 
 // listUnconfirmedHolders returns the copies of command.Files that earlier runs of recover have verified.
@@ -164,12 +151,6 @@ func (t *shardTransaction) listUnconfirmedHolders(command *wire.RecoverVolumeReq
 		}
 	}
 	return holders
-}
-
-// HasUnconfirmedCopy reports whether recovery verified a copy of a file, and lacked the witnesses to record it.
-// That outlasts the recovery, because the other holders may be expired, or missing from the rolled-back roster.
-func HasUnconfirmedCopy(reader pebble.Reader, fileID []byte) (bool, error) {
-	return readRecord(reader, makeIDKey(prefixUnrecorded, fileID), &wire.Empty{})
 }
 
 func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) {
@@ -217,13 +198,23 @@ func (t *shardTransaction) forgetUnconfirmedCopy(fileID []byte) {
 }
 
 func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeRequest) Result {
-	outcome := &wire.RecoverVolumeResponse{}
 	for _, entry := range command.UnconfirmedFiles {
-		if t.isWithinDeleteBound(entry) {
-			outcome.DeletedUnconfirmedFiles = append(outcome.DeletedUnconfirmedFiles, entry)
-		} else {
+		if !t.isWithinDeleteBound(entry) {
 			t.recordUnconfirmedCopy(command, entry)
 		}
 	}
-	return Result{Recovery: outcome}
+	return Result{}
+}
+
+// CountUnconfirmedCopies returns, by peer ID, the number of copies for which HasUnconfirmedCopy is true.
+func CountUnconfirmedCopies(reader pebble.Reader) (map[uint64]int64, error) {
+	counts := map[uint64]int64{}
+	return counts, scanRecords(reader, prefixUnrecorded, func(_ []byte, stored *wire.RecoverVolumeRequest) error {
+		for _, record := range splitGenerations(stored) {
+			for _, copies := range record.Copies {
+				counts[copies.PeerId]++
+			}
+		}
+		return nil
+	})
 }

@@ -53,25 +53,6 @@ func (t *shardTransaction) clearRecoveryTables() {
 	}))
 }
 
-// isDeletedByClient reports whether a client deleted a file after an unknown generation of it was issued.
-func (t *shardTransaction) isDeletedByClient(entry *wire.FileEntry) bool {
-	if t.meta.History == nil {
-		return t.readFile(entry.FileId).DeletedEpoch == t.meta.Epoch
-	}
-	record := &catalogpb.HashDeleteRecord{}
-	if !t.read(makeIDKey(prefixHashDelete, entry.FileId), record) {
-		return false
-	}
-	return !hasBound(record) || entry.Generation <= record.GenerationBase
-}
-
-// isWithinDeleteBound is isDeletedByClient without the records of earlier releases, which do not order later uploads.
-func (t *shardTransaction) isWithinDeleteBound(entry *wire.FileEntry) bool {
-	bound, err := ReadDeleteBound(t.batch, entry.FileId)
-	t.fail(err)
-	return bound != nil && entry.Generation <= bound.Generation
-}
-
 // makeDeleteBound returns nil for an empty record.
 func makeDeleteBound(record *catalogpb.HashDeleteRecord) *wire.FileVersion {
 	if !hasBound(record) {

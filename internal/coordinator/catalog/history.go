@@ -32,7 +32,7 @@ func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Res
 		t.skipEarlierVolumes()
 	case *wire.HistoryCommand_BeginRollback:
 		if t.applyDetectedRollback(command.BeginRollback.LostPosition, now) && command.BeginRollback.ClosesPublicBuckets && t.meta.Shard == 0 {
-			return Result{ClosedBuckets: t.closePublicBuckets()}
+			t.closePublicBuckets()
 		}
 	case *wire.HistoryCommand_SkipPlacements:
 		t.skipLostPlacements(command.SkipPlacements)

@@ -107,15 +107,15 @@ func (t *shardTransaction) restoreVolume(volume *Volume) {
 	}
 }
 
-// GetRecoveryState returns the generations of a volume, which need not exist, that RecoverVolume may change.
-func (s *Shard) GetRecoveryState(volumeID uint64) (unknown, inherited seqset.Set) {
+// ListUnknownGenerations returns the generations of a volume, which need not exist, that only a lost history can have issued.
+func (s *Shard) ListUnknownGenerations(volumeID uint64) seqset.Set {
 	meta := s.GetMeta()
 	// Every generation of a purged volume is dead, although it has no record either.
 	if !isRecoverable(meta, volumeID) || s.IsVolumePurged(volumeID) && s.GetVolume(volumeID) == nil {
-		return "", ""
+		return ""
 	}
 	volume := cmp.Or(s.GetVolume(volumeID), &Volume{})
-	return volume.listUnrecorded(meta.GenerationBase), volume.Inherited.Intersect(volume.Live)
+	return volume.listUnrecorded(meta.GenerationBase)
 }
 
 // isRecoverable reports whether a lost history may have written to a volume.

@@ -194,7 +194,7 @@ func TestPurgedVolumeHasNoUnknownGenerations(t *testing.T) {
 	}
 	shard.execute(&wire.HistoryCommand{TimeMs: testRestoreTime.UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: 7}})
 	for volumeID, expected := range map[uint64]bool{lostVolumeID: false, otherVolumeID: true} {
-		if unknown, _ := shard.GetRecoveryState(volumeID); unknown.Contains(file.Generation) != expected {
+		if unknown := shard.ListUnknownGenerations(volumeID); unknown.Contains(file.Generation) != expected {
 			t.Errorf("generation %d of volume %016x is unknown: %v; expected %v", file.Generation, volumeID, !expected, expected)
 		}
 	}
@@ -222,7 +222,7 @@ func TestTermWithTagOfLostTermRepeatsNoGeneration(t *testing.T) {
 	if file := restored.uploadTo(5, 0); file.VolumeId == inLostVolume.VolumeId {
 		t.Errorf("volume %016x was created again", file.VolumeId)
 	}
-	if unknown, _ := restored.GetRecoveryState(inLostVolume.VolumeId); !unknown.Contains(inLostVolume.Generation) {
+	if unknown := restored.ListUnknownGenerations(inLostVolume.VolumeId); !unknown.Contains(inLostVolume.Generation) {
 		t.Errorf("generation %d of the lost volume %016x cannot be recovered", inLostVolume.Generation, inLostVolume.VolumeId)
 	}
 }

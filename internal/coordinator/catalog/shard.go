@@ -44,14 +44,10 @@ type Result struct {
 	Changed bool
 	// Placement is the number of an added holder.
 	Placement uint32
-	// Recovery counts what a RecoverVolume command changed.
-	Recovery *wire.RecoverVolumeResponse
 	// Generations are those that AdoptFiles or ForgetFiles changed.
 	Generations []uint64
 	// Name is the outcome of a command on the name tables.
 	Name *wire.NameResult
-	// ClosedBuckets were public before a rollback was recorded.
-	ClosedBuckets []string
 	// Batch has the results of a CommandBatch.
 	Batch []Result
 }
@@ -152,9 +148,7 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 	case *catalogpb.ShardCommand_History:
 		result = t.applyHistoryCommand(command.History)
 	case *catalogpb.ShardCommand_Name:
-		if result = t.applyNameCommand(command.Name); result.Name != nil {
-			result.Name.MayLackNames = t.meta.History.GetMayLackNames()
-		}
+		result = t.applyNameCommand(command.Name)
 	case *catalogpb.ShardCommand_Batch:
 		result.Batch = make([]Result, len(command.Batch.Commands))
 		for index, inner := range command.Batch.Commands {

@@ -14,6 +14,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+const recoveredFilesPageSize = 4096
+
 // ClassifyCopies compares a volume's listed files with the current state.
 func (l *Leader) ClassifyCopies(ctx context.Context, request *wire.ClassifyCopiesRequest) (*wire.ClassifyCopiesResponse, error) {
 	if err := l.Group.ConfirmLeadership(ctx); err != nil {
@@ -41,4 +43,16 @@ func (l *Leader) AdoptFiles(ctx context.Context, request *wire.AdoptFilesRequest
 func (l *Leader) ForgetFiles(ctx context.Context, request *wire.ForgetFilesRequest) (*wire.ChangedGenerations, error) {
 	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ForgetFiles{ForgetFiles: request}})
 	return &wire.ChangedGenerations{Generations: result.Generations}, err
+}
+
+// ListRecoveredFiles returns a page of the files that any run has recorded.
+func (l *Leader) ListRecoveredFiles(ctx context.Context, request *wire.ListRecoveredFilesRequest) (*wire.ListRecoveredFilesResponse, error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	response := &wire.ListRecoveredFilesResponse{}
+	return response, l.Group.View(func(reader pebble.Reader) (err error) {
+		response.Files, err = catalog.ListRecoveredFiles(reader, request.AfterFileId, recoveredFilesPageSize)
+		return err
+	})
 }

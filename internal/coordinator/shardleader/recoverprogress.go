@@ -11,7 +11,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -40,7 +39,7 @@ func newHistoryMonitor(leader *Leader) *historyMonitor {
 
 func (h *historyMonitor) run(ctx context.Context) {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(sweepInterval)) {
-		if err := h.assessPeerEvidence(ctx); err != nil {
+		if err := h.recordCleanPeers(ctx); err != nil {
 			h.Logger.Debug("the progress of the recovery was not recorded", "error", err)
 		}
 	}
@@ -83,75 +82,71 @@ func (h *historyMonitor) countUnrecordedCopies() map[uint64]int64 {
 	return counts
 }
 
-// assessPeerEvidence records the progress of the inventories after an accepted loss.
-func (h *historyMonitor) assessPeerEvidence(ctx context.Context) error {
-	history := h.Shard.GetMeta().History
-	if !history.GetMayLackFiles() {
-		return nil
-	}
+// recordCleanPeers records as inventoried the peers whose inventories had no unrecorded copy.
+func (h *historyMonitor) recordCleanPeers(ctx context.Context) error {
 	h.evidenceMutex.Lock()
-	progress := &wire.RecoveryProgress{RollbackTimeMs: history.RollbackTimeMs, InventoriedPeerIds: slices.Sorted(maps.Keys(h.cleanPeerIDs))}
+	progress := &wire.RecoveryProgress{RollbackTimeMs: h.Shard.GetMeta().History.GetRollbackTimeMs(), InventoriedPeerIds: slices.Sorted(maps.Keys(h.cleanPeerIDs))}
 	clear(h.cleanPeerIDs)
 	h.evidenceMutex.Unlock()
-	if len(progress.InventoriedPeerIds) > 0 {
-		// After a change of the shard count, this shard's files can be in volumes that its inventories do not cover.
-		counts := map[uint64]int64{}
-		if err := h.countWrongShardCopies(counts); err != nil || len(counts) > 0 {
-			progress.InventoriedPeerIds = nil
-		}
-	}
-	// Before holdfast recover, the roster may lack the peers that joined in the lost history.
-	if !history.MayLackNames {
-		awaitedCount, err := h.countAwaitedPeers(progress.InventoriedPeerIds)
-		if err != nil {
-			return err
-		}
-		progress.AreFilesRecovered = awaitedCount == 0
-	}
-	if len(progress.InventoriedPeerIds) == 0 && !progress.AreFilesRecovered {
+	if len(progress.InventoriedPeerIds) == 0 {
 		return nil
 	}
 	return h.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: progress}})
 }
 
-// countAwaitedPeers returns the number of peers that may have a forgotten file, and are neither recorded as inventoried
-// nor in peerIDs. Expired peers count too, because even one can return with the last copy of a file.
-func (l *Leader) countAwaitedPeers(peerIDs []uint64) (int64, error) {
-	count, expiredPeerIDs, err := l.findUninventoriedPeers(peerIDs)
-	return count + int64(len(expiredPeerIDs)), err
+// FinishRecovery records the end of a run of holdfast recover. Only such a call ends a recovery.
+func (l *Leader) FinishRecovery(ctx context.Context, request *wire.RecoveryProgress) (*wire.RecoveryStatus, error) {
+	if err := l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: request}}); err != nil {
+		return nil, err
+	}
+	if err := l.history.refreshUnrecordedCopies(ctx, request.InventoriedPeerIds); err != nil {
+		return nil, err
+	}
+	return l.GetRecoveryStatus(ctx, nil)
 }
 
-func (l *Leader) findUninventoriedPeers(peerIDs []uint64) (unexpiredCount int64, expiredPeerIDs []uint64, err error) {
-	var isInventoried map[uint64]bool
-	var seenPeerIDs []uint64
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
-		if isInventoried, err = catalog.ReadInventoriedPeers(reader); err == nil {
-			seenPeerIDs, err = catalog.ListSeenPeers(reader)
+// refreshUnrecordedCopies starts a new inventory of the peers whose last one had unrecorded copies, which a run may have
+// removed without a record. The run has found none on inventoriedPeerIDs.
+func (h *historyMonitor) refreshUnrecordedCopies(ctx context.Context, inventoriedPeerIDs []uint64) error {
+	counts := h.countUnrecordedCopies()
+	h.evidenceMutex.Lock()
+	for _, peerID := range inventoriedPeerIDs {
+		delete(h.unrecorded, peerID)
+	}
+	h.evidenceMutex.Unlock()
+	return h.maintenance.inspectState(ctx, func() {
+		for peerID := range counts {
+			h.maintenance.queueInventory(h.maintenance.getPeer(peerID))
 		}
+	})
+}
+
+// GetRecoveryStatus returns the state of the shard's last accepted loss.
+func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (status *wire.RecoveryStatus, err error) {
+	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	status = &wire.RecoveryStatus{History: l.Shard.GetMeta().History, UnrecordedCopyCounts: l.history.countUnrecordedCopies()}
+	if status.History.GetMayLackFiles() {
+		status.AwaitedPeerCount, err = l.countAwaitedPeers()
+	}
+	return status, err
+}
+
+// countAwaitedPeers returns the number of known peers that are not inventoried. Expired peers count too, because even one
+// can return with the last copy of a file.
+func (l *Leader) countAwaitedPeers() (count int64, err error) {
+	var isInventoried map[uint64]bool
+	err = l.Group.View(func(reader pebble.Reader) (err error) {
+		isInventoried, err = catalog.ReadInventoriedPeers(reader)
 		return err
 	})
-	if err != nil {
-		return 0, nil, err
-	}
-	for _, peerID := range peerIDs {
-		isInventoried[peerID] = true
-	}
 	l.Roster.Read(func(table *roster.Table) {
 		for _, peer := range table.Peers {
-			switch {
-			case isInventoried[peer.ID]:
-			case peer.State == policy.StateExpired:
-				expiredPeerIDs = append(expiredPeerIDs, peer.ID)
-			default:
-				unexpiredCount++
-			}
-		}
-		// A peer that the roster lacks would never expire.
-		for _, peerID := range seenPeerIDs {
-			if !isInventoried[peerID] && table.Find(peerID).Index < 0 {
-				expiredPeerIDs = append(expiredPeerIDs, peerID)
+			if !isInventoried[peer.ID] {
+				count++
 			}
 		}
 	})
-	return unexpiredCount, expiredPeerIDs, nil
+	return count, err
 }

@@ -167,6 +167,9 @@ func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fil
 		command := &wire.SettleReferences{Confirmed: entries}
 		for index, group := range groups {
 			aborted, err := shards[index].abortReferences(ctx, cutoff, group)
+			if err == nil && len(aborted) > 0 {
+				err = pinFilesOfLostNames(ctx, shards[index], fileShard, aborted)
+			}
 			if err != nil {
 				return err
 			}
@@ -176,4 +179,20 @@ func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fil
 			return err
 		}
 	}
+}
+
+// pinFilesOfLostNames gives a hash reference to the files of those aborted references that are older than a loss in
+// nameShard, because their names may have been acknowledged. An earlier release could record a loss in that shard alone.
+func pinFilesOfLostNames(ctx context.Context, nameShard, fileShard *shard, aborted []*wire.FileReference) error {
+	status, err := callShard(ctx, nameShard, wire.GetRecoveryStatus, &wire.ShardRequest{Shard: nameShard.index})
+	request := &wire.PinFilesRequest{Shard: fileShard.index}
+	for _, entry := range aborted {
+		if wire.GetReferenceTime(entry.Reference) <= status.GetHistory().GetRollbackTimeMs() {
+			request.FileIds = append(request.FileIds, entry.FileId)
+		}
+	}
+	if err == nil && len(request.FileIds) > 0 {
+		_, err = callShard(ctx, fileShard, wire.PinFiles, request)
+	}
+	return err
 }

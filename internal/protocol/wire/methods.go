@@ -81,10 +81,8 @@ var (
 
 // Methods of the operator commands that a shard's leader serves.
 var (
-	GetRecoveryState = link.Method[VolumeRequest, RecoveryState]{ID: 130, Name: "GetRecoveryState"}
-	RecoverVolume    = link.Method[RecoverVolumeRequest, RecoverVolumeResponse]{ID: 131, Name: "RecoverVolume"}
-	CheckShard       = link.Method[CheckShardRequest, CheckShardResponse]{ID: 132, Name: "CheckShard"}
-	CheckReferences  = link.Method[CheckReferencesRequest, CheckReferencesResponse]{ID: 133, Name: "CheckReferences"}
+	CheckShard      = link.Method[CheckShardRequest, CheckShardResponse]{ID: 132, Name: "CheckShard"}
+	CheckReferences = link.Method[CheckReferencesRequest, CheckReferencesResponse]{ID: 133, Name: "CheckReferences"}
 
 	GetRecoveryStatus = link.Method[ShardRequest, RecoveryStatus]{ID: 134, Name: "GetRecoveryStatus"}
 	FinishRecovery    = link.Method[RecoveryProgress, RecoveryStatus]{ID: 135, Name: "FinishRecovery"}

@@ -488,114 +488,7 @@ func (x *ListVolumesResponse) GetVolumeIds() []uint64 {
 	return nil
 }
 
-type VolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	VolumeId      uint64                 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VolumeRequest) Reset() {
-	*x = VolumeRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VolumeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VolumeRequest) ProtoMessage() {}
-
-func (x *VolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VolumeRequest.ProtoReflect.Descriptor instead.
-func (*VolumeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *VolumeRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *VolumeRequest) GetVolumeId() uint64 {
-	if x != nil {
-		return x.VolumeId
-	}
-	return 0
-}
-
-// RecoveryState has a volume's generations that a lost history may have changed, as seqset.Set values.
-type RecoveryState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Generations that a lost history may have issued, and of which the catalog has no record.
-	Unknown []byte `protobuf:"bytes,1,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	// Live generations that a lost history may have deleted.
-	Inherited     []byte `protobuf:"bytes,2,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryState) Reset() {
-	*x = RecoveryState{}
-	mi := &file_wire_recovery_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryState) ProtoMessage() {}
-
-func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
-func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RecoveryState) GetUnknown() []byte {
-	if x != nil {
-		return x.Unknown
-	}
-	return nil
-}
-
-func (x *RecoveryState) GetInherited() []byte {
-	if x != nil {
-		return x.Inherited
-	}
-	return nil
-}
-
-// RecoverVolumeRequest records what the peers' packs show about a volume. It is also a Raft command.
+// RecoverVolumeRequest is a Raft command of catalog versions 2 and 3, which only stored logs contain.
 type RecoverVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -638,7 +531,7 @@ type RecoverVolumeRequest struct {
 
 func (x *RecoverVolumeRequest) Reset() {
 	*x = RecoverVolumeRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[10]
+	mi := &file_wire_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +543,7 @@ func (x *RecoverVolumeRequest) String() string {
 func (*RecoverVolumeRequest) ProtoMessage() {}
 
 func (x *RecoverVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[10]
+	mi := &file_wire_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +556,7 @@ func (x *RecoverVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{10}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoverVolumeRequest) GetShard() uint32 {
@@ -809,7 +702,7 @@ type MarkSummary struct {
 
 func (x *MarkSummary) Reset() {
 	*x = MarkSummary{}
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +714,7 @@ func (x *MarkSummary) String() string {
 func (*MarkSummary) ProtoMessage() {}
 
 func (x *MarkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +727,7 @@ func (x *MarkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSummary.ProtoReflect.Descriptor instead.
 func (*MarkSummary) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MarkSummary) GetAcknowledged() uint64 {
@@ -878,7 +771,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +783,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +796,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Merge) GetRecordedVolumeId() uint64 {
@@ -938,7 +831,7 @@ type PeerCopies struct {
 
 func (x *PeerCopies) Reset() {
 	*x = PeerCopies{}
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +843,7 @@ func (x *PeerCopies) String() string {
 func (*PeerCopies) ProtoMessage() {}
 
 func (x *PeerCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +856,7 @@ func (x *PeerCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerCopies.ProtoReflect.Descriptor instead.
 func (*PeerCopies) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerCopies) GetPeerId() uint64 {
@@ -980,110 +873,6 @@ func (x *PeerCopies) GetGenerations() []byte {
 	return nil
 }
 
-type RecoverVolumeResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RecoveredCount int64                  `protobuf:"varint,1,opt,name=recovered_count,json=recoveredCount,proto3" json:"recovered_count,omitempty"`
-	DeletedCount   int64                  `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
-	// Files that were not recorded, because their content belongs to another volume.
-	DuplicateCount int64 `protobuf:"varint,3,opt,name=duplicate_count,json=duplicateCount,proto3" json:"duplicate_count,omitempty"`
-	MergedCount    int64 `protobuf:"varint,4,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
-	// The generations of recovered_count and duplicate_count.
-	RecoveredGenerations []uint64 `protobuf:"varint,5,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
-	DuplicateGenerations []uint64 `protobuf:"varint,6,rep,packed,name=duplicate_generations,json=duplicateGenerations,proto3" json:"duplicate_generations,omitempty"`
-	// The files that stay although they have tombstones.
-	KeptFiles []*FileEntry `protobuf:"bytes,7,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
-	// Those of unconfirmed_files that a client's delete by hash covers. Their generations stay unknown.
-	DeletedUnconfirmedFiles []*FileEntry `protobuf:"bytes,8,rep,name=deleted_unconfirmed_files,json=deletedUnconfirmedFiles,proto3" json:"deleted_unconfirmed_files,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
-}
-
-func (x *RecoverVolumeResponse) Reset() {
-	*x = RecoverVolumeResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverVolumeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverVolumeResponse) ProtoMessage() {}
-
-func (x *RecoverVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverVolumeResponse.ProtoReflect.Descriptor instead.
-func (*RecoverVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *RecoverVolumeResponse) GetRecoveredCount() int64 {
-	if x != nil {
-		return x.RecoveredCount
-	}
-	return 0
-}
-
-func (x *RecoverVolumeResponse) GetDeletedCount() int64 {
-	if x != nil {
-		return x.DeletedCount
-	}
-	return 0
-}
-
-func (x *RecoverVolumeResponse) GetDuplicateCount() int64 {
-	if x != nil {
-		return x.DuplicateCount
-	}
-	return 0
-}
-
-func (x *RecoverVolumeResponse) GetMergedCount() int64 {
-	if x != nil {
-		return x.MergedCount
-	}
-	return 0
-}
-
-func (x *RecoverVolumeResponse) GetRecoveredGenerations() []uint64 {
-	if x != nil {
-		return x.RecoveredGenerations
-	}
-	return nil
-}
-
-func (x *RecoverVolumeResponse) GetDuplicateGenerations() []uint64 {
-	if x != nil {
-		return x.DuplicateGenerations
-	}
-	return nil
-}
-
-func (x *RecoverVolumeResponse) GetKeptFiles() []*FileEntry {
-	if x != nil {
-		return x.KeptFiles
-	}
-	return nil
-}
-
-func (x *RecoverVolumeResponse) GetDeletedUnconfirmedFiles() []*FileEntry {
-	if x != nil {
-		return x.DeletedUnconfirmedFiles
-	}
-	return nil
-}
-
 // ListRecoveredFilesRequest reads a page of the live files that holdfast recover has recorded, in order of file ID.
 type ListRecoveredFilesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1095,7 +884,7 @@ type ListRecoveredFilesRequest struct {
 
 func (x *ListRecoveredFilesRequest) Reset() {
 	*x = ListRecoveredFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +896,7 @@ func (x *ListRecoveredFilesRequest) String() string {
 func (*ListRecoveredFilesRequest) ProtoMessage() {}
 
 func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +909,7 @@ func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveredFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListRecoveredFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRecoveredFilesRequest) GetShard() uint32 {
@@ -1147,7 +936,7 @@ type ListRecoveredFilesResponse struct {
 
 func (x *ListRecoveredFilesResponse) Reset() {
 	*x = ListRecoveredFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +948,7 @@ func (x *ListRecoveredFilesResponse) String() string {
 func (*ListRecoveredFilesResponse) ProtoMessage() {}
 
 func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +961,7 @@ func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveredFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListRecoveredFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRecoveredFilesResponse) GetFiles() []*RecoveredFile {
@@ -1193,7 +982,7 @@ type RecoveredFile struct {
 
 func (x *RecoveredFile) Reset() {
 	*x = RecoveredFile{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +994,7 @@ func (x *RecoveredFile) String() string {
 func (*RecoveredFile) ProtoMessage() {}
 
 func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1007,7 @@ func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredFile.ProtoReflect.Descriptor instead.
 func (*RecoveredFile) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveredFile) GetFileId() []byte {
@@ -1261,7 +1050,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1062,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1075,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckShardRequest) GetShard() uint32 {
@@ -1352,7 +1141,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1153,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1166,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckShardResponse) GetFileCount() int64 {
@@ -1424,7 +1213,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1225,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1238,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Finding) GetVolumeId() uint64 {
@@ -1507,7 +1296,7 @@ type CheckFilesRequest struct {
 
 func (x *CheckFilesRequest) Reset() {
 	*x = CheckFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1308,7 @@ func (x *CheckFilesRequest) String() string {
 func (*CheckFilesRequest) ProtoMessage() {}
 
 func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1321,7 @@ func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
 func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckFilesRequest) GetShard() uint32 {
@@ -1566,7 +1355,7 @@ type CheckFilesResponse struct {
 
 func (x *CheckFilesResponse) Reset() {
 	*x = CheckFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1367,7 @@ func (x *CheckFilesResponse) String() string {
 func (*CheckFilesResponse) ProtoMessage() {}
 
 func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1380,7 @@ func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
 func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckFilesResponse) GetFindings() []*Finding {
@@ -1612,7 +1401,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1413,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1426,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1663,7 +1452,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1464,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1477,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1709,7 +1498,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1510,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1523,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1765,7 +1554,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1566,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1579,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorStatus) GetHasRoster() bool {
@@ -1829,7 +1618,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[27]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1630,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[27]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1643,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{27}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1902,7 +1691,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[28]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1703,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[28]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1716,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{28}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1946,7 +1735,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[29]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +1747,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[29]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +1760,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{29}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -2017,13 +1806,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"has_backup\x18\x03 \x01(\bR\thasBackupJ\x04\b\x04\x10\x05\"4\n" +
 	"\x13ListVolumesResponse\x12\x1d\n" +
 	"\n" +
-	"volume_ids\x18\x01 \x03(\x06R\tvolumeIds\"B\n" +
-	"\rVolumeRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\"G\n" +
-	"\rRecoveryState\x12\x18\n" +
-	"\aunknown\x18\x01 \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18\x02 \x01(\fR\tinherited\"\xe4\t\n" +
+	"volume_ids\x18\x01 \x03(\x06R\tvolumeIds\"\xe4\t\n" +
 	"\x14RecoverVolumeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
@@ -2067,17 +1850,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"PeerCopies\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12 \n" +
-	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"\xaa\x03\n" +
-	"\x15RecoverVolumeResponse\x12'\n" +
-	"\x0frecovered_count\x18\x01 \x01(\x03R\x0erecoveredCount\x12#\n" +
-	"\rdeleted_count\x18\x02 \x01(\x03R\fdeletedCount\x12'\n" +
-	"\x0fduplicate_count\x18\x03 \x01(\x03R\x0eduplicateCount\x12!\n" +
-	"\fmerged_count\x18\x04 \x01(\x03R\vmergedCount\x123\n" +
-	"\x15recovered_generations\x18\x05 \x03(\x04R\x14recoveredGenerations\x123\n" +
-	"\x15duplicate_generations\x18\x06 \x03(\x04R\x14duplicateGenerations\x127\n" +
-	"\n" +
-	"kept_files\x18\a \x03(\v2\x18.holdfast.wire.FileEntryR\tkeptFiles\x12T\n" +
-	"\x19deleted_unconfirmed_files\x18\b \x03(\v2\x18.holdfast.wire.FileEntryR\x17deletedUnconfirmedFiles\"U\n" +
+	"\vgenerations\x18\x02 \x01(\fR\vgenerations\"U\n" +
 	"\x19ListRecoveredFilesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\rafter_file_id\x18\x02 \x01(\fR\vafterFileId\"P\n" +
@@ -2159,7 +1932,7 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wire_recovery_proto_goTypes = []any{
 	(*BackupHeader)(nil),               // 0: holdfast.wire.BackupHeader
 	(*StateChunk)(nil),                 // 1: holdfast.wire.StateChunk
@@ -2169,74 +1942,69 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*StageRestoreRequest)(nil),        // 5: holdfast.wire.StageRestoreRequest
 	(*FinishRestoreRequest)(nil),       // 6: holdfast.wire.FinishRestoreRequest
 	(*ListVolumesResponse)(nil),        // 7: holdfast.wire.ListVolumesResponse
-	(*VolumeRequest)(nil),              // 8: holdfast.wire.VolumeRequest
-	(*RecoveryState)(nil),              // 9: holdfast.wire.RecoveryState
-	(*RecoverVolumeRequest)(nil),       // 10: holdfast.wire.RecoverVolumeRequest
-	(*MarkSummary)(nil),                // 11: holdfast.wire.MarkSummary
-	(*Merge)(nil),                      // 12: holdfast.wire.Merge
-	(*PeerCopies)(nil),                 // 13: holdfast.wire.PeerCopies
-	(*RecoverVolumeResponse)(nil),      // 14: holdfast.wire.RecoverVolumeResponse
-	(*ListRecoveredFilesRequest)(nil),  // 15: holdfast.wire.ListRecoveredFilesRequest
-	(*ListRecoveredFilesResponse)(nil), // 16: holdfast.wire.ListRecoveredFilesResponse
-	(*RecoveredFile)(nil),              // 17: holdfast.wire.RecoveredFile
-	(*CheckShardRequest)(nil),          // 18: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),         // 19: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),                    // 20: holdfast.wire.Finding
-	(*CheckFilesRequest)(nil),          // 21: holdfast.wire.CheckFilesRequest
-	(*CheckFilesResponse)(nil),         // 22: holdfast.wire.CheckFilesResponse
-	(*CheckReferencesRequest)(nil),     // 23: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil),    // 24: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),           // 25: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),          // 26: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),              // 27: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),           // 28: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),          // 29: holdfast.wire.FindPeersResponse
-	nil,                                // 30: holdfast.wire.RecoverVolumeRequest.MergesEntry
-	nil,                                // 31: holdfast.wire.RecoverVolumeRequest.MarksEntry
-	nil,                                // 32: holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	nil,                                // 33: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),                  // 34: holdfast.wire.Directory
-	(*FileEntry)(nil),                  // 35: holdfast.wire.FileEntry
-	(*Copy)(nil),                       // 36: holdfast.wire.Copy
-	(*FileReference)(nil),              // 37: holdfast.wire.FileReference
-	(*GroupMembers)(nil),               // 38: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),                 // 39: holdfast.wire.PeerRecord
+	(*RecoverVolumeRequest)(nil),       // 8: holdfast.wire.RecoverVolumeRequest
+	(*MarkSummary)(nil),                // 9: holdfast.wire.MarkSummary
+	(*Merge)(nil),                      // 10: holdfast.wire.Merge
+	(*PeerCopies)(nil),                 // 11: holdfast.wire.PeerCopies
+	(*ListRecoveredFilesRequest)(nil),  // 12: holdfast.wire.ListRecoveredFilesRequest
+	(*ListRecoveredFilesResponse)(nil), // 13: holdfast.wire.ListRecoveredFilesResponse
+	(*RecoveredFile)(nil),              // 14: holdfast.wire.RecoveredFile
+	(*CheckShardRequest)(nil),          // 15: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),         // 16: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                    // 17: holdfast.wire.Finding
+	(*CheckFilesRequest)(nil),          // 18: holdfast.wire.CheckFilesRequest
+	(*CheckFilesResponse)(nil),         // 19: holdfast.wire.CheckFilesResponse
+	(*CheckReferencesRequest)(nil),     // 20: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil),    // 21: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),           // 22: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),          // 23: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),              // 24: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),           // 25: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),          // 26: holdfast.wire.FindPeersResponse
+	nil,                                // 27: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                                // 28: holdfast.wire.RecoverVolumeRequest.MarksEntry
+	nil,                                // 29: holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	nil,                                // 30: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),                  // 31: holdfast.wire.Directory
+	(*FileEntry)(nil),                  // 32: holdfast.wire.FileEntry
+	(*Copy)(nil),                       // 33: holdfast.wire.Copy
+	(*FileReference)(nil),              // 34: holdfast.wire.FileReference
+	(*GroupMembers)(nil),               // 35: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),                 // 36: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	34, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	31, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	34, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	35, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	35, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
-	13, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	30, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	35, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	31, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
-	32, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	35, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
-	35, // 11: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
-	10, // 12: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
-	35, // 13: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
-	35, // 14: holdfast.wire.RecoverVolumeResponse.kept_files:type_name -> holdfast.wire.FileEntry
-	35, // 15: holdfast.wire.RecoverVolumeResponse.deleted_unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	17, // 16: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	33, // 17: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	20, // 18: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	35, // 19: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	36, // 20: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	20, // 21: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 22: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	25, // 23: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	27, // 24: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	38, // 25: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	39, // 26: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	12, // 27: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 28: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	32, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	32, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	11, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
+	27, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	32, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	28, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
+	29, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	32, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
+	32, // 11: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
+	8,  // 12: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
+	32, // 13: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
+	14, // 14: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	30, // 15: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	17, // 16: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	32, // 17: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	33, // 18: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	17, // 19: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	34, // 20: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	22, // 21: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	24, // 22: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	35, // 23: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	36, // 24: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	10, // 25: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	9,  // 26: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -2248,14 +2016,14 @@ func file_wire_recovery_proto_init() {
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_shard_proto_init()
-	file_wire_recovery_proto_msgTypes[26].OneofWrappers = []any{}
+	file_wire_recovery_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
