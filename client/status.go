@@ -33,6 +33,10 @@ type Status struct {
 	// ChurnGroupsAccepting counts the churn groups with an online peer that has space for new files.
 	ChurnGroupsAccepting int64 `json:"churn_groups_accepting"`
 	AcceptingUploads     bool  `json:"accepting_uploads"`
+	// OutdatedPeerCount counts the unexpired peers that must be upgraded before they get copies or can leave.
+	// OutdatedPeers has the names of at most 100 of them.
+	OutdatedPeerCount int64    `json:"outdated_peer_count"`
+	OutdatedPeers     []string `json:"outdated_peers,omitempty"`
 }
 
 // CopyList is the body of GET /v1/files/{sha256}/copies.

@@ -41,6 +41,9 @@ func formatStatus(status client.Status) string {
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)
+	if status.OutdatedPeerCount > 0 {
+		fmt.Fprintf(&text, "Outdated: %d peers get no copies and cannot leave until they are upgraded: %q\n", status.OutdatedPeerCount, status.OutdatedPeers)
+	}
 	fmt.Fprintf(&text, "Uploads:  %s\n", uploads)
 	fmt.Fprintf(&text, "Files:    %d (%s) in %d volumes; %d unreachable\n", status.FileCount, cliutil.FormatBytes(status.StoredBytes), status.VolumeCount, status.UnreachableFiles)
 	fmt.Fprintf(&text, "Versions: %d retained (%s)\n", status.VersionCount, cliutil.FormatBytes(status.VersionBytes))

@@ -32,7 +32,9 @@ type Peer struct {
 	Index policy.PeerIndex
 	Spec  *wire.PeerSpec
 	State policy.State
-	// Accepting reports that the peer has room for new volumes.
+	// CanStore reports that the peer has room for new volumes, and is not outdated.
+	CanStore bool
+	// Accepting reports that the peer can store copies, and is neither distrusted nor slow.
 	Accepting bool
 	// Releasing reports that the peer asks for volumes to be taken off it.
 	Releasing bool
@@ -40,6 +42,8 @@ type Peer struct {
 	Distrusted bool
 	// IsSlow reports that the peer's uplink failed a probe. It is then not accepting.
 	IsSlow bool
+	// PassedProbeCount counts the calls of NotePassedProbe.
+	PassedProbeCount uint32
 	// IsPartitioned reports that the peer is unknown because it vanished together with a gateway and many others.
 	IsPartitioned bool
 	// BootID, ConnectionID and InventoryVersion change when the contents of the peer's disk may have.
@@ -50,6 +54,9 @@ type Peer struct {
 
 // IsOnline reports whether a gateway has the peer connected and serving.
 func (p *Peer) IsOnline() bool { return p.State == policy.StateOnline }
+
+// IsOutdated reports whether the peer last ran a release that gets no copies, evictions or drops.
+func (p *Peer) IsOutdated() bool { return p.Spec.GetIsOutdated() }
 
 // IsPresumedReachable reports whether the peer is online or cannot be observed.
 func (p *Peer) IsPresumedReachable() bool { return p.IsOnline() || p.State == policy.StateUnknown }
@@ -292,7 +299,8 @@ func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 	switch state {
 	case presence.Online:
 		observed = policy.Online
-		peer.Accepting = report.GetHealth().GetAccepting() && !peer.Distrusted && !peer.IsSlow
+		peer.CanStore = report.GetHealth().GetAccepting() && !peer.IsOutdated()
+		peer.Accepting = peer.CanStore && !peer.Distrusted && !peer.IsSlow
 		peer.BootID, peer.ConnectionID = report.GetBootId(), report.GetConnectionId()
 		peer.InventoryVersion, peer.Releasing = report.GetHealth().GetInventoryVersion(), report.GetHealth().GetReleasing()
 		r.table.Population.SetAccepting(peer.Index, peer.Accepting)

@@ -21,3 +21,12 @@ func (r *Roster) markPeer(counts map[uint64]int, peerID uint64) (restore func())
 	addCount(1)
 	return func() { addCount(-1) }
 }
+
+// NotePassedProbe tells every subscriber that a distrusted or slow peer has stored a new copy, and returned it in time.
+func (r *Roster) NotePassedProbe(peerID uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer := r.putPeer(peerID, nil)
+	peer.PassedProbeCount++
+	r.publish(peer)
+}

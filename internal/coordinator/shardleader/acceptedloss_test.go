@@ -1,14 +1,12 @@
 package shardleader
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 )
 
@@ -63,16 +61,12 @@ func TestUnrecordedCopiesOutlastAcceptedLoss(t *testing.T) {
 }
 
 func TestRepairPassesOverHoldersWithTombstones(t *testing.T) {
-	var symptom error
 	runSimulation(t, layout{peerCount: 18, groupCount: 3, target: 8, spare: 1}, func(s *simulation) {
 		// The second file keeps the holders from being dropped as empty.
 		file := s.uploadFiles(2, smallFileSize)[0]
 		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, s.listDiskCopies(file)[1:]...)
 		s.acceptLoss(s.saveShard())
 		time.Sleep(5 * time.Minute)
-		if copies := s.listReadableCopies(file); len(copies) < 3 {
-			symptom = fmt.Errorf("peers %v have copies; expected 3", copies)
-		}
+		s.requireReadable(3, file)
 	})
-	testutil.ExpectFailure(t, "holders with tombstones delay a repair", symptom)
 }

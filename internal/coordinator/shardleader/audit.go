@@ -29,8 +29,8 @@ const (
 	distrustHeartbeats = 4
 	// readProbeTimeout leaves a sleeping disk the time to spin up.
 	readProbeTimeout = 20 * time.Second
-	// A peer may refuse audits as overloaded in maxOverloadCount intervals in a row without serving clients through the
-	// audits' gateway, because its load may come from another. Further refusals are failures.
+	// A peer may refuse audits as overloaded in maxOverloadCount intervals in a row without serving clients through any
+	// gateway. Further refusals are failures.
 	maxOverloadCount = 60
 	overloadInterval = 30 * time.Second
 )
@@ -146,12 +146,18 @@ func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskS
 	}
 	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}, samplesChunk: samplesChunk}
 	var duration time.Duration
+	// Only a lasting overload is worth a call to every gateway.
+	asksAllGateways := m.auditRecords[peer] != nil && m.auditRecords[peer].overloadCount >= maxOverloadCount/2
 	return m.startTask(ctx, kind, slot, func(ctx context.Context) error {
 		if err := m.probeRead(ctx, key, files, 1); err != nil {
 			return err
 		}
-		defer func(start time.Time) { duration = time.Since(start) }(time.Now())
-		return m.runCopyJob(ctx, job)
+		start := time.Now()
+		err := m.runCopyJob(ctx, job)
+		if duration = time.Since(start); asksAllGateways && job.isSourceOverloaded && !job.isSourceServing {
+			job.isSourceServing = m.Network.IsServingClients(ctx, key.peerID)
+		}
+		return err
 	}, func(err error) {
 		if samplesChunk && duration >= readProbeTimeout {
 			m.startUplinkProbe(ctx, peer, key, files)

@@ -24,7 +24,7 @@ const (
 	classPresumed
 	// classCounted holders' copies count toward the copy limit.
 	classCounted
-	// classWritable holders have a slot, and are neither staged nor being dropped.
+	// classWritable holders have a slot, and are not staged, being dropped or outdated.
 	classWritable
 	// classExpirable holders have a slot that may be given away.
 	classExpirable
@@ -54,7 +54,7 @@ func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClas
 	if !isTooSlow(peer) {
 		class |= classTimely
 	}
-	if holder.IsWritable() {
+	if holder.IsWritable() && !peer.IsOutdated() {
 		class |= classWritable
 	}
 	if peer.State != policy.StateExpired {
@@ -118,3 +118,5 @@ func formatState(holder *catalog.Holder, class holderClass) string {
 	}
 	return "expired"
 }
+
+func (l *Leader) isOutdated(peerID uint64) bool { return l.Roster.GetPeer(peerID).Spec.GetIsOutdated() }

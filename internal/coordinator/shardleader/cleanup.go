@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -62,7 +63,7 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			if !isTransferring {
 				plan.orders = append(plan.orders, cleanupStep{m.fenceTransfer, holder})
 			}
-		case m.mayHaveReturned(holder, &peer.Peer):
+		case m.mayHaveReturned(holder, &peer.Peer) && (!peer.IsOutdated() || peer.State == policy.StateExpired):
 			plan.orders = append(plan.orders, cleanupStep{m.rejoinHolder, holder})
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {
@@ -70,10 +71,11 @@ func (m *maintenance) planCleanup(state *volumeState) (plan cleanupPlan) {
 			}
 		case holder.Dropping:
 			plan.orders = append(plan.orders, cleanupStep{m.finishDrop, holder})
+		case peer.IsOutdated() && holder.Unremoved.Subtract(volume.ListFiles()).IsEmpty():
 		case !holder.Unremoved.IsEmpty():
 			plan.orders = append(plan.orders, cleanupStep{m.removeFiles, holder})
 		}
-		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || isTransferring {
+		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || peer.IsOutdated() || isTransferring {
 			continue
 		}
 		// A peer that refuses files would be chosen for them again after its drop.
@@ -103,9 +105,8 @@ func (m *maintenance) startCleanup(ctx context.Context, state *volumeState, plan
 		m.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
 	}
 	if len(plan.emptyHolders)+len(plan.unusedSlots) > 0 {
-		isUrgent := !work.belowFloor.Union(work.reconstruction.files).IsEmpty()
 		m.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
-			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.evictUnusedSlots(ctx, volume, plan.unusedSlots, isUrgent))
+			return errors.Join(m.dropOneEmptyHolder(ctx, volume, plan.emptyHolders), m.evictUnusedSlots(ctx, volume, plan.unusedSlots))
 		}, nil)
 	}
 	if plan.canPurge {

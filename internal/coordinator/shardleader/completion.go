@@ -29,8 +29,8 @@ func (m *maintenance) listOwed(volume *catalog.Volume) (owed seqset.Set) {
 }
 
 // listArrivingFiles returns the owed copies on which repair and releases may count.
-func (s *volumeState) listArrivingFiles(holder *catalog.Holder) seqset.Set {
-	if holder.Owed.IsEmpty() || s.failedDestinations[holder.PeerID].isPersistent() {
+func (m *maintenance) listArrivingFiles(state *volumeState, holder *catalog.Holder) seqset.Set {
+	if holder.Owed.IsEmpty() || m.peers[holder.PeerID].IsOutdated() || state.failedDestinations[holder.PeerID].isPersistent() {
 		return ""
 	}
 	return holder.SelectReserved(holder.Owed)

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -29,7 +30,7 @@ func (l *Leader) listUnwritableFiles(table *roster.Table, volume *catalog.Volume
 // selectWritableFiles returns those of files that may be written to a placement now. It locks the roster.
 func (l *Leader) selectWritableFiles(volume *catalog.Volume, placement uint32, files seqset.Set) seqset.Set {
 	holder := volume.FindPlacement(placement)
-	if holder == nil {
+	if holder == nil || l.isOutdated(holder.PeerID) {
 		return ""
 	}
 	l.Roster.Read(func(table *roster.Table) { files = files.Subtract(l.listUnwritableFiles(table, volume)) })
@@ -114,10 +115,14 @@ func (l *Leader) mayHaveReturned(holder *catalog.Holder, peer *roster.Peer) bool
 	return row != *peer
 }
 
-// rejoinHolder gives an expired holder its earlier slots, unless its peer is absent.
+// rejoinHolder gives an expired holder its earlier slots, unless its peer is absent. An outdated peer does not rejoin,
+// because its excess could not be evicted.
 func (l *Leader) rejoinHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	if l.confirmAbsence(ctx, holder.PeerID) {
 		return nil
+	}
+	if l.isOutdated(holder.PeerID) {
+		return fmt.Errorf("expired peer %016x must be upgraded to rejoin", holder.PeerID)
 	}
 	return ignoreConflict(l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS))
 }

@@ -168,7 +168,7 @@ func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *v
 	}
 	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty()
 	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
-	isStarted := !m.mayBeDropped(state, job) && m.startTask(ctx, kind, slot, task, func(err error) {
+	isStarted := !state.mayBeFenced(job) && m.startTask(ctx, kind, slot, task, func(err error) {
 		if !started.isOverdue {
 			work.transfer.cancel = nil
 		}
@@ -187,10 +187,10 @@ func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *v
 	return isStarted
 }
 
-// mayBeDropped reports whether the running cleanup may be dropping a job's destination, which has no copies on record.
-func (m *maintenance) mayBeDropped(state *volumeState, job *copyJob) bool {
-	holder := state.volume.FindPeer(job.destination.PeerID)
-	return holder != nil && state.work.cleanup.isRunning() && holder.Missing == state.volume.Live
+// mayBeFenced reports whether the running cleanup may be dropping a job's destination, or fencing its empty slots.
+func (s *volumeState) mayBeFenced(job *copyJob) bool {
+	holder := s.volume.FindPeer(job.destination.PeerID)
+	return holder != nil && s.work.cleanup.isRunning() && (holder.Missing == s.volume.Live || !holder.SelectReserved(job.files).Subtract(holder.Owed).IsEmpty())
 }
 
 // planTransfer returns a job without sources for the files that listUseful returns for its destination's churn group, or
@@ -201,7 +201,7 @@ func (m *maintenance) planTransfer(state *volumeState, holders []remainingHolder
 	var indexes []policy.PeerIndex
 	for _, holder := range holders {
 		indexes = append(indexes, holder.peer.Index)
-		files := listUseful(holder.group).Intersect(m.listReceivableFiles(volume, holder.Holder)).Subtract(state.listArrivingFiles(holder.Holder))
+		files := listUseful(holder.group).Intersect(m.listReceivableFiles(volume, holder.Holder)).Subtract(m.listArrivingFiles(state, holder.Holder))
 		if holder.peer.IsOnline() && holder.peer.Accepting && !state.isFailedDestination(holder.PeerID) && files.Count() > job.files.Count() {
 			job.files, job.destination = files, *holder.Holder
 		}

@@ -55,6 +55,9 @@ func hasOnlyDeletes(previous, current *catalog.Volume) bool {
 // finishDrop orders a drop, or revokes it if its conditions may no longer hold.
 func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	key := makeHolderKey(volume, holder)
+	if l.isOutdated(holder.PeerID) {
+		return l.revokeDrop(ctx, volume, holder)
+	}
 	if isStale, err := l.isReleaseStale(ctx, volume, holder); err != nil {
 		return err
 	} else if isStale {

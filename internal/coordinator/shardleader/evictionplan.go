@@ -74,7 +74,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 			continue
 		}
 		peer := table.Find(holder.PeerID)
-		isUsable, isDamaged := holder.IsWritable() && peer.IsOnline(), splitBy(j.unreadable[peer.ID].Union(holder.Corrupt))
+		isUsable, isDamaged := classifyHolder(holder, peer).includes(classWritable|classOnline), splitBy(j.unreadable[peer.ID].Union(holder.Corrupt))
 		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,

@@ -27,8 +27,8 @@ var errFalseInventory = errors.New("the inventory is false")
 // peerState is what maintenance knows about a peer.
 type peerState struct {
 	roster.Peer
-	volumes   []*volumeState
-	inventory taskSlot
+	volumes               []*volumeState
+	inventory, trustProbe taskSlot
 	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
 	isInventoried bool
 	nextInventory time.Time
@@ -56,6 +56,12 @@ func (m *maintenance) putPeer(peer roster.Peer) {
 	if peer.Accepting && (!previous.Accepting || previous.BootID != peer.BootID || previous.Spec.GetQuotaBytes() != peer.Spec.GetQuotaBytes()) {
 		for _, volume := range state.volumes {
 			delete(volume.failedDestinations, peer.ID)
+		}
+	}
+	if previous.PassedProbeCount != peer.PassedProbeCount {
+		m.forgetSlowness(state)
+		if m.auditRecords[state] != nil {
+			m.forgetAudits(state)
 		}
 	}
 	m.recordDeparture(&previous, state)

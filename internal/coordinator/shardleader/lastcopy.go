@@ -7,6 +7,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -141,12 +142,15 @@ func (l *Leader) guardRemoval(ctx context.Context, key holderKey, files seqset.S
 	return verdict, err
 }
 
-// fetchOrderToken returns 0 for a peer of an earlier release.
+// fetchOrderToken fails for an outdated peer, whatever the roster says, so no order can wait there and then remove a last copy.
 func (l *Leader) fetchOrderToken(ctx context.Context, key holderKey) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	response, err := wire.ListDamagedCopies.Call(ctx, l.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
-	if err != nil && link.GetCode(err) != link.CodeInvalid {
+	if err == nil && response.OrderToken == 0 {
+		err = errors.New("the peer is outdated")
+	}
+	if err != nil {
 		return 0, fmt.Errorf("get an order token from peer %016x: %w: %w", key.peerID, errOrderFailed, err)
 	}
 	return response.GetOrderToken(), nil
@@ -158,15 +162,12 @@ func newNeededBytesError(key holderKey, needed seqset.Set) error {
 }
 
 // listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
-// volume's index. A peer of release 1 does not list damaged copies, so damaged is then every live file.
+// volume's index.
 func (l *Leader) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	addDamaged := func() error {
 		generations, err := l.fetchDamagedCopies(ctx, key)
-		if link.GetCode(err) == link.CodeInvalid {
-			generations, err = l.getVolume(key.volumeID).Live, nil
-		}
 		damaged = damaged.Union(generations)
 		return err
 	}
@@ -214,7 +215,7 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 	for _, peerID := range l.orderSources(volume, l.getClass, files, key.peerID) {
 		holder := volume.FindPeer(peerID)
 		job := &copyJob{volumeID: key.volumeID, files: files.Intersect(volume.ListCopies(holder)), sourcePeerIDs: []uint64{peerID}}
-		if !holder.IsWritable() || job.files.IsEmpty() {
+		if !l.getClass(holder).includes(classWritable) || job.files.IsEmpty() {
 			continue
 		}
 		if err := l.verifyStoredCopies(ctx, job); err != nil {
@@ -245,7 +246,7 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 }
 
 // verifyStoredCopies verifies the copies of a job's one source, so that they can justify a removal. A peer can still read a
-// pack whose file was deleted, and checks that only for a proof. One of release 1 gives none.
+// pack whose file was deleted, and checks that only for a proof.
 func (l *Leader) verifyStoredCopies(ctx context.Context, job *copyJob) error {
 	// The first proof spares the read-back of copies that would fail the second. Only a read reports a missing or damaged file.
 	err := l.proveStorage(ctx, job, job.files)
@@ -285,7 +286,7 @@ func (l *Leader) proveStorage(ctx context.Context, job *copyJob, generations seq
 			_, err = wire.Prove.Call(ctx, l.Network.Route(job.sourcePeerIDs[0]), request)
 		}
 		switch {
-		case err == nil || link.GetCode(err) == link.CodeInvalid:
+		case err == nil:
 			return nil
 		case len(files) == 0 || !generation.Intersect(l.getVolume(job.volumeID).Live).IsEmpty():
 			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)

@@ -56,21 +56,8 @@ func (s *simulation) listIntactDiskCopies(file *simulatedFile) []uint64 {
 	})
 }
 
-// runWithEachRelease runs a test with current peers, and with those of release 1.
-func runWithEachRelease(t *testing.T, cluster layout, run func(*simulation)) {
-	t.Helper()
-	for name, prepare := range map[string]func(*simulation){
-		"current": func(*simulation) {},
-		"peers of release 1": func(s *simulation) {
-			s.editPeers(func(peer *mockPeer) { peer.isFirstRelease = true }, s.ListOnlinePeers()...)
-		},
-	} {
-		t.Run(name, func(t *testing.T) { runSimulation(t, cluster, func(s *simulation) { prepare(s); run(s) }) })
-	}
-}
-
 func TestHolderWithMarkedCopyIsNotDroppedAsEmpty(t *testing.T) {
-	runWithEachRelease(t, layout{3, 3, 3, 4}, func(s *simulation) {
+	runSimulation(t, layout{3, 3, 3, 4}, func(s *simulation) {
 		file := s.uploadFiles(1, unauditedFileSize)[0]
 		time.Sleep(5 * time.Second) // The first audits pass.
 		s.setOnline(false, 3)
@@ -85,7 +72,7 @@ func TestHolderWithMarkedCopyIsNotDroppedAsEmpty(t *testing.T) {
 }
 
 func TestLeavingPeerKeepsMarkedLastCopy(t *testing.T) {
-	runWithEachRelease(t, layout{3, 3, 3, 4}, func(s *simulation) {
+	runSimulation(t, layout{3, 3, 3, 4}, func(s *simulation) {
 		files := s.uploadFiles(2, smallFileSize)
 		s.setOnline(false, 2, 3)
 		for _, file := range files {
@@ -99,7 +86,7 @@ func TestLeavingPeerKeepsMarkedLastCopy(t *testing.T) {
 }
 
 func TestLeavingPeerDropsDamagedCopyBesideVerifiedOnes(t *testing.T) {
-	runWithEachRelease(t, layout{4, 4, 4, 4}, func(s *simulation) {
+	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
 		files := s.uploadFiles(2, smallFileSize)
 		s.damageChunk(files[0], 1, 0)
 		s.markDamaged(files[0], 1)
@@ -121,7 +108,7 @@ func (s *simulation) beginMissedDrop(file *simulatedFile) {
 }
 
 func TestRepeatedDropKeepsLastCopy(t *testing.T) {
-	runWithEachRelease(t, layout{4, 4, 4, 4}, func(s *simulation) {
+	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		s.beginMissedDrop(file)
 		s.loseCopies(true, 2, 3, 4)
@@ -151,7 +138,7 @@ func TestRepeatedDropNeedsFloorAgainAndFencesEarlierOrder(t *testing.T) {
 }
 
 func TestRepeatedEvictionKeepsLastCopy(t *testing.T) {
-	runWithEachRelease(t, layout{12, 12, 3, 0}, func(s *simulation) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		returning := s.listDiskCopies(file)[0]
 		s.setOnline(false, returning)

@@ -2,10 +2,9 @@ package shardleader
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // checkLateWrites leaves three holders with unused slots, and lets setHook choose when their writes arrive. It returns an
@@ -34,9 +33,15 @@ func (s *simulation) checkLateWrites(expectsWrite bool, setHook func(storeFile f
 }
 
 // A holder that resumes answers the inventory and the upload's write in either order.
-func TestLateWriteToUnusedSlotIsKept(t *testing.T) {
+func TestWriteAfterInventoryOfUnusedSlotIsKeptOrRefused(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
-		s.require(s.checkLateWrites(true, func(storeFile func(*mockPeer)) { s.onInventory = storeFile }))
+		var hasAttempted atomic.Bool
+		s.require(s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
+			s.onInventory = func(peer *mockPeer) { hasAttempted.CompareAndSwap(false, peer.isFull); storeFile(peer) }
+		}))
+		if !hasAttempted.Load() {
+			s.t.Error("no holder of an unused slot was inventoried")
+		}
 	})
 }
 
@@ -63,18 +68,4 @@ func TestWriteJustBeforeEvictionOfItsSlotIsKept(t *testing.T) {
 			})
 		})
 	})
-}
-
-func TestLateWriteAtPeerOfEarlierReleaseIsKept(t *testing.T) {
-	var symptom error
-	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
-		s.editPeers(func(peer *mockPeer) { peer.isFirstRelease = true }, s.ListOnlinePeers()...)
-		symptom = s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
-			s.onRemove = func(peer *mockPeer) error {
-				storeFile(peer)
-				return nil
-			}
-		})
-	})
-	testutil.ExpectFailure(t, "a peer of an earlier release ignores the fence of its unused slot", symptom)
 }

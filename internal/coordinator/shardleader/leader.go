@@ -44,6 +44,8 @@ type Network interface {
 	RouteToGateway(peerID uint64) (link.Caller, error)
 	// ConfirmAbsence fails if a gateway has seen a peer within the given real time.
 	ConfirmAbsence(ctx context.Context, peerID uint64, absence time.Duration) error
+	// IsServingClients reports whether any gateway has recently had an authentic chunk from a peer.
+	IsServingClients(ctx context.Context, peerID uint64) bool
 }
 
 // Config is what a Leader depends on.

@@ -253,7 +253,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		if state.areOwedCopiesOverdue() {
 			return volume.ListCopies(holder)
 		}
-		return volume.ListCopies(holder).Union(state.listArrivingFiles(holder))
+		return volume.ListCopies(holder).Union(m.listArrivingFiles(state, holder))
 	})
 	lacking := expected.listBelow(int(m.Settings.Floor))
 	belowFloor := lacking

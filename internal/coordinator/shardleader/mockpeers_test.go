@@ -112,12 +112,11 @@ type mockPeer struct {
 	// isFull refuses writes for lack of space. The peer reports that it accepts unless isNotAccepting is set.
 	isFull, isNotAccepting bool
 	// maxOrderFiles, if not 0, refuses a removal order with more entries, for lack of space.
-	maxOrderFiles int
-	// isFirstRelease makes the peer answer like one of release 1, which neither lists damaged copies nor keeps them at a drop.
-	isFirstRelease bool
+	maxOrderFiles    int
+	lacksOrderTokens bool
 	// hasUnlinkedPacks makes the peer read from deleted files, which only a proof notices.
 	hasUnlinkedPacks bool
-	// answersProofs is off by default, because most tests have files that are too large to be proved part by part.
+	// answersProofs permits proofs of more than one byte. It is off by default, because most tests have files that are too large to be proved part by part.
 	answersProofs bool
 	// uplink, if not 0, is the bytes per second that the peer reports, and at which it is a source.
 	uplink      int64
@@ -159,7 +158,7 @@ func (p *mockPeer) getReportedUplink() int64 {
 
 // listDamaged returns the generations of a volume that the peer reports as damaged.
 func (p *mockPeer) listDamaged(volumeID uint64) seqset.Set {
-	if p.hidesCopies || p.isFirstRelease {
+	if p.hidesCopies {
 		return ""
 	}
 	return p.getPack(volumeID).files.Intersect(p.getPack(volumeID).marked)
@@ -419,6 +418,8 @@ func (n *mockNetwork) ConfirmAbsence(_ context.Context, peerID uint64, absence t
 	return nil
 }
 
+func (*mockNetwork) IsServingClients(context.Context, uint64) bool { return false }
+
 type callerFunc func(context.Context, link.Request) (link.Response, error)
 
 func (f callerFunc) Call(ctx context.Context, request link.Request) (link.Response, error) {
@@ -479,22 +480,26 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		}
 		return nil, nil
 	})
-	if !peer.isFirstRelease {
+	if !peer.spec.IsOutdated {
 		wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
+			if peer.lacksOrderTokens {
+				return &wire.DamagedCopiesResponse{}, nil
+			}
 			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), OrderToken: time.Now().UnixMilli()}, nil
 		})
 	}
-	if peer.answersProofs {
-		wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
-			pack, generation := peer.getPack(request.VolumeId), request.File.Generation
-			if !pack.files.Contains(generation) || peer.hasUnlinkedPacks {
-				return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
-			}
-			index, isBad := pack.badChunks[generation]
-			isBad = isBad && int64(index)*crypt.SealedChunkSize/wire.PartSize == request.Offset/wire.PartSize
-			return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
-		})
-	}
+	wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
+		if request.Length > 1 && !peer.answersProofs || peer.spec.IsOutdated {
+			return nil, link.Errorf(link.CodeInvalid, "the peer gives no proof")
+		}
+		pack, generation := peer.getPack(request.VolumeId), request.File.Generation
+		if !pack.files.Contains(generation) || peer.hasUnlinkedPacks {
+			return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
+		}
+		index, isBad := pack.badChunks[generation]
+		isBad = isBad && int64(index)*crypt.SealedChunkSize/wire.PartSize == request.Offset/wire.PartSize
+		return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
+	})
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
 		response := &wire.InventoryResponse{}
 		for volumeID := range peer.claims {
@@ -532,7 +537,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 				return nil, err
 			}
 		}
-		if len(request.FencedFiles) > 0 && !peer.isFirstRelease {
+		if len(request.FencedFiles) > 0 && !peer.spec.IsOutdated {
 			n.fenceFiles(peer, request)
 		}
 		var surplusPlacement uint32

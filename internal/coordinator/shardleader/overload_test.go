@@ -3,13 +3,11 @@ package shardleader
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -40,12 +38,9 @@ func (n overloadNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 	return mux, nil
 }
 
+// runOverloadSimulation runs test with a file that all four peers hold.
 func runOverloadSimulation(t *testing.T, isServing bool, test func(s *simulation, file *simulatedFile, isOverloaded *atomic.Bool)) {
-	runRefusalSimulation(t, &wire.CopyFilesResponse{Failure: "overloaded", IsSourceOverloaded: true, IsSourceServing: isServing}, test)
-}
-
-// runRefusalSimulation runs test with a file that all four peers hold. Gateways report an overload with refusal.
-func runRefusalSimulation(t *testing.T, refusal *wire.CopyFilesResponse, test func(s *simulation, file *simulatedFile, isOverloaded *atomic.Bool)) {
+	refusal := &wire.CopyFilesResponse{Failure: "overloaded", IsSourceOverloaded: true, IsSourceServing: isServing}
 	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
 		isOverloaded := &atomic.Bool{}
 		s.configureTerm = func(_ context.Context, config *Config) {
@@ -129,30 +124,21 @@ func TestOverloadedPeerHasItsCopyRecheckedAfterwards(t *testing.T) {
 	})
 }
 
-// The auditing gateway sees no chunk of a peer whose clients all use other gateways.
-func TestOverloadedPeerThatServesOtherGatewaysStaysTrusted(t *testing.T) {
-	var symptom error
-	runOverloadSimulation(t, false, func(s *simulation, _ *simulatedFile, isOverloaded *atomic.Bool) {
-		isOverloaded.Store(true)
-		if time.Sleep(45 * time.Minute); s.isOverloadedPeerDistrusted() {
-			symptom = errors.New("the peer is distrusted")
-		}
-	})
-	testutil.ExpectFailure(t, "a long overload through other gateways fails audits", symptom)
-}
+// servedNetwork has a gateway, other than the auditing one, whose clients every peer serves.
+type servedNetwork struct{ Network }
 
-// A gateway of an earlier release sets neither is_source_overloaded nor is_source_serving.
-func TestOverloadedPeerAtGatewayOfEarlierReleaseStaysTrusted(t *testing.T) {
-	var symptom error
-	runRefusalSimulation(t, &wire.CopyFilesResponse{Failure: "overloaded"}, func(s *simulation, _ *simulatedFile, isOverloaded *atomic.Bool) {
-		s.requireDistrustDuring(time.Minute, false)
-		isOverloaded.Store(true)
-		// TestOverloadedPeerThatPassesSomeAuditsStaysTrusted has an overload of this duration with a current gateway.
-		for start := time.Now(); symptom == nil && time.Since(start) < 25*time.Minute; time.Sleep(time.Second) {
-			if s.isOverloadedPeerDistrusted() {
-				symptom = fmt.Errorf("the peer is distrusted after %v", time.Since(start))
-			}
+func (servedNetwork) IsServingClients(context.Context, uint64) bool { return true }
+
+func TestOverloadedPeerThatServesOtherGatewaysStaysTrusted(t *testing.T) {
+	runOverloadSimulation(t, false, func(s *simulation, _ *simulatedFile, isOverloaded *atomic.Bool) {
+		configureOverload := s.configureTerm
+		s.configureTerm = func(term context.Context, config *Config) {
+			configureOverload(term, config)
+			config.Network = servedNetwork{config.Network}
 		}
+		s.stopLeader()
+		s.startLeader()
+		isOverloaded.Store(true)
+		s.requireDistrustDuring(45*time.Minute, false)
 	})
-	testutil.ExpectFailure(t, "an overload through a gateway of an earlier release fails audits", symptom)
 }

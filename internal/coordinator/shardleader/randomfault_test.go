@@ -35,7 +35,7 @@ func TestRandomFaultsKeepPromisesAndConvergeWithRaisedSettings(t *testing.T) {
 	runFaultSeeds(t, *faultSeedCount/10, true)
 }
 
-func runFaultSeeds(t *testing.T, seedCount int, raisesSettings bool, extraSeeds ...int) {
+func listSeeds(seedCount int, extraSeeds []int) []int {
 	var seeds []int
 	for seed := range seedCount {
 		seeds = append(seeds, seed)
@@ -43,7 +43,11 @@ func runFaultSeeds(t *testing.T, seedCount int, raisesSettings bool, extraSeeds 
 	if seeds = append(seeds, extraSeeds...); *faultSeed >= 0 {
 		seeds = []int{*faultSeed}
 	}
-	for _, seed := range seeds {
+	return seeds
+}
+
+func runFaultSeeds(t *testing.T, seedCount int, raisesSettings bool, extraSeeds ...int) {
+	for _, seed := range listSeeds(seedCount, extraSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateFaults(t, uint64(seed), func(r *faultRun) {
 				r.raisesSettings = raisesSettings

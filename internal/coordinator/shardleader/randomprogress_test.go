@@ -35,12 +35,8 @@ func TestRandomFaultsEndWithEveryReadableFileAtFloor(t *testing.T) {
 	runProgressSeeds(t, *faultSeedCount/4, false)
 }
 
-func runProgressSeeds(t *testing.T, seedCount int, hasFurtherFaults bool) {
-	first, end := 0, seedCount
-	if *faultSeed >= 0 {
-		first, end = *faultSeed, *faultSeed+1
-	}
-	for seed := first; seed < end; seed++ {
+func runProgressSeeds(t *testing.T, seedCount int, hasFurtherFaults bool, extraSeeds ...int) {
+	for _, seed := range listSeeds(seedCount, extraSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateFaults(t, uint64(seed), func(r *faultRun) {
 				(&progressRun{r, map[uint64]func(){}, hasFurtherFaults}).runSchedule()

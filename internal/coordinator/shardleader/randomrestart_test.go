@@ -21,7 +21,8 @@ const (
 )
 
 func TestRandomFaultsKeepPromisesAndConvergeWithRestartsAndFailingHolders(t *testing.T) {
-	runProgressSeeds(t, *faultSeedCount/4, true)
+	// In seed 322, the only destination of a repair is distrusted and has no copy.
+	runProgressSeeds(t, *faultSeedCount/4, true, 322)
 }
 
 func (r *progressRun) listFurtherFaults() []func(*rand.Rand) {

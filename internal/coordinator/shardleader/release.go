@@ -112,7 +112,10 @@ func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, rele
 	maps.DeleteFunc(release.volumes, func(volumeID uint64, progress *volumeRelease) bool {
 		return m.getVolume(volumeID).FindPeer(peer.ID) == nil && !progress.task.isRunning()
 	})
-	release.waitReason = ""
+	if release.waitReason = ""; peer.IsOutdated() && len(peer.volumes) > 0 {
+		release.waitReason = "this release of holdfast cannot give up its copies safely; upgrade it"
+		return
+	}
 	for _, state := range peer.volumes {
 		volumeID, holder := state.volume.ID, state.volume.FindPeer(peer.ID)
 		if !holder.HasCopies() || !m.isReleasing(peer, volumeID) {

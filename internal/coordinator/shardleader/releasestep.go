@@ -138,7 +138,7 @@ func (m *maintenance) planStepWithHolders(state *volumeState, leaving *catalog.H
 	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)
 	for _, holder := range holders {
 		copies := volume.ListCopies(holder.Holder)
-		expected.add(holder.group, copies.Union(state.listArrivingFiles(holder.Holder)))
+		expected.add(holder.group, copies.Union(m.listArrivingFiles(state, holder.Holder)))
 		if holder.peer.IsOnline() {
 			reachable.add(holder.group, copies)
 			verified.add(holder.group, copies.Intersect(progress.verified[holder.Placement].files))

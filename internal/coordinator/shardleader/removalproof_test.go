@@ -2,12 +2,10 @@ package shardleader
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -71,29 +69,5 @@ func TestReadBackFromReplacedPacksPermitsNoRemovalOfLaterFile(t *testing.T) {
 		s.setLeaving(true, 1)
 		time.Sleep(policyHour)
 		s.requireReadable(1, files...)
-	})
-}
-
-func TestOrderThatWaitedAtPeerOfEarlierReleaseKeepsLastCopy(t *testing.T) {
-	runSimulation(t, layout{12, 12, 4, 0}, func(s *simulation) {
-		orders := make(chan suspendedOrder)
-		s.configureTerm = func(_ context.Context, config *Config) { config.Network = suspendingNetwork{config.Network, s, orders} }
-		s.stopLeader()
-		s.startLeader()
-		s.editPeers(func(peer *mockPeer) { peer.isFirstRelease = true }, s.ListOnlinePeers()...)
-		file := s.uploadFiles(1, volumeFileSize)[0]
-		s.setLeaving(true, s.listDiskCopies(file)[0])
-		order := <-orders
-		s.loseCopies(true, s.listPeers(func(peer *mockPeer) bool { return peer.id != order.peerID })...)
-		time.Sleep(time.Minute)
-		// The peer reads the order from its socket before it reconnects.
-		s.withLock(func() {
-			_, _ = s.newPeerMux(s.peers[order.peerID-1]).Call(s.t.Context(), order.request) // The disk shows the result.
-		})
-		var symptom error
-		if len(s.listDiskCopies(file)) == 0 {
-			symptom = errors.New("the delayed drop removed the last copy")
-		}
-		testutil.ExpectFailure(s.t, "a peer of an earlier release obeys a removal order however long it waited", symptom)
 	})
 }

@@ -71,6 +71,9 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 			}
 		}
 		for index, volume := range volumes {
+			if state := m.volumes[volume.ID]; volume.WaitUntil == 0 && state.work.transfer.isReady() {
+				m.startTrustProbe(ctx, state)
+			}
 			if work := m.volumes[volume.ID].work; index == 0 || volumes[index-1].ID != volume.ID || volume.WaitUntil < work.waitUntil {
 				work.waitUntil = volume.WaitUntil
 			}
@@ -96,7 +99,7 @@ func (m *maintenance) listUnexpirableExcess(volume *catalog.Volume, slotCount in
 
 // listReceivableFiles returns the files that a holder lacks, and of which it has or can get a slot for a write.
 func (m *maintenance) listReceivableFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
-	if !holder.IsWritable() {
+	if !m.getAssessedClass(holder).includes(classWritable) {
 		return ""
 	}
 	files := holder.SelectReserved(holder.Missing).Subtract(m.listExcess(volume))
@@ -248,7 +251,7 @@ func (l *Leader) writeCopies(ctx context.Context, job *copyJob) (err error) {
 	isStaged := job.destination.State == catalog.HolderStaged
 	if isStaged || !job.destination.Unreserved.Intersect(job.files).IsEmpty() {
 		l.trackNewSlots(job)
-		defer l.pruneUnwrittenSlots(job)
+		defer l.freeUnwrittenSlots(ctx, job)
 		if job.destination.Placement, err = l.reserveSlots(ctx, job.volumeID, job.destination.PeerID, job.files, isStaged); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,8 +11,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
+
+const maxOutdatedPeerNames = 100
 
 // GetStatus returns the shard's summary. It reflects every command that was committed before the call.
 func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.ShardStatus, error) {
@@ -27,6 +31,13 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()
 	l.Roster.Read(func(table *roster.Table) {
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
+		for index := range table.Peers {
+			if peer := &table.Peers[index]; peer.IsOutdated() && peer.State != policy.StateExpired {
+				if status.OutdatedPeerCount++; status.OutdatedPeerCount <= maxOutdatedPeerNames {
+					status.OutdatedPeerNames = append(status.OutdatedPeerNames, getPeerName(peer))
+				}
+			}
+		}
 		status.ChurnGroupsOnline = int64(table.Population.CountOnlineGroups())
 		status.ChurnGroupsAccepting = int64(table.Population.CountAcceptingGroups())
 	})
@@ -102,12 +113,13 @@ func (l *Leader) ListCopies(ctx context.Context, request *wire.LookupRequest) (*
 
 func describeCopy(table *roster.Table, holder *catalog.Holder) *wire.Copy {
 	peer := table.Find(holder.PeerID)
-	result := &wire.Copy{PeerId: peer.ID, PeerName: peer.Spec.GetName(), State: formatState(holder, classifyHolder(holder, peer))}
-	if result.PeerName == "" {
-		result.PeerName = fmt.Sprintf("%016x", peer.ID)
-	}
+	result := &wire.Copy{PeerId: peer.ID, PeerName: getPeerName(peer), State: formatState(holder, classifyHolder(holder, peer))}
 	if peer.Index >= 0 {
 		result.ChurnGroup = table.Population.GetGroupName(peer.Index)
 	}
 	return result
+}
+
+func getPeerName(peer *roster.Peer) string {
+	return cmp.Or(peer.Spec.GetName(), fmt.Sprintf("%016x", peer.ID))
 }

@@ -22,7 +22,7 @@ func (l *Leader) selectUnknownHolders(table *roster.Table, count int) (selectedI
 	for index := range table.Peers {
 		peer := &table.Peers[index]
 		if _, hasBeenOnline := table.Population.GetChangeTime(peer.Index); hasBeenOnline && peer.State == policy.StateUnknown &&
-			!peer.Releasing && table.Population.GetAbsence(peer.Index) < maxUnknownHolderAbsence {
+			!peer.Releasing && !peer.IsOutdated() && table.Population.GetAbsence(peer.Index) < maxUnknownHolderAbsence {
 			peerIDs = append(peerIDs, peer.ID)
 		}
 	}

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -29,16 +27,13 @@ func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder
 	if state.isFailedDestination(holder.PeerID) {
 		unused = state.failedDestinations[holder.PeerID].refusedFiles
 	}
-	// The holder was one more target of an upload, and did not take the file.
-	if unowed := empty.Subtract(holder.Owed); !unowed.IsEmpty() {
-		planned := computeCoverage(volume, func(other *catalog.Holder) seqset.Set {
-			if !m.getAssessedClass(other).includes(classCounted) {
-				return ""
-			}
-			return volume.ListCopies(other).Union(other.Owed)
-		})
-		unused = unused.Union(unowed.Intersect(planned.listAtLeast(int(m.Settings.Target))))
+	// The holder lost its copy, or did not take it. Without another reachable copy, its drive may yet return with the last one.
+	// A repair that is due fills the slots of its files instead, unless their holders may refuse them since an accepted loss.
+	minReachableCount := int(m.Settings.Floor)
+	if state.work != nil && state.work.waitUntil > 0 || !volume.Inherited.IsEmpty() {
+		minReachableCount = 1
 	}
+	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(m.Settings.Target))).Subtract(holder.Owed))
 	// The policy keeps a file's last slot in reserve, so a repair can need two.
 	if !m.peers[holder.PeerID].Accepting && state.work != nil {
 		needy := state.work.belowFloor.Union(state.work.reconstruction.files)
@@ -47,18 +42,9 @@ func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder
 	return unused.Intersect(empty)
 }
 
-// lateWriteDelay lets a holder that has just resumed store the writes that waited beside its inventory.
-const lateWriteDelay = time.Second
-
 // evictUnusedSlots fences each holder's slots and then takes its inventory, so that a late write is either refused or
-// recorded. A peer of an earlier release ignores the fence, so unless a repair waits, an earlier inventory and a delay come first.
-func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots, isUrgent bool) (err error) {
-	if len(slots) > 0 && !isUrgent {
-		for _, unused := range slots {
-			_ = l.takeInventory(ctx, unused.holder.PeerID, []uint64{volume.ID}) // The second inventory reports a failure.
-		}
-		syncutil.Sleep(ctx, lateWriteDelay)
-	}
+// recorded.
+func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots) (err error) {
 	for _, unused := range slots {
 		err = errors.Join(err, l.evictHolderSlots(ctx, volume.ID, unused))
 	}

@@ -4,9 +4,12 @@ package shardleader
 // leader reserved it, and has since permitted no write that can have completed.
 
 import (
+	"context"
 	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
@@ -66,6 +69,34 @@ func (l *Leader) trackNewSlots(job *copyJob) {
 		}
 		entry.files = entry.files.Union(files.Subtract(entry.inFlight))
 	})
+}
+
+// freeUnwrittenSlots follows a job, and frees its destination's certainly empty slots. They need no fence, so the peer may be
+// offline, and the next leader need not assume a copy in them.
+func (l *Leader) freeUnwrittenSlots(ctx context.Context, job *copyJob) {
+	defer l.pruneUnwrittenSlots(job)
+	volume := l.getVolume(job.volumeID)
+	holder := volume.FindPlacement(job.destination.Placement)
+	if holder == nil || !holder.IsWritable() {
+		return
+	}
+	files := holder.SelectReserved(l.listUnwrittenSlots(volume, holder))
+	if files = files.Subtract(l.listWrittenFiles(volume.ID, files, uploadTimeout)); files.IsEmpty() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+	defer cancel()
+	if err := l.evictEmptySlots(ctx, volume.ID, holder.Placement, files); err != nil {
+		l.Logger.Debug("unwritten slots were not freed", "error", err)
+		return
+	}
+	// An upload may have chosen a slot before the eviction. It has noted that once it releases the planner.
+	l.plan(func(*roster.Table) {
+		l.unwrittenSlots.editEntry(makeHolderKey(volume, holder), func(entry *unwrittenSlots) { files = files.Intersect(entry.files).Subtract(entry.inFlight) })
+	})
+	l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{
+		{VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(files)},
+	}})
 }
 
 // pruneUnwrittenSlots follows a job, and forgets the files of which it left its destination no empty slot.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -123,5 +124,42 @@ func TestSlotOfUnsentFileCountsAfterUnconfirmedUpload(t *testing.T) {
 			s.withLock(func() { s.appendFile(target.PeerId, r.file.volumeID, target.Placement, r.file.generation, false) })
 		}
 		r.requireLimitAfterReturn(4)
+	})
+}
+
+func TestSlotOfUnsentFileCausesNoRemovalAfterElection(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		r := startPartialRepair(s)
+		s.setOnline(false, r.destinationID)
+		time.Sleep(time.Second) // The clock is virtual.
+		s.stopLeader()
+		s.startLeader()
+		r.requireLimitAfterReturn(3)
+	})
+}
+
+func TestSlotOfLostCopyCausesNoRemoval(t *testing.T) {
+	runSimulation(t, layout{12, 12, 4, 0}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		holderIDs := s.listDiskCopies(file)
+		// A repair takes the slot of one of two absent holders.
+		s.setOnline(false, holderIDs[:2]...)
+		time.Sleep(4 * policyDay)
+		expiredID, returningID := holderIDs[0], holderIDs[1]
+		if s.group.shard.GetVolume(file.volumeID).FindPeer(expiredID).State != catalog.HolderExpired {
+			expiredID, returningID = returningID, expiredID
+		}
+		s.setOnline(true, returningID)
+		s.loseFile(true, file, holderIDs[2])
+		time.Sleep(policyHour)
+		s.setOnline(false, holderIDs[2])
+		s.stopLeader()
+		s.startLeader()
+		expected := s.listDiskCopies(file)
+		s.setOnline(true, expiredID)
+		time.Sleep(policyHour)
+		if s.requireDiskCopies(file, expected...); len(expected) != 4 {
+			s.t.Fatalf("peers %v have copies; expected the limit of 4", expected)
+		}
 	})
 }

@@ -58,7 +58,12 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	plan.isUnwritable = l.listUnwritableFiles(table, volume).Contains(file.Generation)
 	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
 	for index := range volume.Holders {
-		if holder := &volume.Holders[index]; getClass(holder).includes(classMember) && holder.CanStore(file.Generation) {
+		// An outdated holder can confirm its copy, but gets no write.
+		holder, required := &volume.Holders[index], classMember
+		if isKnown && holder.HasFile(file.Generation) {
+			required = classCounted
+		}
+		if getClass(holder).includes(required) && holder.CanStore(file.Generation) {
 			candidates = append(candidates, holder)
 		}
 	}
@@ -82,7 +87,7 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 			l.unwrittenSlots.noteUpload(makeHolderKey(volume, holder), file.Generation)
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
-				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable,
+				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable || !getClass(holder).includes(classWritable),
 				Group: factors.Group, Zone: factors.Zone, Network: factors.Network,
 			})
 			return true

@@ -26,6 +26,9 @@ func SumShardStatuses(shards []*ShardStatus) *ShardStatus {
 		total.PeersOnline = min(total.PeersOnline, shard.PeersOnline)
 		total.ChurnGroupsOnline = min(total.ChurnGroupsOnline, shard.ChurnGroupsOnline)
 		total.ChurnGroupsAccepting = min(total.ChurnGroupsAccepting, shard.ChurnGroupsAccepting)
+		if shard.OutdatedPeerCount > total.OutdatedPeerCount {
+			total.OutdatedPeerCount, total.OutdatedPeerNames = shard.OutdatedPeerCount, shard.OutdatedPeerNames
+		}
 		total.PeersKnown = max(total.PeersKnown, shard.PeersKnown)
 		total.MaxCountedCopies = max(total.MaxCountedCopies, shard.MaxCountedCopies)
 		total.FileCount += shard.FileCount

@@ -24,7 +24,7 @@ func (h *Handler) serveStatus(current exchange) (int, error) {
 func summarizeShards(shards []*wire.ShardStatus) client.Status {
 	total := wire.SumShardStatuses(shards)
 	status := client.Status{
-		PeersOnline: total.PeersOnline, PeersKnown: total.PeersKnown,
+		PeersOnline: total.PeersOnline, PeersKnown: total.PeersKnown, OutdatedPeerCount: total.OutdatedPeerCount, OutdatedPeers: total.OutdatedPeerNames,
 		ChurnGroupsOnline: total.ChurnGroupsOnline, ChurnGroupsAccepting: total.ChurnGroupsAccepting, AcceptingUploads: total.IsAcceptingUploads(),
 		FileCount: total.FileCount, StoredBytes: total.FileBytes, VolumeCount: total.VolumeCount,
 		VersionCount: total.VersionCount, VersionBytes: total.VersionBytes,

@@ -1,0 +1,74 @@
+package shardleader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+)
+
+// A distrusted or slow peer regains trust by passing audits, which need a copy. One that has none gets a single file,
+// once a repair has no other destination.
+
+const (
+	// A peer gets a probe in minProbeInterval, doubled for each failed one up to maxProbeDoubles times.
+	minProbeInterval = 30 * time.Second
+	maxProbeDoubles  = 4
+)
+
+// lacksDestination reports whether no accepting peer can take a file. The planner must be locked.
+func (m *maintenance) lacksDestination(state *volumeState, generation uint64) bool {
+	return !m.hasOutsideDestination(state, generation, 0) && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
+		peer := m.peers[holder.PeerID]
+		return peer.IsOnline() && peer.Accepting && !state.isFailedDestination(peer.ID) && m.listReceivableFiles(state.volume, &holder).Contains(generation)
+	})
+}
+
+// canProbe reports whether a peer would accept copies but for a distrust or slowness that this leader cannot audit.
+func (p *peerState) canProbe() bool {
+	return p.IsOnline() && p.CanStore && !p.Accepting && p.trustProbe.isReady() && !slices.ContainsFunc(p.volumes, func(state *volumeState) bool {
+		return !state.volume.ListCopies(state.volume.FindPeer(p.ID)).IsEmpty()
+	})
+}
+
+// startTrustProbe follows a repair that was due and did not start. The planner must be locked.
+func (m *maintenance) startTrustProbe(ctx context.Context, state *volumeState) {
+	volume, files := state.volume, m.sampleFiles(state.work.belowFloor, 1)
+	if !m.lacksDestination(state, files.GetMinimum()) {
+		return
+	}
+	for _, peer := range m.peerList {
+		if !peer.canProbe() {
+			continue
+		}
+		job := &copyJob{volumeID: volume.ID, files: m.listFilesWithFreeSlot(volume), destination: catalog.Holder{PeerID: peer.ID, State: catalog.HolderStaged}}
+		if holder := volume.FindPeer(peer.ID); holder != nil {
+			job.files, job.destination = m.listReceivableFiles(volume, holder), *holder
+		}
+		job.files, job.sourcePeerIDs = job.files.Intersect(files), m.listSources(volume, files, peer.ID)
+		if !job.files.IsEmpty() && m.startTransfer(ctx, taskRepair, state, &peer.trustProbe, job, func(ctx context.Context) error { return m.runTrustProbe(ctx, job) }, func(error) {
+			peer.trustProbe.retryTime = time.Now().Add(minProbeInterval << min(peer.trustProbe.failureCount, maxProbeDoubles))
+		}) {
+			return
+		}
+	}
+}
+
+// runTrustProbe writes a job's file, and records the copy only if its destination then returns all of it.
+func (l *Leader) runTrustProbe(ctx context.Context, job *copyJob) error {
+	peerID, writeErr := job.destination.PeerID, l.writeCopies(ctx, job)
+	readBack := &copyJob{volumeID: job.volumeID, files: job.copied, sourcePeerIDs: []uint64{peerID}}
+	err := l.probeRead(ctx, holderKey{job.volumeID, peerID}, job.copied, crypt.SealedChunkSize)
+	if err == nil {
+		err = l.runCopyJob(ctx, readBack)
+	}
+	if job.copied = readBack.copied; !job.copied.IsEmpty() {
+		l.Roster.NotePassedProbe(peerID)
+	}
+	l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes + readBack.transferredBytes})
+	return cmp.Or(writeErr, err)
+}
