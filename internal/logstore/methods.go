@@ -1,6 +1,8 @@
 package logstore
 
 import (
+	"time"
+
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
@@ -15,3 +17,13 @@ var (
 	ReadEntriesMethod  = link.Method[logstorepb.ReadEntriesRequest, logstorepb.ReadEntriesResponse]{ID: 325, Name: "LogReadEntries"}
 	ReadSnapshotMethod = link.Method[logstorepb.ReadSnapshotRequest, logstorepb.ReadSnapshotResponse]{ID: 326, Name: "LogReadSnapshot"}
 )
+
+// The methods of a coordinator that concern stores.
+var (
+	AnnounceMethod = link.Method[logstorepb.Announcement, logstorepb.AnnouncementResponse]{ID: 330, Name: "LogAnnounce"}
+	RetireMethod   = link.Method[logstorepb.RetireRequest, logstorepb.RetireResponse]{ID: 331, Name: "LogRetire"}
+	StatusMethod   = link.Method[logstorepb.StatusRequest, logstorepb.StatusResponse]{ID: 332, Name: "LogStatus"}
+)
+
+// AnnouncementInterval is how long a coordinator waits before it answers an announcement.
+const AnnouncementInterval = 2 * time.Second

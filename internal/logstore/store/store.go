@@ -31,8 +31,6 @@ type Options struct {
 	// Filesystem defaults to that of the operating system.
 	Filesystem vfs.FS
 	Logger     *slog.Logger
-	// ReleaseSpace, if set, is called when the disk is full, to delete less important data.
-	ReleaseSpace func()
 
 	reopenDelay time.Duration
 }
@@ -99,7 +97,6 @@ func (s *Store) superviseDatabase(ctx context.Context, d *database, fault error)
 		if !isLogged {
 			s.options.Logger.Error("the log store has failed, and answers nothing until it can be reopened", "directory", s.options.Directory, "error", fault)
 		}
-		s.releaseSpaceIfFull(fault)
 		if pebble.IsCorruptionError(fault) {
 			s.options.Logger.Error("replacing the damaged log store with an empty one", "damage", fault, "error", quarantineDatabase(s.options))
 		}
@@ -108,16 +105,6 @@ func (s *Store) superviseDatabase(ctx context.Context, d *database, fault error)
 		}
 		d, fault = openDatabase(ctx, s.options)
 		s.setDatabase(d, fault)
-	}
-}
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-func (s *Store) releaseSpaceIfFull(err error) {
-	if isDiskFull(err) && s.options.ReleaseSpace != nil {
-		s.options.ReleaseSpace()
 	}
 }
 
@@ -132,10 +119,9 @@ func (s *Store) useDatabase(use func(*database) error) error {
 	s.mutex.Unlock()
 	if d != nil {
 		err = use(d)
-		s.releaseSpaceIfFull(err)
 	}
 	switch {
-	case isDiskFull(err):
+	case errors.Is(err, syscall.ENOSPC):
 		return link.Errorf(link.CodeFull, "the log store's disk is full: %w", err)
 	case link.GetCode(err) == link.CodeInternal:
 		return link.Errorf(link.CodeUnavailable, "the log store has failed: %w", err)

@@ -1,0 +1,137 @@
+package selection
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+)
+
+const (
+	// ReplacementTimeout outlasts the reboot of a machine.
+	ReplacementTimeout = 5 * time.Minute
+	// SettlingTime is how long a new store waits before it takes groups from equally good ones, so that a group
+	// does not move once for each of many gateways that start together.
+	SettlingTime = 10 * time.Minute
+	// silenceTimeout ends a store's availability.
+	silenceTimeout = 3 * logstore.AnnouncementInterval
+	// A leader that cannot fill a new store for fillTimeout tries others for ReplacementTimeout.
+	fillTimeout = 30 * time.Second
+)
+
+// Registry is what one coordinator has observed of the stores since it started. The zero value is empty, and it is safe for concurrent use.
+type Registry struct {
+	mutex   sync.Mutex
+	records map[string]*record
+}
+
+type record struct {
+	announcement *logstorepb.Announcement
+	announcedAt  time.Time
+	// The store was available from availableSince to availableAt. Without that, availableAt is the record's creation.
+	availableSince, availableAt time.Time
+	isRetired                   bool
+	// failures has, by group, the time for which this coordinator as leader could not replicate to the store.
+	failures map[uint32]interval
+}
+
+type interval struct{ start, end time.Time }
+
+func (r *Registry) getRecord(address string, now time.Time) *record {
+	if r.records == nil {
+		r.records = map[string]*record{}
+	}
+	if r.records[address] == nil {
+		r.records[address] = &record{availableAt: now, failures: map[uint32]interval{}}
+	}
+	return r.records[address]
+}
+
+func (r *record) isAnnouncing(now time.Time) bool {
+	return r.announcement != nil && now.Sub(r.announcedAt) < silenceTimeout
+}
+
+func (r *record) isAvailable(now time.Time) bool {
+	return r.isAnnouncing(now) && r.announcement.Fault == ""
+}
+
+func (r *record) getHealth(groupID uint32, now time.Time) Health {
+	var failureDuration time.Duration
+	if failure := r.failures[groupID]; now.Sub(failure.end) < ReplacementTimeout {
+		failureDuration = failure.end.Sub(failure.start)
+	}
+	switch {
+	case r.isRetired:
+		return Retired
+	case max(now.Sub(r.availableAt), failureDuration) >= ReplacementTimeout:
+		return Lost
+	case !r.isAvailable(now) || failureDuration >= fillTimeout:
+		return Absent
+	case now.Sub(r.availableSince) < SettlingTime:
+		return Started
+	}
+	return Settled
+}
+
+// RecordAnnouncement records that a store is running.
+func (r *Registry) RecordAnnouncement(announcement *logstorepb.Announcement, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	store := r.getRecord(announcement.Address, now)
+	if !store.isAvailable(now) {
+		store.availableSince = now
+	}
+	store.isRetired = store.isRetired && announcement.InstanceId == store.announcement.GetInstanceId()
+	if store.announcement, store.announcedAt = announcement, now; store.isAvailable(now) {
+		store.availableAt = now
+	}
+}
+
+// RecordReplication records whether a group's leader is failing to replicate to a store.
+func (r *Registry) RecordReplication(groupID uint32, address string, isFailing bool, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch failures := r.getRecord(address, now).failures; {
+	case !isFailing:
+		delete(failures, groupID)
+	case now.Sub(failures[groupID].end) < silenceTimeout:
+		failures[groupID] = interval{failures[groupID].start, now}
+	default:
+		failures[groupID] = interval{now, now}
+	}
+}
+
+// RetireStore keeps a store from being chosen until it restarts.
+func (r *Registry) RetireStore(address string, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.getRecord(address, now).isRetired = true
+}
+
+// ListAnnouncements returns those of the running stores, by address.
+func (r *Registry) ListAnnouncements(now time.Time) (announcements []*logstorepb.Announcement) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, address := range slices.Sorted(maps.Keys(r.records)) {
+		if store := r.records[address]; store.isAnnouncing(now) {
+			announcements = append(announcements, store.announcement)
+		}
+	}
+	return announcements
+}
+
+// ListCandidates returns the argument of ChooseStores.
+func (r *Registry) ListCandidates(group Group, now time.Time) (candidates []Candidate) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, address := range group.Stores {
+		r.getRecord(address, now)
+	}
+	for address, store := range r.records {
+		candidates = append(candidates, Candidate{address, store.announcement.GetIsStandalone(), store.getHealth(group.ID, now)})
+	}
+	return candidates
+}

@@ -1,0 +1,86 @@
+package storehost
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+const metricsHeaderTimeout = 10 * time.Second
+
+// StandaloneConfig describes a process that runs only a store.
+type StandaloneConfig struct {
+	Config
+	ListenAddress string
+	// MetricsAddress, if not empty, serves /metrics and /healthz.
+	MetricsAddress string
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config StandaloneConfig) (err error) {
+	unlock, err := fsutil.LockDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("link address: %w", err)
+	}
+	defer listener.Close()
+	authority, mux := identity.NewAuthority(config.Cluster.Key), link.NewMux()
+	pool := link.NewPool(authority.NewClientTLS())
+	defer pool.Close()
+	config.isStandalone = true
+	h, err := Start(config.Config, pool, mux)
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	config.Logger.Info("log store is listening", "address", listener.Addr().String())
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return link.Serve(groupCtx, listener, authority.NewServerTLS(), func(state tls.ConnectionState) (link.Options, error) {
+			principal, err := authority.Identify(state)
+			if err == nil && principal.Role != identity.RoleServer {
+				err = link.Errorf(link.CodeDenied, "a log store accepts only the archive's servers; peers connect to gateways")
+			}
+			return link.Options{Handler: mux}, err
+		})
+	})
+	if config.MetricsAddress != "" {
+		group.Go(func() error { return h.serveMetrics(groupCtx, config.MetricsAddress) })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (h *Host) serveMetrics(ctx context.Context, address string) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(h, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if fault := h.GetFault(); fault != nil {
+			http.Error(writer, "the log store has failed: "+fault.Error(), http.StatusServiceUnavailable)
+		}
+	})
+	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	return fmt.Errorf("metrics address: %w", server.ListenAndServe())
+}
