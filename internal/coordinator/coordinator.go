@@ -40,7 +40,7 @@ type Config struct {
 	// MetricsAddress, if not empty, serves /metrics and /healthz.
 	MetricsAddress string
 	Cluster        *identity.ClusterFile
-	// TrustDisk lets the replicas vote without the other members' confirmation that the disk is current.
+	// TrustDisk lets the replicas cold-start without the log stores' confirmation that the disks are current.
 	TrustDisk bool
 	// IndexedFiles bounds the files that the coordinator keeps in memory for lookups. Zero reads each from disk.
 	IndexedFiles int64
@@ -116,7 +116,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	wire.ForwardToLeader.HandleWithPayload(mux, c.forwardToLeader)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
-		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead, GetEpoch: getEpoch,
+		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
 	}, mux)
 	if err != nil {
 		return err

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 // applyResult has, for each applied entry, the results of its commands.
@@ -16,92 +18,121 @@ type applyResult struct {
 	err            error
 }
 
-// applyEntries runs in the applier. The batch is not synced, because the log that reproduces it is. It shares a
+// applyTask is a run of entries, and the state after the last.
+type applyTask struct {
+	entries []*raftpb.Entry
+	state   *consensuspb.AppliedState
+}
+
+// commitEntries tells Raft at once that committed entries are applied, so that elections and changes of the membership do not
+// wait for the stores.
+func (r *replica) commitEntries(message *raftpb.Message) {
+	previous := r.log.getRaftMembership()
+	r.log.committedIndex = message.Entries[len(message.Entries)-1].GetIndex()
+	if membership := r.log.getRaftMembership(); membership != previous {
+		r.changeRaftMembership(previous, membership)
+	}
+	r.deliverResponses(message.Responses)
+}
+
+// queueApply gives an idle applier the next entries that are both committed and durable.
+func (r *replica) queueApply() error {
+	limit := min(r.log.committedIndex, r.durableIndex)
+	if !r.applier.isIdle() || limit <= r.log.applied.Index {
+		return nil
+	}
+	entries, err := r.log.Entries(r.log.applied.Index+1, limit+1, maxApplyingBytes)
+	if err != nil {
+		return fmt.Errorf("reading the entries after %d: %w", r.log.applied.Index, err)
+	}
+	lastIndex := entries[len(entries)-1].GetIndex()
+	state := &consensuspb.AppliedState{Entry: r.log.getPosition(lastIndex), Membership: r.log.getMembershipAt(lastIndex), BallotStarts: r.log.ballotStarts}
+	for _, entry := range entries {
+		state.BallotStarts = recordBallot(state.BallotStarts, entryID{Term: entry.GetTerm(), Index: entry.GetIndex()})
+	}
+	r.applier.queued = []applyTask{{entries, state}}
+	return nil
+}
+
+// applyEntries runs in the applier, with one task. The batch is not synced, because the log that reproduces it is. It shares a
 // write-ahead log with log compaction, so a crash never keeps a compaction and loses an earlier apply.
-func (r *replica) applyEntries(messages []*raftpb.Message) applyResult {
-	batch := r.db.NewIndexedBatch()
+func (g *Group) applyEntries(tasks []applyTask) applyResult {
+	task, batch, options := tasks[0], g.db.NewIndexedBatch(), pebble.NoSync
 	defer batch.Close()
-	// The loop changes r.log.membership, and replaces r.log, only while the applier is not running.
-	state := &consensuspb.AppliedState{Membership: r.log.membership}
-	options := pebble.NoSync
-	var commandResults [][]any
-	for _, message := range messages {
-		for _, entry := range message.Entries {
-			var results []any
-			var err error
-			if entry.GetType() == raftpb.EntryConfChange {
-				_, state.Membership, err = decodeMembershipChange(entry)
-				options = pebble.Sync
-			} else {
-				results, err = r.applyCommands(batch, entry.Data)
-			}
-			if err != nil {
-				return applyResult{err: fmt.Errorf("applying entry %d: %w", entry.GetIndex(), err)}
-			}
-			commandResults = append(commandResults, results)
-			state.Entry = entryID{entry.GetTerm(), entry.GetIndex()}.encode()
+	commandResults := make([][]any, len(task.entries))
+	for i, entry := range task.entries {
+		var err error
+		if entry.GetType() == raftpb.EntryConfChange {
+			options = pebble.Sync
+		} else if commandResults[i], err = g.applyCommands(batch, entry.Data); err != nil {
+			return applyResult{err: fmt.Errorf("applying entry %d: %w", entry.GetIndex(), err)}
 		}
 	}
-	err := writeMessage(batch, []byte{appliedPrefix}, state)
+	err := writeMessage(batch, []byte{appliedPrefix}, task.state)
 	if err == nil {
 		err = batch.Commit(options)
 	}
 	if err != nil {
-		return applyResult{err: fmt.Errorf("committing entries through %d: %w", state.Entry.Index, err)}
+		return applyResult{err: fmt.Errorf("committing entries through %d: %w", task.state.Entry.Index, err)}
 	}
-	r.stateMachine.Publish()
+	g.stateMachine.Publish()
 	return applyResult{commandResults: commandResults}
 }
 
-// applyCommands applies an entry's data: formatVersion, then one field per command. A new leader's entry has no data.
-func (g *Group) applyCommands(batch *pebble.Batch, data []byte) ([]any, error) {
+func (g *Group) applyCommands(batch *pebble.Batch, data []byte) (results []any, err error) {
+	err = decodeCommands(data, func(command []byte) error {
+		result, err := g.stateMachine.Apply(batch, command)
+		results = append(results, result)
+		return err
+	})
+	return results, err
+}
+
+// DecodeCommands passes the state machine's commands in a store's entry to visit.
+func DecodeCommands(entry *logstorepb.Entry, visit func(command []byte) error) error {
+	if raftpb.EntryType(entry.Type) != raftpb.EntryNormal {
+		return nil
+	}
+	return decodeCommands(entry.Data, visit)
+}
+
+// decodeCommands reads an entry's data: formatVersion, then one field per command. A new leader's entry has no data.
+func decodeCommands(data []byte, visit func(command []byte) error) error {
 	if len(data) == 0 {
-		return nil, nil
+		return nil
 	}
 	if data[0] != formatVersion {
-		return nil, fmt.Errorf("format version is %d; this build supports %d", data[0], formatVersion)
+		return fmt.Errorf("format version is %d; this build supports %d", data[0], formatVersion)
 	}
-	var results []any
 	for data = data[1:]; len(data) > 0; {
 		command, rest, err := cutField(data)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = visit(command)
 		}
-		result, err := g.stateMachine.Apply(batch, command)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		results, data = append(results, result), rest
+		data = rest
 	}
-	return results, nil
+	return nil
 }
 
 func (r *replica) finishApply(result applyResult) error {
 	if result.err != nil {
 		return result.err
 	}
-	messages := r.applier.finishBatch()
-	var entries []*raftpb.Entry
-	for _, message := range messages {
-		entries = append(entries, message.Entries...)
+	task := r.applier.finishBatch()[0]
+	r.log.applied, r.log.ballotStarts = recovery.GetEntryID(task.state.Entry), task.state.BallotStarts
+	if task.state.Membership != r.log.membership {
+		r.applyMembership(task.state.Membership)
 	}
-	for _, entry := range entries {
-		r.log.applied = entryID{entry.GetTerm(), entry.GetIndex()}
-		if entry.GetType() == raftpb.EntryConfChange {
-			if err := r.applyMembershipChange(entry); err != nil {
-				return err
-			}
-		}
-	}
-	for _, message := range messages {
-		r.deliverResponses(message.Responses)
-	}
-	if r.leadership == nil && r.softState.RaftState == raft.StateLeader && r.log.applied.term == r.getTerm() {
+	r.forgetDestroyedStores()
+	if r.leadership == nil && r.softState.RaftState == raft.StateLeader && r.log.applied.Term == r.getTerm() {
 		r.beginLeadership()
 	}
 	r.publishStatus()
 	if r.leadership != nil {
-		for i, entry := range entries {
+		for i, entry := range task.entries {
 			r.finishProposals(entry.GetIndex(), result.commandResults[i])
 		}
 		r.finishReads()

@@ -35,7 +35,6 @@ const (
 
 var (
 	countKey = []byte{firstStatePrefix}
-	epochKey = []byte{0xfe}
 	seedKey  = []byte{0xff, 0xff}
 )
 
@@ -44,7 +43,6 @@ type testMachine struct {
 	appliedCount   uint64
 	publishedCount atomic.Uint64
 	loadCount      atomic.Int32
-	epoch          atomic.Uint32
 }
 
 func makeRecordKey(command []byte) []byte {
@@ -56,11 +54,7 @@ func (m *testMachine) Load(reader pebble.Reader) error {
 	m.appliedCount, _ = binary.Uvarint(value)
 	m.loadCount.Add(1)
 	m.Publish()
-	epoch, epochErr := readValue(reader, epochKey[0])
-	if m.epoch.Store(0); len(epoch) > 0 {
-		m.epoch.Store(uint32(epoch[0]))
-	}
-	return errors.Join(err, epochErr)
+	return err
 }
 
 func (m *testMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
@@ -79,8 +73,11 @@ type testCluster struct {
 	t                    testing.TB
 	serverTLS, clientTLS *tls.Config
 	nodes                []*testNode
-	retention            retentionPolicy
-	lead                 func(context.Context, *Group)
+	stores               []*testStore
+	// isProduction makes it count that all stores and voters share one host.
+	isProduction bool
+	retention    retentionPolicy
+	lead         func(context.Context, *Group)
 
 	commandCount atomic.Uint64
 	mutex        sync.Mutex
@@ -99,8 +96,6 @@ type testNode struct {
 	pool *link.Pool
 	// isIsolated drops the Raft messages and snapshots to and from the node. isPaused blocks calls to it.
 	isIsolated, isPaused atomic.Bool
-	// dropsSurveyAnswers loses the node's answers, after the surveys have taken effect.
-	dropsSurveyAnswers atomic.Bool
 	// dropsAppends loses the appends to the node, which then follows a leader without catching up.
 	dropsAppends atomic.Bool
 	// snapshotGate is held to block snapshot chunks after the first.
@@ -113,27 +108,35 @@ func newTestCluster(t testing.TB, nodeCount int) *testCluster {
 	c := &testCluster{t: t, serverTLS: authority.NewServerTLS(), clientTLS: authority.NewClientTLS(), acknowledged: map[uint64][]byte{}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers sync.WaitGroup
-	for range nodeCount {
-		// The listener outlives restarts, so that no other process can take its port.
+	// The listener outlives restarts, so that no other process can take its port.
+	serve := func(handler link.Caller) (address string) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		testutil.RequireNoError(t, err)
-		node := &testNode{cluster: c, address: listener.Addr().String(), filesystem: vfs.NewCrashableMem(), directory: "/data"}
-		c.nodes = append(c.nodes, node)
 		servers.Go(func() {
 			_ = link.Serve(ctx, listener, c.serverTLS, func(tls.ConnectionState) (link.Options, error) {
-				return link.Options{Handler: node}, nil
+				return link.Options{Handler: handler}, nil
 			})
 		})
+		return listener.Addr().String()
+	}
+	for range nodeCount {
+		node := &testNode{cluster: c, filesystem: vfs.NewCrashableMem(), directory: "/data"}
+		c.nodes, node.address = append(c.nodes, node), serve(node)
+	}
+	for range testStoreCount {
+		store := &testStore{t: t, filesystem: vfs.NewCrashableMem(), directory: "/store"}
+		c.stores, store.address = append(c.stores, store), serve(store)
 	}
 	t.Cleanup(func() {
 		stopNodes(c.nodes...)
+		stopStores(c.stores...)
 		cancel()
 		servers.Wait()
 	})
 	return c
 }
 
-// startTestCluster bootstraps the group on the first voterCount nodes and commits one command.
+// startTestCluster bootstraps the group on the first voterCount nodes, gives it three stores and commits one command.
 func startTestCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 	c := newTestCluster(t, nodeCount)
 	c.bootstrap(voterCount)
@@ -146,16 +149,21 @@ func startDiskCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 	for _, node := range c.nodes {
 		node.filesystem, node.directory = vfs.Default, t.TempDir()
 	}
-	t.Cleanup(func() { stopNodes(c.nodes...) })
+	for _, store := range c.stores {
+		store.filesystem, store.directory = vfs.Default, t.TempDir()
+	}
+	t.Cleanup(func() { stopNodes(c.nodes...); stopStores(c.stores...) })
 	c.bootstrap(voterCount)
 	return c
 }
 
 func (c *testCluster) bootstrap(voterCount int) {
+	startStores(c.stores...)
 	startNodes(c.nodes...)
 	for _, node := range c.nodes[:voterCount] {
 		testutil.RequireNoError(c.t, node.host.Load().Bootstrap(testGroupID, listAddresses(c.nodes[:voterCount]), nil, writeTestSeed))
 	}
+	c.changeStores(c.stores[:3]...)
 	c.commitCommands(1)
 	c.verifyReplicas(c.nodes[:voterCount]...)
 }
@@ -195,11 +203,7 @@ func (n *testNode) Call(ctx context.Context, request link.Request) (link.Respons
 	if mux == nil || isSenderIsolated || sender != "" && n.isIsolated.Load() {
 		return link.Response{}, link.Errorf(link.CodeUnavailable, "node %s is stopped or isolated", n.address)
 	}
-	response, err := mux.Call(ctx, request)
-	if request.Method == surveyMethod.ID && n.dropsSurveyAnswers.Load() {
-		return link.Response{}, link.Errorf(link.CodeUnavailable, "the answer of node %s is lost", n.address)
-	}
-	return response, err
+	return mux.Call(ctx, request)
 }
 
 func isAppendEnvelope(envelope *consensuspb.Envelope) bool {
@@ -216,9 +220,9 @@ func (n *testNode) openHost() error {
 	pool := link.NewPool(c.clientTLS)
 	host, err := Open(Config{
 		Directory: n.directory, Address: n.address, Pool: pool, Logger: logger, TrustDisk: n.trustDisk, Lead: c.lead,
-		NewStateMachine: func(uint32) StateMachine { return &testMachine{} },
-		GetEpoch:        func(group *Group) uint32 { return group.StateMachine().(*testMachine).epoch.Load() },
-		filesystem:      n.filesystem, retention: c.retention,
+		NewStateMachine:    func(uint32) StateMachine { return &testMachine{} },
+		ListPossibleStores: func(uint32) []string { return listStoreAddresses(c.stores) },
+		filesystem:         n.filesystem, retention: c.retention,
 	}, mux)
 	if err != nil {
 		pool.Close()

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 // formatVersion is the version of the database's keys, entry data, snapshot chunks and tombstones.
@@ -24,9 +26,9 @@ const (
 	versionPrefix    = 0x01 // formatVersion, one byte
 	hardStatePrefix  = 0x02 // raftpb.HardState
 	appliedPrefix    = 0x03 // consensuspb.AppliedState
-	compactedPrefix  = 0x04 // consensuspb.EntryID of the entry before the log's first
+	compactedPrefix  = 0x04 // logstorepb.Position of the entry before the log's first
 	logPrefix        = 0x05 // followed by the big-endian index: raftpb.Entry
-	handoverPrefix   = 0x06 // consensuspb.Handover
+	haltPrefix       = 0x07 // the reason for which the group halted; 0x06 is no longer used
 	firstStatePrefix = 0x10 // this and above belong to the state machine
 )
 
@@ -38,21 +40,9 @@ const (
 )
 
 // seedEntry is the entry that the seed stands for. No log contains it, so an empty replica always needs a snapshot.
-var seedEntry = entryID{term: 1, index: 1}
+var seedEntry = entryID{Term: 1, Index: 1}
 
-// entryID identifies a log entry.
-type entryID struct{ term, index uint64 }
-
-func decodeEntryID(id *consensuspb.EntryID) entryID { return entryID{id.GetTerm(), id.GetIndex()} }
-
-func (e entryID) encode() *consensuspb.EntryID {
-	return &consensuspb.EntryID{Term: e.term, Index: e.index}
-}
-
-// isBefore reports whether a log that ends at e is less up to date than one that ends at other.
-func (e entryID) isBefore(other entryID) bool {
-	return e.term < other.term || e.term == other.term && e.index < other.index
-}
+type entryID = recovery.EntryID
 
 func makeLogKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), logPrefix), index)
@@ -168,7 +158,7 @@ func writeBaseKeys(set func(key, value []byte) error, hardState *raftpb.HardStat
 	return nil
 }
 
-func writeSeed(db *pebble.DB, entry entryID, membership *consensuspb.Membership, seed func(*pebble.Batch) error) error {
+func writeSeed(db *pebble.DB, entry entryID, membership *logstorepb.Configuration, seed func(*pebble.Batch) error) error {
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
 	if seed != nil {
@@ -176,8 +166,8 @@ func writeSeed(db *pebble.DB, entry entryID, membership *consensuspb.Membership,
 			return err
 		}
 	}
-	hardState := &raftpb.HardState{Term: new(entry.term), Commit: new(entry.index)}
-	state := &consensuspb.AppliedState{Entry: entry.encode(), Membership: membership}
+	hardState := &raftpb.HardState{Term: new(entry.Term), Commit: new(entry.Index)}
+	state := &consensuspb.AppliedState{Entry: entry.Encode(), Membership: membership, BallotStarts: recordBallot(nil, entry)}
 	if err := writeBaseKeys(func(key, value []byte) error { return batch.Set(key, value, nil) }, hardState, state); err != nil {
 		return err
 	}

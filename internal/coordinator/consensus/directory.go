@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 // Each name in the host's directory, except addressFileName, is groupPrefix, the decimal group ID and one of these suffixes.
@@ -18,10 +18,11 @@ const (
 	groupPrefix = "group-"
 
 	databaseSuffix  = ""
-	tombstoneSuffix = ".removed"  // formatVersion, then the encoded Membership that excludes this host
-	stagingSuffix   = ".snapshot" // tables of an incoming snapshot; deleted at start
-	importSuffix    = ".import"   // tables of a restore; deleted at start
-	temporarySuffix = ".tmp"      // a tombstone being written or a database being deleted; deleted at start
+	tombstoneSuffix = ".removed"   // formatVersion, then the encoded Membership that excludes this host
+	stagingSuffix   = ".snapshot"  // tables of an incoming snapshot; deleted at start
+	importSuffix    = ".import"    // tables of a restore; deleted at start
+	discardedSuffix = ".discarded" // the database that the latest DiscardGroup moved aside; never read
+	temporarySuffix = ".tmp"       // a tombstone being written or a database being deleted; deleted at start
 )
 
 func (h *Host) getPath(groupID uint32, suffix string) string {
@@ -77,7 +78,31 @@ func (h *Host) deleteDatabase(groupID uint32) error {
 	return filesystem.RemoveAll(temporaryPath)
 }
 
-func (h *Host) writeTombstone(groupID uint32, membership *consensuspb.Membership) error {
+// DiscardGroup stops this host's replica of a group, if it has one, and moves its database aside. It also forgets a removal,
+// so that Restore can follow.
+func (h *Host) DiscardGroup(groupID uint32) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	filesystem, discardedPath := h.config.filesystem, h.getPath(groupID, discardedSuffix)
+	if group := h.GetGroup(groupID); group != nil {
+		group.cancel()
+		<-group.closed
+		if err := filesystem.RemoveAll(discardedPath); err != nil {
+			return err
+		}
+		if err := filesystem.Rename(h.getPath(groupID, databaseSuffix), discardedPath); err != nil {
+			return err
+		}
+		h.config.Logger.Warn("replica discarded", "group", groupID, "path", discardedPath)
+	}
+	h.mutex.Lock()
+	delete(h.groups, groupID)
+	delete(h.tombstones, groupID)
+	h.mutex.Unlock()
+	return errors.Join(filesystem.RemoveAll(h.getPath(groupID, tombstoneSuffix)), syncDirectory(filesystem, h.config.Directory))
+}
+
+func (h *Host) writeTombstone(groupID uint32, membership *logstorepb.Configuration) error {
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, membership)
 	if err != nil {
 		return err
@@ -102,7 +127,7 @@ func (h *Host) writeFileAtomically(path, temporaryPath string, data []byte) erro
 	return syncDirectory(filesystem, h.config.Directory)
 }
 
-func (h *Host) readTombstone(groupID uint32) (*consensuspb.Membership, error) {
+func (h *Host) readTombstone(groupID uint32) (*logstorepb.Configuration, error) {
 	path := h.getPath(groupID, tombstoneSuffix)
 	data, err := readFile(h.config.filesystem, path)
 	if err != nil {
@@ -111,7 +136,7 @@ func (h *Host) readTombstone(groupID uint32) (*consensuspb.Membership, error) {
 	if len(data) == 0 || data[0] != formatVersion {
 		return nil, fmt.Errorf("tombstone %s does not have format version %d", path, formatVersion)
 	}
-	membership := &consensuspb.Membership{}
+	membership := &logstorepb.Configuration{}
 	if err := proto.Unmarshal(data[1:], membership); err != nil {
 		return nil, fmt.Errorf("decoding tombstone %s: %w", path, err)
 	}

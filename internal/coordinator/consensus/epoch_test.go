@@ -1,18 +1,16 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // restoreEpoch replaces the group with an empty one, and returns the replaced disks.
-func (c *testCluster) restoreEpoch(epoch byte, restoreTime time.Time) (replaced []vfs.FS) {
+func (c *testCluster) restoreEpoch(restoreTime time.Time) (replaced []vfs.FS) {
 	stopNodes(c.nodes...)
 	for _, node := range c.nodes {
 		replaced, node.filesystem = append(replaced, node.filesystem), makeEmptyDisk(node)
@@ -22,11 +20,10 @@ func (c *testCluster) restoreEpoch(epoch byte, restoreTime time.Time) (replaced 
 	for _, node := range c.nodes {
 		testutil.RequireNoError(c.t, node.host.Load().Restore(testGroupID, RestoreOptions{
 			Voters: listAddresses(c.nodes), Time: restoreTime,
-			Seed: func(batch *pebble.Batch) error {
-				return errors.Join(writeTestSeed(batch), batch.Set(epochKey, []byte{epoch}, nil))
-			},
+			Seed: writeTestSeed,
 		}))
 	}
+	c.changeStores(c.stores[:3]...)
 	c.commitCommands(3)
 	c.verifyReplicas(c.nodes...)
 	for _, node := range c.nodes {
@@ -49,8 +46,12 @@ func TestDiskOfReplacedEpochOverwritesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, now := newTestCluster(t, 3), time.Now()
-			c.restoreEpoch(1, now)
-			replaced := c.restoreEpoch(2, now.Add(test.clockChange))
+			startStores(c.stores...)
+			c.restoreEpoch(now)
+			if test.clockChange < 0 { // A store that survived would have told the operator its ballot.
+				wipeStores(c.stores...)
+			}
+			replaced := c.restoreEpoch(now.Add(test.clockChange))
 			stopNodes(c.nodes[:test.restartCount]...)
 			for index, node := range c.nodes[:test.oldDiskCount] {
 				node.filesystem = replaced[index]

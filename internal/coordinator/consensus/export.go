@@ -48,6 +48,11 @@ func (g *Group) BeginExport(ctx context.Context) (exportID uint64, err error) {
 	if err := g.ConfirmLeadership(ctx); err != nil {
 		return 0, err
 	}
+	return g.BeginLocalExport(ctx)
+}
+
+// BeginLocalExport is BeginExport for whatever this replica has applied, even if it is recovering or halted.
+func (g *Group) BeginLocalExport(ctx context.Context) (exportID uint64, err error) {
 	exportID = rand.Uint64()
 	var beginErr error
 	err = g.callInLoop(ctx, func(r *replica) error {

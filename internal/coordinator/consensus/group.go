@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"slices"
@@ -12,7 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -40,6 +42,18 @@ type Status struct {
 	HasState           bool
 	Term, AppliedIndex uint64
 	Voters, Learners   []string
+	// Ballot is the highest that the replica has synced.
+	Ballot uint64
+	// Stores are the group's log stores. During a change, OldStores are the previous ones.
+	Stores, OldStores []string
+	// StoreProgress is set on Raft's leader. The caller must not modify it.
+	StoreProgress map[string]replicator.Progress
+	// IsRestored is true from RestoreFromStores, which leaves one voter, until the next change of members or stores.
+	IsRestored bool
+	// WaitReason says why the replica cannot recover or, as the leader, cannot apply. It is usually empty.
+	WaitReason string
+	// HaltReason is not empty if the group is halted.
+	HaltReason string
 }
 
 // Group is a host's replica of one Raft group.
@@ -58,8 +72,14 @@ type Group struct {
 	inbox  chan inboundMessage
 	calls  chan func(*replica) error
 	wakeup chan struct{}
+	// storeWakeup announces progress of the stores.
+	storeWakeup chan struct{}
+	// closed is closed after the database.
+	closed chan struct{}
 
-	intendedMembership atomic.Pointer[consensuspb.Membership]
+	intendedMembership atomic.Pointer[logstorepb.Configuration]
+	intendedStores     atomic.Pointer[intendedStores]
+	isColdStarting     atomic.Bool
 	receiver           snapshotReceiver
 	exports            exportTable
 
@@ -69,6 +89,8 @@ type Group struct {
 
 	statusMutex   sync.Mutex
 	status        Status
+	appliedEntry  entryID
+	appliedHash   [sha256.Size]byte
 	isConfirmed   atomic.Bool
 	storageStatus atomic.Pointer[storageStatus]
 
@@ -88,7 +110,7 @@ type request struct {
 	done    chan struct{}
 }
 
-func newGroup(host *Host, id uint32, db *database, trustDisk bool) (*Group, error) {
+func newGroup(host *Host, id uint32, db *database, origin replicaOrigin) (*Group, error) {
 	g := &Group{
 		host: host, id: id, db: db.DB, monitor: db.monitor,
 		logger:       host.config.Logger.With("group", id),
@@ -96,9 +118,11 @@ func newGroup(host *Host, id uint32, db *database, trustDisk bool) (*Group, erro
 		inbox:        make(chan inboundMessage, inboxCapacity),
 		calls:        make(chan func(*replica) error),
 		wakeup:       make(chan struct{}, 1),
+		storeWakeup:  make(chan struct{}, 1),
+		closed:       make(chan struct{}),
 	}
 	var err error
-	if g.replica, err = newReplica(g, trustDisk); err != nil {
+	if g.replica, err = newReplica(g, origin); err != nil {
 		return nil, err
 	}
 	if err := g.stateMachine.Load(g.db); err != nil {
@@ -111,16 +135,13 @@ func newGroup(host *Host, id uint32, db *database, trustDisk bool) (*Group, erro
 }
 
 // run drives the replica until it stops, and closes it. It returns the membership that removed the replica, if one did.
-func (g *Group) run() (*consensuspb.Membership, error) {
+func (g *Group) run() (*logstorepb.Configuration, error) {
 	err := g.replica.runLoop()
 	if err != nil {
 		g.logger.Error("replica failed", "error", err)
 	}
 	g.cancel()
 	g.replica.stop()
-	if err == nil && g.replica.canHandOver() && g.replica.writer.isIdle() {
-		err = g.replica.storeHandover()
-	}
 	return g.replica.tombstone, errors.Join(err, g.discardStagedSnapshot(), g.closeDatabase())
 }
 
@@ -128,6 +149,7 @@ func (g *Group) closeDatabase() error {
 	g.databaseMutex.Lock()
 	defer g.databaseMutex.Unlock()
 	g.isClosed = true
+	defer close(g.closed)
 	return g.db.Close()
 }
 
@@ -165,8 +187,8 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	return g.submitRequest(ctx, &g.queuedProposals, command)
 }
 
-// ConfirmLeadership returns nil once a quorum has confirmed, after the call began, that this replica leads, and the
-// state machine has published every command committed before the call. Concurrent calls share one round of heartbeats.
+// ConfirmLeadership returns nil once quorums of voters and stores have confirmed, after the call began, that this replica
+// leads, and the state machine has published every command committed before the call. Concurrent calls share one round of heartbeats.
 func (g *Group) ConfirmLeadership(ctx context.Context) error {
 	_, err := g.submitRequest(ctx, &g.queuedReads, nil)
 	return err
@@ -237,7 +259,7 @@ func (g *Group) View(read func(reader pebble.Reader) error) error {
 // SetMembers sets the membership toward which this replica moves the group, one member at a time, whenever it leads.
 // It transfers the leadership to voters[0] while that member is healthy. An invalid membership is logged and ignored.
 func (g *Group) SetMembers(voters, learners []string) {
-	membership := &consensuspb.Membership{Voters: slices.Clone(voters), Learners: slices.Clone(learners)}
+	membership := &logstorepb.Configuration{Voters: slices.Clone(voters), Learners: slices.Clone(learners)}
 	if err := validateMembership(membership); err != nil {
 		g.logger.Error("ignoring the intended membership", "error", err)
 		return

@@ -1,9 +1,10 @@
 // Package consensus runs a host's replicas of many Raft groups, each with one Pebble database for its log and state.
 //
 // Invariants:
-//   - A proposal's result is delivered only after a quorum has synced the command and the state machine has published it.
-//   - No disk is trusted at start. A replica surveys the other members before it votes or acknowledges (see survey.go).
-//   - Only Bootstrap and Restore create a group. Every other replica starts empty and is filled by a snapshot.
+//   - A proposal's result is delivered only after quorums of voters and of log stores have synced the command, and the
+//     state machine has published it.
+//   - No disk is trusted at start. A replica recovers before it votes or acknowledges (see package recovery).
+//   - Only Bootstrap and Restore begin a history. Every other replica starts empty and is filled by a snapshot.
 //
 // Each replica has three goroutines: the Raft loop, which owns all Raft state, a log writer and an applier.
 // Exported methods are safe for concurrent use.
@@ -25,6 +26,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -53,12 +56,13 @@ type Config struct {
 	Directory, Address string
 	Pool               *link.Pool
 	Logger             *slog.Logger
-	// TrustDisk skips the recovery survey for the replicas found on disk. If the disk is old, committed commands are lost.
+	// TrustDisk lets the replicas found on disk cold-start without the log stores. If the disks are old, commands are lost.
 	TrustDisk bool
 	// NewStateMachine is called each time that a replica is opened or created.
 	NewStateMachine func(groupID uint32) StateMachine
-	// GetEpoch, if set, returns the epoch of a replica's published state, or zero. Each Restore must seed another.
-	GetEpoch func(group *Group) uint32
+	// ListPossibleStores returns every address that may be a store of a group whose log names none. It must not block.
+	// It is nil only if the groups never have stores, and then no disk may be old.
+	ListPossibleStores func(groupID uint32) []string
 	// Lead, if set, runs in its own goroutine while the replica leads and has applied an entry of its term.
 	// Its ctx ends with the leadership. Two calls for one group never overlap.
 	Lead func(ctx context.Context, group *Group)
@@ -77,8 +81,6 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
-	// isClosing is set if Close, and not a failure, stops the host.
-	isClosing atomic.Bool
 
 	// lifecycleMutex serializes the creation and deletion of replicas on disk. It is taken before mutex.
 	lifecycleMutex sync.Mutex
@@ -90,7 +92,7 @@ type Host struct {
 
 	mutex      sync.RWMutex
 	groups     map[uint32]*Group
-	tombstones map[uint32]*consensuspb.Membership
+	tombstones map[uint32]*logstorepb.Configuration
 	err        error
 }
 
@@ -112,7 +114,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		cache:      pebble.NewCache(blockCacheBytes),
 		groups:     map[uint32]*Group{},
 		imports:    map[uint32]*stagedImport{},
-		tombstones: map[uint32]*consensuspb.Membership{},
+		tombstones: map[uint32]*logstorepb.Configuration{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.transport = &transport{host: h, lanes: map[laneKey]*lane{}}
@@ -124,7 +126,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		response, err := h.handleDeliver(h.ctx, request)
 		return response, nil, err
 	})
-	handoverMethod.Handle(mux, h.handleHandover)
+	haltMethod.Handle(mux, h.handleHalt)
 	surveyMethod.Handle(mux, h.handleSurvey)
 	snapshotMethod.HandleWithPayload(mux, h.handleSnapshotChunk)
 	return h, nil
@@ -166,10 +168,14 @@ func (h *Host) openGroups() (err error) {
 	if err := h.claimDirectory(unstarted); err != nil {
 		return err
 	}
+	origin := originUnknown
+	if h.config.TrustDisk {
+		origin = originTrusted
+	}
 	for _, groupID := range slices.Sorted(maps.Keys(unstarted)) {
 		db := unstarted[groupID]
 		delete(unstarted, groupID)
-		if _, err := h.startGroup(groupID, db, h.config.TrustDisk); err != nil {
+		if _, err := h.startGroup(groupID, db, origin); err != nil {
 			return fmt.Errorf("opening group %d: %w", groupID, err)
 		}
 	}
@@ -195,7 +201,7 @@ func (h *Host) Bootstrap(groupID uint32, voters, learners []string, seed func(*p
 func (h *Host) seedGroup(
 	groupID uint32, entry entryID, voters, learners []string, ingest func(*pebble.DB) error, seed func(*pebble.Batch) error,
 ) (*Group, error) {
-	membership := &consensuspb.Membership{Index: entry.index, Voters: voters, Learners: learners}
+	membership := &logstorepb.Configuration{Index: entry.Index, Voters: voters, Learners: learners, LossBallot: recovery.GetBallot(entry.Term)}
 	if err := validateMembership(membership); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "group %d: %v", groupID, err)
 	}
@@ -233,17 +239,18 @@ func (h *Host) createGroup(groupID uint32, initialize func(*pebble.DB) error) (*
 	if err != nil {
 		return nil, err
 	}
-	if initialize != nil {
-		if err := initialize(db.DB); err != nil {
-			return nil, errors.Join(err, db.Close(), h.deleteDatabase(groupID))
-		}
+	if initialize == nil {
+		return h.startGroup(groupID, db, originUnknown)
 	}
-	return h.startGroup(groupID, db, false)
+	if err := initialize(db.DB); err != nil {
+		return nil, errors.Join(err, db.Close(), h.deleteDatabase(groupID))
+	}
+	return h.startGroup(groupID, db, originSeeded)
 }
 
 // startGroup takes ownership of db. The caller holds lifecycleMutex.
-func (h *Host) startGroup(groupID uint32, db *database, trustDisk bool) (*Group, error) {
-	group, err := newGroup(h, groupID, db, trustDisk)
+func (h *Host) startGroup(groupID uint32, db *database, origin replicaOrigin) (*Group, error) {
+	group, err := newGroup(h, groupID, db, origin)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -253,7 +260,7 @@ func (h *Host) startGroup(groupID uint32, db *database, trustDisk bool) (*Group,
 	isStarted := h.startGoroutine(func() {
 		tombstone, err := group.run()
 		if err == nil && tombstone != nil {
-			err = h.deleteGroup(groupID, tombstone)
+			err = h.deleteGroup(group, tombstone)
 		}
 		if err != nil {
 			h.reportFailure(fmt.Errorf("group %d: %w", groupID, err))
@@ -266,9 +273,13 @@ func (h *Host) startGroup(groupID uint32, db *database, trustDisk bool) (*Group,
 }
 
 // deleteGroup replaces a closed replica with a tombstone: the membership that excludes it.
-func (h *Host) deleteGroup(groupID uint32, tombstone *consensuspb.Membership) error {
+func (h *Host) deleteGroup(group *Group, tombstone *logstorepb.Configuration) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
+	groupID := group.id
+	if h.GetGroup(groupID) != group { // DiscardGroup came first.
+		return nil
+	}
 	if err := h.writeTombstone(groupID, tombstone); err != nil {
 		return err
 	}
@@ -305,7 +316,7 @@ func (h *Host) ListGroups() []*Group {
 	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
 }
 
-func (h *Host) getTombstone(groupID uint32) *consensuspb.Membership {
+func (h *Host) getTombstone(groupID uint32) *logstorepb.Configuration {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return h.tombstones[groupID]
@@ -335,7 +346,6 @@ func (h *Host) reportFailure(err error) {
 func (h *Host) Close() error {
 	h.closeOnce.Do(func() {
 		h.mutex.Lock()
-		h.isClosing.Store(h.ctx.Err() == nil)
 		h.cancel()
 		h.mutex.Unlock()
 		h.goroutines.Wait()

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -17,14 +18,11 @@ type stagedImport struct {
 	isComplete bool
 }
 
-// ImportChunk stages a chunk of ReadExport for a group that this host lacks. Chunk 0 replaces any earlier import.
+// ImportChunk stages a chunk of ReadExport for Restore. Chunk 0 replaces any earlier import.
 // A restart discards the import.
 func (h *Host) ImportChunk(groupID uint32, importID uint64, chunk Chunk) error {
 	h.importMutex.Lock()
 	defer h.importMutex.Unlock()
-	if h.GetGroup(groupID) != nil || h.getTombstone(groupID) != nil {
-		return link.Errorf(link.CodeConflict, "%s has or had a replica of group %d; expected an empty data directory", h.config.Address, groupID)
-	}
 	if chunk.Sequence == 0 {
 		if err := h.beginImport(groupID, importID); err != nil {
 			return err
@@ -86,23 +84,16 @@ func (h *Host) discardImport(groupID uint32) error {
 	return staged.removeDirectory()
 }
 
-// restoreIndexesPerTerm lets a group commit a million entries a second and still stay behind a later restore.
-const restoreIndexesPerTerm = 1000
-
-func makeRestoreSeed(timeMs uint64) entryID {
-	return entryID{term: timeMs, index: timeMs * restoreIndexesPerTerm}
-}
-
-// isSeed reports whether a log that ends at entry is empty, or as Bootstrap or Restore left it.
-func isSeed(entry entryID) bool {
-	return entry.index <= seedEntry.index || entry.term > seedEntry.term && entry == makeRestoreSeed(entry.term)
-}
+// lostIndexMargin exceeds the number of entries that a lost history can have after its last known one.
+const lostIndexMargin = 1 << 32
 
 // RestoreOptions describe a group that replaces a lost one. Every member must be given the same.
 type RestoreOptions struct {
 	Voters, Learners []string
 	// Time must be later than any restore of the lost group.
 	Time time.Time
+	// After has the highest term or ballot, and the highest index, that are known of the lost group.
+	After Position
 	// ImportID names the complete import that Seed reads and changes. Zero starts without keys.
 	ImportID uint64
 	Seed     func(*pebble.Batch) error
@@ -110,7 +101,7 @@ type RestoreOptions struct {
 
 // Restore creates this host's replica of a restored group, unless the group's leader already has.
 //
-// The group's first term and index grow with options.Time faster than a running group's. So a disk of the lost group
+// The group's first ballot and index grow with options.Time faster than a running group's. So a disk of the lost group
 // is an ordinary old disk: it wins no election, and a snapshot replaces it.
 func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
 	h.importMutex.Lock()
@@ -123,7 +114,11 @@ func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
 		}
 		ingest = func(db *pebble.DB) error { return db.Ingest(context.Background(), staged.paths) }
 	}
-	entry := makeRestoreSeed(uint64(options.Time.UnixMilli()))
+	// The index lets a group commit a million entries a second and still stay behind a later restore.
+	entry := entryID{
+		Term:  recovery.MakeLossBallot(uint64(options.Time.Unix()), options.After.Term),
+		Index: max(uint64(options.Time.UnixMicro()), options.After.Index+lostIndexMargin),
+	}
 	_, err := h.seedGroup(groupID, entry, options.Voters, options.Learners, ingest, options.Seed)
 	return errors.Join(err, h.discardImport(groupID))
 }

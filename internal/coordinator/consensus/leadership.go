@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -25,7 +27,9 @@ type leadership struct {
 	proposals []requestBatch
 	// unconfirmedReads wait for the one outstanding round of heartbeats, and confirmedReads for their index to be applied.
 	unconfirmedReads []*request
-	confirmedReads   []requestBatch
+	// readIndex is set once the voters have confirmed unconfirmedReads. They also wait for the stores.
+	readIndex      uint64
+	confirmedReads []requestBatch
 	// readRound counts the batches of unconfirmedReads, so that a late answer for one cannot confirm the next.
 	readRound uint64
 
@@ -41,7 +45,7 @@ func (r *replica) beginLeadership() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.leadership = &leadership{term: r.getTerm(), cancel: cancel, startTime: time.Now()}
 	for i := range r.commitHistory {
-		r.commitHistory[i] = r.log.applied.index
+		r.commitHistory[i] = r.log.applied.Index
 	}
 	r.logger.Info("leadership acquired", "term", r.getTerm())
 	r.publishStatus()
@@ -88,7 +92,7 @@ func (g *Group) newNotLeaderError(leader string) error {
 func (r *replica) submitRequests() {
 	if r.softState.RaftState != raft.StateLeader {
 		if requests := append(r.takeRequests(&r.queuedProposals), r.takeRequests(&r.queuedReads)...); len(requests) > 0 {
-			r.finishRequests(requests, r.newNotLeaderError(r.getLeaderAddress()))
+			r.finishRequests(requests, cmp.Or(r.getHaltError(), r.newNotLeaderError(r.getLeaderAddress())))
 		}
 		return
 	}
@@ -98,6 +102,7 @@ func (r *replica) submitRequests() {
 	if r.leadership.unconfirmedReads == nil {
 		if r.leadership.unconfirmedReads = r.takeRequests(&r.queuedReads); r.leadership.unconfirmedReads != nil {
 			r.leadership.readRound++
+			r.gate.replicator.Confirm(r.leadership.readRound)
 			r.requestReadIndex()
 		}
 	}
@@ -110,7 +115,7 @@ func (r *replica) submitRequests() {
 
 // proposeCommands packs the requests' commands into entries.
 func (r *replica) proposeCommands(requests []*request) {
-	for index := r.log.last.index + 1; len(requests) > 0; {
+	for index := r.log.last.Index + 1; len(requests) > 0; {
 		batch, data := requestBatch{index: index}, []byte{formatVersion}
 		for len(requests) > 0 && (len(batch.requests) == 0 || len(data)+requests[0].size <= maxEntryBytes) {
 			if err := requests[0].ctx.Err(); err != nil {
@@ -154,24 +159,34 @@ func (l *leadership) encodeReadContext() []byte {
 // requestReadIndex asks Raft to confirm the unconfirmed reads, if there are any. It is repeated at every heartbeat,
 // because Raft may never answer a request: it does not when the last other voter is removed meanwhile.
 func (r *replica) requestReadIndex() {
-	if r.leadership != nil && r.leadership.unconfirmedReads != nil {
+	if r.leadership != nil && r.leadership.unconfirmedReads != nil && r.leadership.readIndex == 0 {
 		r.node.ReadIndex(r.leadership.encodeReadContext())
 	}
 }
 
 func (r *replica) handleReadStates(states []raft.ReadState) {
 	for _, state := range states {
-		if r.leadership != nil && bytes.Equal(state.RequestCtx, r.leadership.encodeReadContext()) {
-			r.leadership.confirmedReads = append(r.leadership.confirmedReads, requestBatch{state.Index, r.leadership.unconfirmedReads})
-			r.leadership.unconfirmedReads = nil
-			r.finishReads()
+		if l := r.leadership; l != nil && l.unconfirmedReads != nil && bytes.Equal(state.RequestCtx, l.encodeReadContext()) {
+			l.readIndex = state.Index
+			r.confirmReads()
 		}
+	}
+}
+
+// confirmReads ends the outstanding round once both the voters and the stores have confirmed it.
+func (r *replica) confirmReads() {
+	l := r.leadership
+	getRound := func(store string) uint64 { return r.gate.progress[store].ConfirmedRound }
+	if l != nil && l.readIndex != 0 && recovery.ComputeQuorumValue(r.log.getLastMembership(), getRound) >= l.readRound {
+		l.confirmedReads = append(l.confirmedReads, requestBatch{l.readIndex, l.unconfirmedReads})
+		l.unconfirmedReads, l.readIndex = nil, 0
+		r.finishReads()
 	}
 }
 
 func (r *replica) finishReads() {
 	reads := r.leadership.confirmedReads
-	for len(reads) > 0 && reads[0].index <= r.log.applied.index {
+	for len(reads) > 0 && reads[0].index <= r.log.applied.Index {
 		r.finishRequests(reads[0].requests, nil)
 		reads = reads[1:]
 	}

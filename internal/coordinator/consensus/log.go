@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 const (
@@ -27,13 +30,18 @@ type raftLog struct {
 	hardState *raftpb.HardState
 
 	applied    entryID
-	membership *consensuspb.Membership // as of applied; nil in an empty replica
+	membership *logstorepb.Configuration // as of applied; nil in an empty replica
 	// pendingMemberships are the memberships in entries after applied.
-	pendingMemberships []*consensuspb.Membership
+	pendingMemberships []*logstorepb.Configuration
+	ballotStarts       []*logstorepb.Position // as of applied
+	// committedIndex is the last entry that is committed and on this disk. Raft has applied it; the state machine may have to wait.
+	committedIndex uint64
 
 	compacted, last entryID
 	// termStarts has, in order, the first entry of each term, back to one that is not after compacted.
 	termStarts []entryID
+	// hashes has the chain's hash at compacted and at each later entry. It is zero before the first ballot, and at a seed.
+	hashes [][sha256.Size]byte
 	// estimatedBytes is the size of the entries after compacted.
 	estimatedBytes uint64
 
@@ -47,28 +55,61 @@ type logReadError struct{ err error }
 
 func loadLog(db *pebble.DB) (*raftLog, error) {
 	state, err := readAppliedState(db)
-	hardState, compacted := &raftpb.HardState{}, &consensuspb.EntryID{}
+	hardState, compacted := &raftpb.HardState{}, &logstorepb.Position{}
 	if err := errors.Join(err, readMessage(db, hardStatePrefix, hardState), readMessage(db, compactedPrefix, compacted)); err != nil {
 		return nil, err
 	}
 	l := &raftLog{
-		db: db, hardState: hardState, applied: decodeEntryID(state.Entry), membership: state.Membership,
-		compacted: decodeEntryID(compacted), last: decodeEntryID(compacted), termStarts: []entryID{decodeEntryID(compacted)},
+		db: db, hardState: hardState, applied: recovery.GetEntryID(state.Entry), membership: state.Membership,
+		compacted: recovery.GetEntryID(compacted), last: recovery.GetEntryID(compacted), termStarts: []entryID{recovery.GetEntryID(compacted)},
 	}
-	// A change of the commit index alone is not written.
-	hardState.Commit = new(max(hardState.GetCommit(), l.applied.index))
+	l.ballotStarts, l.hashes = state.BallotStarts, make([][sha256.Size]byte, 1)
+	copy(l.hashes[0][:], compacted.Hash)
 	var appendErr error
-	err = l.scanEntries(l.compacted.index+1, func(entry *raftpb.Entry) bool {
+	err = l.scanEntries(l.compacted.Index+1, func(entry *raftpb.Entry) bool {
 		appendErr = l.appendEntries([]*raftpb.Entry{entry})
 		return appendErr == nil
 	})
 	if err := errors.Join(err, appendErr); err != nil {
 		return nil, err
 	}
-	if hardState.GetCommit() > l.last.index {
-		return nil, fmt.Errorf("commit index %d is beyond the last log index %d", hardState.GetCommit(), l.last.index)
+	if l.applied.Index > l.last.Index {
+		return nil, fmt.Errorf("applied index %d is beyond the last log index %d", l.applied.Index, l.last.Index)
 	}
+	l.committedIndex = l.applied.Index
 	return l, nil
+}
+
+// getPosition returns the entry at index, which is between compacted and last.
+func (l *raftLog) getPosition(index uint64) *logstorepb.Position {
+	hash := l.hashes[index-l.compacted.Index]
+	return &logstorepb.Position{Term: l.termStarts[l.findTermStart(index)].Term, Index: index, Hash: hash[:]}
+}
+
+// hasEntry reports whether entry is in the log, or is the last compacted one.
+func (l *raftLog) hasEntry(entry entryID) bool {
+	term, err := l.Term(entry.Index)
+	return err == nil && term == entry.Term
+}
+
+// getMembershipAt returns the membership as of index, which is not before applied.
+func (l *raftLog) getMembershipAt(index uint64) *logstorepb.Configuration {
+	for _, membership := range slices.Backward(l.pendingMemberships) {
+		if membership.Index <= index {
+			return membership
+		}
+	}
+	return l.membership
+}
+
+// getRaftMembership returns the membership whose voters Raft counts.
+func (l *raftLog) getRaftMembership() *logstorepb.Configuration {
+	return l.getMembershipAt(l.committedIndex)
+}
+
+// getLastMembership returns the membership whose stores govern.
+func (l *raftLog) getLastMembership() *logstorepb.Configuration {
+	return l.getMembershipAt(l.last.Index)
 }
 
 // scanEntries passes the stored entries, starting at index, to visit until it returns false.
@@ -106,23 +147,30 @@ func computeCacheCharge(entry *raftpb.Entry) uint64 {
 
 // appendEntries replaces the log from the first of entries onward.
 func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
-	if first := entries[0].GetIndex(); first <= l.last.index {
-		l.termStarts = slices.DeleteFunc(l.termStarts, func(start entryID) bool { return start.index >= first })
-		l.pendingMemberships = slices.DeleteFunc(l.pendingMemberships, func(m *consensuspb.Membership) bool { return m.Index >= first })
+	if first := entries[0].GetIndex(); first <= l.last.Index {
+		l.termStarts = slices.DeleteFunc(l.termStarts, func(start entryID) bool { return start.Index >= first })
+		l.pendingMemberships = slices.DeleteFunc(l.pendingMemberships, func(m *logstorepb.Configuration) bool { return m.Index >= first })
 		l.cachedEntries, l.cachedBytes = nil, 0
+		l.hashes = l.hashes[:first-l.compacted.Index]
 	}
 	for _, entry := range entries {
-		l.last = entryID{entry.GetTerm(), entry.GetIndex()}
-		if l.termStarts[len(l.termStarts)-1].term != l.last.term {
+		l.last = entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if l.termStarts[len(l.termStarts)-1].Term != l.last.Term {
 			l.termStarts = append(l.termStarts, l.last)
 		}
-		if entry.GetType() == raftpb.EntryConfChange && l.last.index > l.applied.index {
-			_, membership, err := decodeMembershipChange(entry)
+		if entry.GetType() == raftpb.EntryConfChange && l.last.Index > l.applied.Index {
+			membership, err := decodeMembershipChange(entry)
 			if err != nil {
 				return err
 			}
 			l.pendingMemberships = append(l.pendingMemberships, membership)
 		}
+		// Replicas of an earlier release compacted different entries, so the chain can only begin after all of those.
+		var hash [sha256.Size]byte
+		if l.last.Term >= recovery.FirstBallot {
+			copy(hash[:], logstore.ComputeHash(l.hashes[len(l.hashes)-1][:], l.last.Term, l.last.Index, uint32(entry.GetType()), entry.Data))
+		}
+		l.hashes = append(l.hashes, hash)
 		l.estimatedBytes += estimateEntryBytes(entry)
 		l.cachedBytes += computeCacheCharge(entry)
 	}
@@ -136,48 +184,49 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
 }
 
 func (l *raftLog) getMeanEntryBytes() uint64 {
-	return max(entryOverheadBytes, l.estimatedBytes/max(1, l.last.index-l.compacted.index))
+	return max(entryOverheadBytes, l.estimatedBytes/max(1, l.last.Index-l.compacted.Index))
 }
 
 // compactThrough forgets the entries up to and including index, which is applied.
 func (l *raftLog) compactThrough(index uint64) {
-	l.estimatedBytes = l.getMeanEntryBytes() * (l.last.index - index)
+	l.estimatedBytes = l.getMeanEntryBytes() * (l.last.Index - index)
 	l.termStarts = l.termStarts[l.findTermStart(index):]
-	l.compacted = entryID{l.termStarts[0].term, index}
+	l.hashes = l.hashes[index-l.compacted.Index:]
+	l.compacted = entryID{Term: l.termStarts[0].Term, Index: index}
 }
 
 func (l *raftLog) findTermStart(index uint64) int {
-	return sort.Search(len(l.termStarts), func(i int) bool { return l.termStarts[i].index > index }) - 1
+	return sort.Search(len(l.termStarts), func(i int) bool { return l.termStarts[i].Index > index }) - 1
 }
 
 // InitialState implements raft.Storage.
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return l.hardState, makeConfState(l.membership), nil
+	return l.hardState, makeConfState(l.getRaftMembership()), nil
 }
 
 // FirstIndex implements raft.Storage.
-func (l *raftLog) FirstIndex() (uint64, error) { return l.compacted.index + 1, nil }
+func (l *raftLog) FirstIndex() (uint64, error) { return l.compacted.Index + 1, nil }
 
 // LastIndex implements raft.Storage.
-func (l *raftLog) LastIndex() (uint64, error) { return l.last.index, nil }
+func (l *raftLog) LastIndex() (uint64, error) { return l.last.Index, nil }
 
 // Term implements raft.Storage.
 func (l *raftLog) Term(index uint64) (uint64, error) {
-	if index < l.compacted.index {
+	if index < l.compacted.Index {
 		return 0, raft.ErrCompacted
 	}
-	if index > l.last.index {
+	if index > l.last.Index {
 		return 0, raft.ErrUnavailable
 	}
-	return l.termStarts[l.findTermStart(index)].term, nil
+	return l.termStarts[l.findTermStart(index)].Term, nil
 }
 
 // Entries implements raft.Storage.
 func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if low <= l.compacted.index {
+	if low <= l.compacted.Index {
 		return nil, raft.ErrCompacted
 	}
-	if high > l.last.index+1 {
+	if high > l.last.Index+1 {
 		return nil, raft.ErrUnavailable
 	}
 	var entries []*raftpb.Entry
@@ -190,7 +239,7 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		entries = append(entries, entry)
 		return entry.GetIndex()+1 < high
 	}
-	if firstCached := l.last.index + 1 - uint64(len(l.cachedEntries)); low >= firstCached {
+	if firstCached := l.last.Index + 1 - uint64(len(l.cachedEntries)); low >= firstCached {
 		for _, entry := range l.cachedEntries[low-firstCached:] {
 			if !collect(entry) {
 				break
@@ -210,8 +259,8 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 	return makeSnapshot(l.applied, l.membership), nil
 }
 
-func makeSnapshot(entry entryID, membership *consensuspb.Membership) *raftpb.Snapshot {
+func makeSnapshot(entry entryID, membership *logstorepb.Configuration) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(entry.index), Term: new(entry.term), ConfState: makeConfState(membership),
+		Index: new(entry.Index), Term: new(entry.Term), ConfState: makeConfState(membership),
 	}}
 }

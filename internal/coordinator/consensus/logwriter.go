@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 // writeTask is a change to the stored log. Every field is optional.
@@ -15,7 +15,7 @@ type writeTask struct {
 	// deleteFrom and deleteTo are a half-open range of indexes, deleted before entries are written.
 	deleteFrom, deleteTo uint64
 	entries              []*raftpb.Entry
-	compacted            *consensuspb.EntryID
+	compacted            *logstorepb.Position
 	// hardState makes the write synchronous.
 	hardState *raftpb.HardState
 	responses []*raftpb.Message
@@ -32,11 +32,11 @@ func (r *replica) queueWrite(message *raftpb.Message, mustSync bool) error {
 		task.hardState = r.log.hardState
 	}
 	if len(task.entries) > 0 {
-		task.deleteTo = r.log.last.index + 1
+		task.deleteTo = r.log.last.Index + 1
 		if err := r.log.appendEntries(task.entries); err != nil {
 			return err
 		}
-		task.deleteFrom = r.log.last.index + 1
+		task.deleteFrom = r.log.last.Index + 1
 	}
 	if !mustSync && r.writer.isIdle() {
 		r.deliverResponses(task.responses)

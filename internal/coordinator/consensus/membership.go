@@ -14,7 +14,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 const (
@@ -36,19 +37,19 @@ func computeMemberID(address string) uint64 {
 	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62
 }
 
-func listMembers(membership *consensuspb.Membership) []string {
+func listMembers(membership *logstorepb.Configuration) []string {
 	return slices.Concat(membership.GetVoters(), membership.GetLearners())
 }
 
-func isVoter(membership *consensuspb.Membership, address string) bool {
+func isVoter(membership *logstorepb.Configuration, address string) bool {
 	return slices.Contains(membership.GetVoters(), address)
 }
 
-func isMember(membership *consensuspb.Membership, address string) bool {
+func isMember(membership *logstorepb.Configuration, address string) bool {
 	return isVoter(membership, address) || slices.Contains(membership.GetLearners(), address)
 }
 
-func validateMembership(membership *consensuspb.Membership) error {
+func validateMembership(membership *logstorepb.Configuration) error {
 	if len(membership.GetVoters()) == 0 {
 		return errors.New("voters is empty")
 	}
@@ -63,7 +64,7 @@ func validateMembership(membership *consensuspb.Membership) error {
 	return nil
 }
 
-func makeConfState(membership *consensuspb.Membership) *raftpb.ConfState {
+func makeConfState(membership *logstorepb.Configuration) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, address := range membership.GetVoters() {
 		state.Voters = append(state.Voters, computeMemberID(address))
@@ -74,53 +75,55 @@ func makeConfState(membership *consensuspb.Membership) *raftpb.ConfState {
 	return state
 }
 
-// decodeMembershipChange returns an entry's change and, from the change's context, the resulting membership.
-func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, *consensuspb.Membership, error) {
-	change, membership := &raftpb.ConfChange{}, &consensuspb.Membership{}
+// encodeMembershipChange returns the entry data that makes membership. Only the context is ever read.
+func encodeMembershipChange(membership *logstorepb.Configuration) (*raftpb.ConfChange, error) {
+	encoded, err := proto.Marshal(membership)
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded}, err
+}
+
+func decodeMembershipChange(entry *raftpb.Entry) (*logstorepb.Configuration, error) {
+	change, membership := &raftpb.ConfChange{}, &logstorepb.Configuration{}
 	err := proto.Unmarshal(entry.Data, change)
 	if err == nil {
 		err = proto.Unmarshal(change.Context, membership)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("decoding the membership change at index %d: %w", entry.GetIndex(), err)
+		return nil, fmt.Errorf("decoding the membership change at index %d: %w", entry.GetIndex(), err)
 	}
 	membership.Index = entry.GetIndex()
-	return change, membership, nil
+	return membership, nil
 }
 
-func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
-	change, membership, err := decodeMembershipChange(entry)
-	if err != nil {
-		return err
+func (r *replica) applyConfChange(changeType raftpb.ConfChangeType, id uint64) {
+	r.node.ApplyConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)})
+}
+
+func (r *replica) changeRaftMembership(previous, next *logstorepb.Configuration) {
+	for _, change := range recovery.ListRaftChanges(previous, next) {
+		r.applyConfChange(change.Type, computeMemberID(change.Address))
 	}
-	r.node.ApplyConfChange(change)
-	r.log.membership, r.log.pendingMemberships = membership, r.log.pendingMemberships[1:]
 	r.refreshContacts()
-	r.logger.Info("membership changed", "voters", membership.Voters, "learners", membership.Learners)
-	r.stopIfRemoved(membership, r.log.pendingMemberships)
-	return nil
 }
 
-// stopIfRemoved removes the replica if neither a committed membership nor any later one includes it. Two
-// different memberships with one index come from two bootstraps, so neither is evidence of a removal.
-func (r *replica) stopIfRemoved(committed *consensuspb.Membership, pending []*consensuspb.Membership) {
-	if committed == nil || isMember(committed, r.address) {
-		return
+func (r *replica) applyMembership(membership *logstorepb.Configuration) {
+	appliedCount := slices.Index(r.log.pendingMemberships, membership) + 1
+	r.log.membership, r.log.pendingMemberships = membership, r.log.pendingMemberships[appliedCount:]
+	r.logger.Info("membership changed", "voters", membership.Voters, "learners", membership.Learners, "stores", membership.Stores, "old_stores", membership.OldStores)
+	r.stopIfRemoved(membership, nil)
+}
+
+func (r *replica) stopIfRemoved(applied *logstorepb.Configuration, pending []*logstorepb.Configuration) {
+	if recovery.IsRemoved(r.address, r.describeState(), applied, pending) {
+		r.tombstone = applied
 	}
-	for _, membership := range slices.Concat(pending, r.log.pendingMemberships, []*consensuspb.Membership{r.log.membership}) {
-		if membership.GetIndex() >= committed.Index && isMember(membership, r.address) {
-			return
-		}
-	}
-	r.tombstone = committed
 }
 
 // refreshContacts makes r.contacts contain every member and drops former members, except for the leader.
 func (r *replica) refreshContacts() {
 	maps.DeleteFunc(r.contacts, func(id uint64, contact *contact) bool {
-		return id != r.softState.Lead && !isMember(r.log.membership, contact.address)
+		return id != r.softState.Lead && !isMember(r.log.getRaftMembership(), contact.address)
 	})
-	for _, address := range listMembers(r.log.membership) {
+	for _, address := range listMembers(r.log.getRaftMembership()) {
 		r.getContact(address)
 	}
 }
@@ -129,17 +132,14 @@ func (r *replica) refreshContacts() {
 // creates it anew when the member is added. The changes here are local to the leader's tracker and cancel out. A
 // placeholder that has acknowledged nothing replaces the voter, so no intermediate quorum is easier to reach.
 func (r *replica) resetProgress(address string) {
-	applyChange := func(changeType raftpb.ConfChangeType, id uint64) {
-		r.node.ApplyConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)})
-	}
-	if id := computeMemberID(address); isVoter(r.log.membership, address) {
-		applyChange(raftpb.ConfChangeAddNode, placeholderID)
-		applyChange(raftpb.ConfChangeRemoveNode, id)
-		applyChange(raftpb.ConfChangeAddNode, id)
-		applyChange(raftpb.ConfChangeRemoveNode, placeholderID)
-	} else if isMember(r.log.membership, address) {
-		applyChange(raftpb.ConfChangeRemoveNode, id)
-		applyChange(raftpb.ConfChangeAddLearnerNode, id)
+	if id := computeMemberID(address); isVoter(r.log.getRaftMembership(), address) {
+		r.applyConfChange(raftpb.ConfChangeAddNode, placeholderID)
+		r.applyConfChange(raftpb.ConfChangeRemoveNode, id)
+		r.applyConfChange(raftpb.ConfChangeAddNode, id)
+		r.applyConfChange(raftpb.ConfChangeRemoveNode, placeholderID)
+	} else if isMember(r.log.getRaftMembership(), address) {
+		r.applyConfChange(raftpb.ConfChangeRemoveNode, id)
+		r.applyConfChange(raftpb.ConfChangeAddLearnerNode, id)
 	}
 }
 
@@ -153,9 +153,13 @@ func (r *replica) reconcileMembership() {
 	}
 	var step membershipStep
 	if r.mustStepDown() {
-		step = r.planTransfer(r.log.membership.Voters)
+		step = r.planTransfer(r.log.getRaftMembership().Voters)
 	}
 	if step.kind == stepNone {
+		if membership := r.planStoreChange(); membership != nil {
+			r.proposeMembership(membership)
+			return
+		}
 		step = r.planIntendedStep()
 	}
 	switch step.kind {
@@ -166,9 +170,7 @@ func (r *replica) reconcileMembership() {
 			r.node.TransferLeader(computeMemberID(step.address))
 		}
 	default:
-		if err := r.proposeMembershipStep(step); err != nil {
-			r.logger.Warn("membership change not proposed", "member", step.address, "error", err)
-		}
+		r.proposeMembership(step.applyTo(r.log.membership))
 	}
 }
 
@@ -193,25 +195,23 @@ func (r *replica) planIntendedStep() membershipStep {
 
 func (r *replica) findHealthyMembers() map[string]bool {
 	isHealthy := map[string]bool{r.address: true}
-	requiredIndex := max(r.commitHistory[0], r.log.membership.Index)
+	requiredIndex := max(min(r.commitHistory[0], r.durableIndex), r.log.membership.Index)
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := r.contacts[id]
-		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < maxLag && !member.isRecovering && member.appliedIndex >= requiredIndex {
+		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < maxLag && !member.isRecovering &&
+			progress.Match >= r.commitHistory[0] && member.appliedIndex >= requiredIndex {
 			isHealthy[member.address] = true
 		}
 	})
 	return isHealthy
 }
 
-func (r *replica) proposeMembershipStep(step membershipStep) error {
-	encoded, err := proto.Marshal(step.applyTo(r.log.membership))
-	if err != nil {
-		return err
+func (r *replica) proposeMembership(membership *logstorepb.Configuration) {
+	change, err := encodeMembershipChange(membership)
+	if err == nil {
+		err = r.node.ProposeConfChange(change)
 	}
-	changeType := map[stepKind]raftpb.ConfChangeType{
-		stepMakeLearner: raftpb.ConfChangeAddLearnerNode,
-		stepMakeVoter:   raftpb.ConfChangeAddNode,
-		stepRemove:      raftpb.ConfChangeRemoveNode,
-	}[step.kind]
-	return r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(computeMemberID(step.address)), Context: encoded})
+	if err != nil {
+		r.logger.Warn("membership change not proposed", "error", err)
+	}
 }

@@ -3,7 +3,9 @@ package consensus
 import (
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 type stepKind uint8
@@ -22,12 +24,11 @@ type membershipStep struct {
 	address string
 }
 
-func (s membershipStep) applyTo(current *consensuspb.Membership) *consensuspb.Membership {
+func (s membershipStep) applyTo(current *logstorepb.Configuration) *logstorepb.Configuration {
 	isSubject := func(address string) bool { return address == s.address }
-	next := &consensuspb.Membership{
-		Voters:   slices.DeleteFunc(slices.Clone(current.Voters), isSubject),
-		Learners: slices.DeleteFunc(slices.Clone(current.Learners), isSubject),
-	}
+	next := proto.CloneOf(current)
+	next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isSubject), slices.DeleteFunc(next.Learners, isSubject)
+	next.Index, next.IsForced = 0, false
 	switch s.kind {
 	case stepMakeVoter:
 		next.Voters = append(next.Voters, s.address)
@@ -39,7 +40,7 @@ func (s membershipStep) applyTo(current *consensuspb.Membership) *consensuspb.Me
 
 // planMembershipStep returns the next step from current toward intended. Every step leaves a healthy quorum, no voter
 // leaves before all intended voters have joined, and the leader never removes itself.
-func planMembershipStep(current, intended *consensuspb.Membership, leader string, isHealthy map[string]bool) membershipStep {
+func planMembershipStep(current, intended *logstorepb.Configuration, leader string, isHealthy map[string]bool) membershipStep {
 	leavesHealthyQuorum := func(step membershipStep) bool {
 		voters := step.applyTo(current).Voters
 		voterCount := len(voters)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 )
 
 // contact is what a replica knows of a member, or of another host that has sent it a message.
@@ -60,25 +61,33 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	if sender.incarnation != 0 && sender.incarnation != envelope.Incarnation && r.node.BasicStatus().RaftState == raft.StateLeader {
 		r.resetProgress(sender.address)
 	}
-	r.endHandoverUnlessFrom(sender.address, envelope.Incarnation)
 	sender.heardAt, sender.incarnation = time.Now(), envelope.Incarnation
 	sender.appliedIndex, sender.isRecovering, sender.hasStorageFault = envelope.AppliedIndex, envelope.Recovering, envelope.HasStorageFault
-	if !r.recovery.allowsMessage(message) {
+	if r.haltReason != "" && envelope.LossBallot > r.log.last.Term {
+		return r.endHalt()
+	}
+	ballot := recovery.GetBallot(message.GetTerm())
+	if ballot > r.member.Ballot && r.haltReason == "" {
+		return r.leaveRaft(ballot)
+	}
+	if !r.member.AllowsInbound(message) {
 		return nil
 	}
+	if ballot == r.member.Ballot {
+		r.durableIndex = max(r.durableIndex, envelope.DurableIndex)
+	}
 	switch message.GetType() {
-	case raftpb.MsgHeartbeat, raftpb.MsgApp:
-		if r.leadership != nil && len(r.log.membership.Voters) == 1 && message.GetTerm() >= r.getTerm() && !isMember(r.log.membership, sender.address) {
-			return fmt.Errorf("this replica leads as the only voter in term %d, but %s leads in term %d: the disk predates a membership change; delete %s and restart",
-				r.getTerm(), sender.address, message.GetTerm(), r.host.getPath(r.id, databaseSuffix))
+	case raftpb.MsgHeartbeat:
+		message.Commit, sender.acknowledged = new(recovery.LimitHeartbeatCommit(message, r.log.last)), entryID{}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
+		if r.gate == nil || message.GetTerm() != r.gate.term {
+			break
 		}
-		if message.GetType() == raftpb.MsgHeartbeat {
-			r.limitHeartbeatCommit(message)
-			sender.acknowledged = entryID{}
+		if applied := (Position{Term: envelope.AppliedTerm, Index: envelope.AppliedIndex}); !r.log.containsPosition(applied) {
+			return r.halt(fmt.Sprintf("%s has applied entry %d of term %d, which is not in the history of %s", sender.address, applied.Index, applied.Term, r.address))
 		}
-	case raftpb.MsgAppResp:
-		// Only TrustDisk on an old disk leaves a follower with commits that its leader lacks.
-		if r.leadership != nil && !message.GetReject() && message.GetTerm() == r.getTerm() && message.GetIndex() > r.log.last.index {
+		// Raft trusts the index, which is a follower's commit index if that is beyond the append.
+		if !message.GetReject() && message.GetIndex() > r.log.last.Index {
 			return nil
 		}
 	}
@@ -86,20 +95,9 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	return nil
 }
 
-// limitHeartbeatCommit lowers a heartbeat's commit index to what is known to match the leader's log. Raft applies the
-// index unchecked, although it may rest on an acknowledgement made before this replica's disk was replaced. A log that
-// ends in the leader's term is a prefix of the leader's; any other learns the commit index from appends.
-func (r *replica) limitHeartbeatCommit(heartbeat *raftpb.Message) {
-	var matchingIndex uint64
-	if r.log.last.term == heartbeat.GetTerm() {
-		matchingIndex = r.log.last.index
-	}
-	heartbeat.Commit = new(min(heartbeat.GetCommit(), matchingIndex))
-}
-
 func (r *replica) sendMessage(message *raftpb.Message) {
 	receiver := r.contacts[message.GetTo()]
-	if receiver == nil {
+	if receiver == nil || !r.member.RecordOutbound(message) {
 		return
 	}
 	switch message.GetType() {
@@ -110,7 +108,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		// An append that only announces a commit would repeat the last acknowledgement. If that one was lost, the
 		// leader asks again after its next heartbeat.
 		if !message.GetReject() {
-			acknowledged := entryID{message.GetTerm(), message.GetIndex()}
+			acknowledged := entryID{Term: message.GetTerm(), Index: message.GetIndex()}
 			if acknowledged == receiver.acknowledged {
 				return
 			}
@@ -118,22 +116,19 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgPreVote:
 		// A candidate wins on the others' votes before its own is synced, and would then lead without serving.
-		if !r.recovery.isComplete || r.writer.isStalled() {
+		if r.writer.isStalled() {
 			return
 		}
-	case raftpb.MsgPreVoteResp:
-		if !message.GetReject() {
-			r.recovery.campaignTerm = max(r.recovery.campaignTerm, message.GetTerm())
-		}
-	case raftpb.MsgTimeoutNow:
-		r.recovery.campaignTerm = max(r.recovery.campaignTerm, message.GetTerm()+1)
 	}
 	envelope := &consensuspb.Envelope{
 		GroupId:         r.id,
-		Incarnation:     r.incarnation,
+		Incarnation:     r.member.Incarnation,
 		MembershipIndex: r.log.membership.GetIndex(),
-		AppliedIndex:    r.log.applied.index,
-		Recovering:      !r.recovery.isComplete,
+		AppliedIndex:    r.log.applied.Index,
+		AppliedTerm:     r.log.applied.Term,
+		LossBallot:      r.log.membership.GetLossBallot(),
+		DurableIndex:    r.durableIndex,
+		Recovering:      !r.member.IsComplete,
 		HasStorageFault: r.hasStorageFault(),
 	}
 	if !r.host.transport.send(receiver.address, envelope, message) {

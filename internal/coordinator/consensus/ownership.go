@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -41,7 +41,7 @@ func (h *Host) claimDirectory(databases map[uint32]*database) error {
 		if err != nil {
 			return fmt.Errorf("opening group %d: %w", groupID, err)
 		}
-		includesHost := func(membership *consensuspb.Membership) bool { return isMember(membership, h.config.Address) }
+		includesHost := func(membership *logstorepb.Configuration) bool { return isMember(membership, h.config.Address) }
 		if !includesHost(log.membership) && !slices.ContainsFunc(log.pendingMemberships, includesHost) {
 			return link.Errorf(link.CodeConflict, "the replica in %s belongs to one of %v, but the advertised address is %s; %s",
 				h.getPath(groupID, databaseSuffix), listMembers(log.membership), h.config.Address, advice)

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -69,7 +69,7 @@ func testEmptyDirectoryTakesAnyAddress(t *testing.T) {
 // testMemberInitializedAgain gives a replica the answer of a wiped member that was bootstrapped alone.
 func testMemberInitializedAgain(t *testing.T) {
 	c := startTestCluster(t, 2, 2)
-	unrelated := &consensuspb.Membership{Index: seedEntry.index, Voters: []string{c.nodes[1].address}}
+	unrelated := &logstorepb.Configuration{Index: seedEntry.Index, Voters: []string{c.nodes[1].address}}
 	testutil.RequireNoError(t, c.nodes[0].getGroup().callInLoop(t.Context(), func(r *replica) error {
 		if r.stopIfRemoved(unrelated, nil); r.tombstone != nil {
 			t.Errorf("membership %v removed the replica, whose own is %v", unrelated, r.log.membership)
@@ -112,7 +112,7 @@ func testCrashBeforeTombstone(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	state, err := readAppliedState(db)
 	testutil.RequireNoError(t, err)
-	state.Membership = &consensuspb.Membership{Index: state.Entry.Index, Voters: []string{"127.0.0.1:1"}}
+	state.Membership = &logstorepb.Configuration{Index: state.Entry.Index, Voters: []string{"127.0.0.1:1"}}
 	batch := db.NewBatch()
 	testutil.RequireNoError(t, writeMessage(batch, []byte{appliedPrefix}, state))
 	testutil.RequireNoError(t, batch.Commit(nil))

@@ -2,11 +2,10 @@ package consensus
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
@@ -19,8 +18,6 @@ func TestRecovery(t *testing.T) {
 		"OldDiskWithUncommittedEntry": testOldDiskWithUncommittedEntry,
 		"OldDiskWithOldMembership":    testOldDiskWithOldMembership,
 		"OldDiskOfSoleVoter":          testOldDiskOfSoleVoter,
-		"OldDiskBesideLateLearner":    testOldDiskBesideLateLearner,
-		"OldDiskBesideSlowLearner":    testOldDiskBesideSlowLearner,
 		"OldDiskFromSingleVoterGroup": testOldDiskFromSingleVoterGroup,
 		"EmptyVoterOfTwo":             testEmptyVoterOfTwo,
 		"FiveVotersWithLeaderDown":    testFiveVotersWithLeaderDown,
@@ -54,13 +51,15 @@ func testReplacedDiskCannotLoseCommit(t *testing.T, makeDisk func(*testNode) vfs
 	c.commitCommands(10)
 	stopNodes(survivor, replaced)
 	replaced.filesystem = disk
+	stopStores(c.stores[:2]...)
 	startNodes(replaced, lagging)
 	c.requireNoLeader()
 
 	// The survivor now answers surveys, but can neither vote nor be elected.
+	startStores(c.stores[:2]...)
 	survivor.isIsolated.Store(true)
 	startNodes(survivor)
-	c.requireNoLeader()
+	testutil.WaitUntil(t, "the survivor recovers", func() bool { return survivor.hasReplicaState(func(r *replica) bool { return r.member.IsSurveyed }) })
 	survivor.isIsolated.Store(false)
 	c.verifyReplicas(c.nodes...)
 }
@@ -122,44 +121,15 @@ func testOldDiskOfSoleVoter(t *testing.T) {
 	disk := voter.copyDisk()
 	c.verifyReplicas(c.nodes...)
 	stopNodes(voter)
-	disk, voter.filesystem = voter.filesystem, disk
-	startNodes(voter)
-	c.requireNoLeader()
-	stopNodes(voter)
-	voter.filesystem = disk
-	startNodes(voter)
-	c.verifyReplicas(c.nodes...)
-}
-
-// The learner's answer is late by more than an ordinary survey waits.
-func testOldDiskBesideSlowLearner(t *testing.T) {
-	c := startTestCluster(t, 2, 1)
-	voter, learner := c.nodes[0], c.nodes[1]
-	c.changeMembers(c.nodes[:1], c.nodes[1:])
-	disk := voter.copyDisk()
-	c.verifyReplicas(c.nodes...)
-	stopNodes(voter)
-	voter.filesystem = disk
-	learner.isPaused.Store(true)
-	defer time.AfterFunc(surveyTimeout*3/2, func() { learner.isPaused.Store(false) }).Stop()
-	startNodes(voter)
-	testutil.WaitUntil(t, "the learner resumes", func() bool { return !learner.isPaused.Load() })
-	c.requireNoLeader()
-}
-
-// The calls to a learner fail until it has started, as do those to a suspended one after the dial's timeout.
-func testOldDiskBesideLateLearner(t *testing.T) {
-	c := startTestCluster(t, 2, 1)
-	voter, learner := c.nodes[0], c.nodes[1]
-	c.changeMembers(c.nodes[:1], c.nodes[1:])
-	disk := voter.copyDisk()
-	c.verifyReplicas(c.nodes...)
-	stopNodes(voter, learner)
+	stopNodes(c.nodes[1])
+	stopStores(c.stores...)
 	voter.filesystem = disk
 	startNodes(voter)
 	c.requireNoLeader()
-	startNodes(learner)
-	c.requireNoLeader()
+	startStores(c.stores...)
+	c.verifyReplicas(voter)
+	startNodes(c.nodes[1])
+	c.verifyReplicas(c.nodes...)
 }
 
 func testOldDiskFromSingleVoterGroup(t *testing.T) {
@@ -171,13 +141,12 @@ func testOldDiskFromSingleVoterGroup(t *testing.T) {
 	node.filesystem = disk
 	node.isIsolated.Store(true)
 	startNodes(node)
-	testutil.WaitUntil(t, "the old disk leads", func() bool { return node.getStatus().IsLeader })
-	node.isIsolated.Store(false)
-	testutil.WaitUntil(t, "the host fails", func() bool { return node.host.Load().Err() != nil })
-	if err := node.closeHost(); !strings.Contains(err.Error(), "predates a membership change") {
-		t.Fatalf("Close returned %v; expected the old disk to be detected", err)
+	testutil.WaitUntil(t, "the old disk is surveyed", func() bool { return node.hasReplicaState(func(r *replica) bool { return r.member.IsSurveyed }) })
+	if status := node.getStatus(); !status.Recovering || status.IsLeader {
+		t.Fatalf("status is %+v; expected the old disk to wait for its leader", status)
 	}
-	c.verifyReplicas(c.nodes[1:]...)
+	node.isIsolated.Store(false)
+	c.verifyReplicas(c.nodes...)
 }
 
 func testEmptyVoterOfTwo(t *testing.T) {
@@ -238,11 +207,18 @@ func testFiveVotersWithLeaderDown(t *testing.T) {
 
 func testTrustDisk(t *testing.T) {
 	c := startTestCluster(t, 3, 3)
+	before := c.nodes[1].getStatus().Ballot
 	stopNodes(c.nodes...)
+	stopStores(c.stores...)
 	for _, node := range c.nodes[1:] {
 		node.trustDisk = true
 		startNodes(node)
 	}
+	testutil.WaitUntil(t, "Raft has a leader", func() bool { return c.nodes[1].getStatus().Leader != "" })
+	if after := c.nodes[1].getStatus().Ballot; after <= before {
+		t.Fatalf("the ballot is %d; expected one above %d", after, before)
+	}
+	startStores(c.stores...)
 	c.verifyReplicas(c.nodes[1:]...)
 }
 

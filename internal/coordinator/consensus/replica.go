@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,7 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 const (
@@ -28,19 +28,22 @@ const (
 // replica is the state of a Group that only its Raft loop may use.
 type replica struct {
 	*Group
-	address     string
-	memberID    uint64
-	incarnation uint64
-	node        *raft.RawNode
-	log         *raftLog
-	softState   raft.SoftState
-	tickCount   uint64
-	contacts    map[uint64]*contact
-	goroutines  sync.WaitGroup
+	address    string
+	memberID   uint64
+	node       *raft.RawNode
+	log        *raftLog
+	softState  raft.SoftState
+	tickCount  uint64
+	contacts   map[uint64]*contact
+	goroutines sync.WaitGroup
 
-	writer     worker[writeTask, error]
-	applier    worker[*raftpb.Message, applyResult]
-	leadership *leadership // nil unless the replica leads and has applied an entry of its term
+	writer  worker[writeTask, error]
+	applier worker[applyTask, applyResult]
+	// durableIndex is the last entry that a leader of this ballot has allowed to be applied.
+	durableIndex uint64
+	gate         *gate // nil unless the replica is Raft's leader
+	destroyed    destroyedStores
+	leadership   *leadership // nil unless the replica leads and has applied an entry of its term
 	// commitHistory has the commit index at the latest heartbeats, oldest first.
 	commitHistory [maxLagHeartbeats]uint64
 	// nextTransferTime delays the repetition of a leadership transfer that was started in transferTerm.
@@ -48,40 +51,46 @@ type replica struct {
 	transferTerm     uint64
 	// leadDone is closed when the latest call of Config.Lead has returned.
 	leadDone chan struct{}
-	recovery recovery
-	// handoverToken is the token that this replica found on its disk, or zero. It never changes.
-	handoverToken uint64
-	// issuedHandover is the token that this replica last issued to another voter, or nil.
-	issuedHandover *issuedHandover
+	member   recovery.Member
+	recovery recoverySchedule
+	// haltReason is set while the group is halted. The replica then takes no part in it.
+	haltReason string
 	// outgoingSnapshots has the IDs of the members to which a snapshot is being sent.
 	outgoingSnapshots map[uint64]bool
 	// stagedSnapshot is set only while its MsgSnap is being processed.
 	stagedSnapshot *stagedSnapshot
 	// tombstone is the membership that removed this replica. Setting it stops the loop.
-	tombstone *consensuspb.Membership
+	tombstone *logstorepb.Configuration
 }
 
-func newReplica(group *Group, trustDisk bool) (*replica, error) {
+func newReplica(group *Group, origin replicaOrigin) (*replica, error) {
 	log, err := loadLog(group.db)
+	if err != nil {
+		return nil, err
+	}
+	haltReason, err := readValue(group.db, haltPrefix)
 	if err != nil {
 		return nil, err
 	}
 	address := group.host.config.Address
 	r := &replica{
-		Group: group, address: address, memberID: computeMemberID(address), incarnation: rand.Uint64() | 1, log: log,
-		contacts: map[uint64]*contact{}, outgoingSnapshots: map[uint64]bool{},
-		recovery: recovery{isSurveyed: trustDisk, isComplete: trustDisk, completionEntry: log.last},
+		Group: group, address: address, memberID: computeMemberID(address), log: log, haltReason: string(haltReason),
+		contacts: map[uint64]*contact{}, outgoingSnapshots: map[uint64]bool{}, recovery: recoverySchedule{origin: origin},
 	}
-	if r.handoverToken, err = loadHandoverToken(log); err != nil {
-		return nil, err
-	}
+	return r, r.beginIncarnation()
+}
+
+// startNode replaces Raft's state with that of a follower that has committed the log up to commitIndex. Both workers are idle.
+func (r *replica) startNode(commitIndex uint64) (err error) {
+	r.log.committedIndex, r.softState = commitIndex, raft.SoftState{}
+	r.log.hardState = &raftpb.HardState{Term: new(r.getTerm()), Vote: new(r.log.hardState.GetVote()), Commit: new(commitIndex)}
 	r.refreshContacts()
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.memberID,
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             heartbeatTicks,
-		Storage:                   log,
-		Applied:                   log.applied.index,
+		Storage:                   r.log,
+		Applied:                   commitIndex,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendMessageBytes,
 		MaxCommittedSizePerReady:  maxApplyingBytes,
@@ -91,9 +100,9 @@ func newReplica(group *Group, trustDisk bool) (*replica, error) {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    libraryLogger{group.logger.With("library", "raft")},
+		Logger:                    libraryLogger{r.logger.With("library", "raft")},
 	})
-	return r, err
+	return err
 }
 
 // runLoop processes events until the replica stops, is removed or fails.
@@ -111,18 +120,17 @@ func (r *replica) runLoop() (err error) {
 	r.applier.start(&r.goroutines, r.applyEntries)
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
-	r.startSurveyIfDue()
+	r.startAttemptIfDue()
 	for err == nil && r.tombstone == nil {
 		select {
 		case <-r.ctx.Done():
-			if r.canHandOver() {
-				return r.drainWorkers()
-			}
 			return nil
 		case <-timer.C:
 			timer.Reset(syncutil.GetTimeToTick(tickInterval))
 			r.handleTick()
 		case <-r.wakeup:
+		case <-r.storeWakeup:
+			err = r.handleStoreProgress()
 		case message := <-r.inbox:
 			err = r.handleMessage(message)
 			for count := len(r.inbox); count > 0 && err == nil; count-- {
@@ -151,6 +159,13 @@ func (r *replica) advance() error {
 	if err := r.processReady(); err != nil {
 		return err
 	}
+	if ballot := recovery.GetBallot(r.getTerm()); ballot > r.member.Ballot { // The count of elections has overflowed.
+		return r.leaveRaft(ballot)
+	}
+	r.advanceGate()
+	if err := r.queueApply(); err != nil {
+		return err
+	}
 	r.writer.dispatch()
 	r.applier.dispatch()
 	return nil
@@ -160,6 +175,7 @@ func (r *replica) advance() error {
 func (r *replica) stop() {
 	r.softState = raft.SoftState{}
 	r.endLeadership()
+	r.followLeadership()
 	r.publishStatus()
 	r.submitRequests()
 	close(r.writer.batches)
@@ -170,13 +186,13 @@ func (r *replica) stop() {
 func (r *replica) handleTick() {
 	r.tickCount++
 	// A sole voter needs no message to win an election, so only withholding ticks keeps it from leading.
-	if r.recovery.isComplete || r.recovery.isSurveyed && len(r.log.membership.GetVoters()) > 1 {
+	if r.member.IsComplete || r.member.IsSurveyed && len(r.log.getRaftMembership().GetVoters()) > 1 {
 		r.node.Tick()
-	} else if r.recovery.isSurveyed {
+	} else if r.member.IsSurveyed {
 		// Raft ignores vote requests until electionTicks after the leader's last message, so its clock must still advance.
 		r.node.TickQuiesced()
 	}
-	r.startSurveyIfDue()
+	r.startAttemptIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
 		r.checkStorage()
 		r.campaignAtStart()
@@ -208,11 +224,12 @@ func (r *replica) processReady() error {
 					return err
 				}
 			case raftpb.MsgStorageApply:
-				r.applier.queued = append(r.applier.queued, message)
+				r.commitEntries(message)
 			default:
 				r.sendMessage(message)
 			}
 		}
+		r.followLeadership()
 		r.completeRecoveryIfCaughtUp()
 	}
 	r.publishStatus()
@@ -247,20 +264,30 @@ func (r *replica) getLeaderAddress() string {
 }
 
 func (r *replica) publishStatus() {
+	last := r.log.getLastMembership()
 	status := Status{
 		Leader:       r.getLeaderAddress(),
 		IsLeader:     r.leadership != nil,
-		Recovering:   !r.recovery.isComplete,
-		HasState:     r.log.applied.index > 0,
+		Recovering:   !r.member.IsComplete,
+		HasState:     r.log.applied.Index > 0,
 		Term:         r.getTerm(),
-		AppliedIndex: r.log.applied.index,
+		AppliedIndex: r.log.applied.Index,
 		Voters:       r.log.membership.GetVoters(),
 		Learners:     r.log.membership.GetLearners(),
+		Ballot:       r.member.Ballot,
+		Stores:       last.GetStores(),
+		OldStores:    last.GetOldStores(),
+		IsRestored:   r.isRestored(),
+		WaitReason:   r.getWaitReason(),
+		HaltReason:   r.haltReason,
 	}
-	if r.recovery.isComplete && status.HasState && !r.log.applied.isBefore(r.recovery.completionEntry) {
+	if r.gate != nil {
+		status.StoreProgress = r.gate.progress
+	}
+	if r.member.IsComplete && status.HasState && !r.log.applied.IsBefore(r.recovery.completionEntry) {
 		r.isConfirmed.Store(true)
 	}
 	r.statusMutex.Lock()
-	r.status = status
+	r.status, r.appliedEntry, r.appliedHash = status, r.log.applied, r.log.hashes[r.log.applied.Index-r.log.compacted.Index]
 	r.statusMutex.Unlock()
 }

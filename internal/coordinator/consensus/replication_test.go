@@ -47,6 +47,7 @@ func testBootstrap(t *testing.T) {
 	node := c.nodes[0]
 	node.filesystem, node.directory = vfs.Default, t.TempDir()
 	t.Cleanup(func() { stopNodes(node) })
+	startStores(c.stores...)
 	startNodes(node)
 	host, voters, seedErr := node.host.Load(), listAddresses(c.nodes), errors.New("injected seed error")
 	failSeed := func(*pebble.Batch) error { return seedErr }
@@ -297,7 +298,7 @@ func testSnapshotReplacesOldState(t *testing.T) {
 		isCompacted := true
 		for _, node := range c.listOtherNodes(follower) {
 			testutil.RequireNoError(t, node.getGroup().callInLoop(t.Context(), func(r *replica) error {
-				isCompacted = isCompacted && r.log.compacted.index > lastIndex+1
+				isCompacted = isCompacted && r.log.compacted.Index > lastIndex+1
 				return nil
 			}))
 		}
@@ -345,7 +346,7 @@ func testReplaceStoppedVoter(t *testing.T) {
 func TestLargestEntryIsCached(t *testing.T) {
 	log := &raftLog{compacted: seedEntry, last: seedEntry, termStarts: []entryID{seedEntry}}
 	for offset, size := range []int{MaxCommandBytes, 16} {
-		entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(seedEntry.index + 1 + uint64(offset)), Data: make([]byte, size)}
+		entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(seedEntry.Index + 1 + uint64(offset)), Data: make([]byte, size)}
 		testutil.RequireNoError(t, log.appendEntries([]*raftpb.Entry{entry}))
 	}
 	if len(log.cachedEntries) != 2 {

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -201,7 +202,7 @@ func (r *replica) expireStagedSnapshot() {
 
 // offerSnapshot lets Raft decide whether a complete snapshot replaces the replica's log and state.
 func (r *replica) offerSnapshot(staged *stagedSnapshot, sender string, term uint64) error {
-	if !r.recovery.isSurveyed {
+	if !r.member.IsSurveyed || recovery.GetBallot(term) != r.member.Ballot {
 		return nil
 	}
 	if err := r.drainWorkers(); err != nil {
@@ -212,7 +213,7 @@ func (r *replica) offerSnapshot(staged *stagedSnapshot, sender string, term uint
 	defer func() { r.stagedSnapshot = nil }()
 	r.stepMessage(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(computeMemberID(sender)), To: new(r.memberID), Term: new(term),
-		Snapshot: makeSnapshot(decodeEntryID(staged.state.Entry), staged.state.Membership),
+		Snapshot: makeSnapshot(recovery.GetEntryID(staged.state.Entry), staged.state.Membership),
 	})
 	return r.processReady()
 }
@@ -244,6 +245,6 @@ func (r *replica) installSnapshot() error {
 	}
 	*r.log = *log
 	r.refreshContacts()
-	r.logger.Info("snapshot installed", "index", log.applied.index)
+	r.logger.Info("snapshot installed", "index", log.applied.Index)
 	return r.stateMachine.Load(r.db)
 }

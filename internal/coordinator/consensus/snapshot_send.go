@@ -51,25 +51,36 @@ func (r *replica) startSnapshotTransfer(address string, term uint64) {
 	})
 }
 
+// openState returns a view of the state machine's keys, positioned at the first, and its description.
+func (g *Group) openState() (*pebble.Iterator, *consensuspb.AppliedState, error) {
+	iterator, err := g.db.NewIter(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	state := &consensuspb.AppliedState{}
+	if !iterator.SeekGE([]byte{appliedPrefix}) || iterator.Key()[0] != appliedPrefix {
+		err = fmt.Errorf("key %#02x is missing", appliedPrefix)
+	} else {
+		err = proto.Unmarshal(iterator.Value(), state)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, iterator.Close())
+	}
+	iterator.SeekGE([]byte{firstStatePrefix})
+	return iterator, state, nil
+}
+
 // sendSnapshot streams one iterator's view of the state. It reads the next chunk while the previous one is in flight.
 func (g *Group) sendSnapshot(address string, term uint64) (err error) {
-	iterator, err := g.db.NewIter(nil)
+	iterator, state, err := g.openState()
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	state := &consensuspb.AppliedState{}
-	if !iterator.SeekGE([]byte{appliedPrefix}) || iterator.Key()[0] != appliedPrefix {
-		return fmt.Errorf("key %#02x is missing", appliedPrefix)
-	}
-	if err := proto.Unmarshal(iterator.Value(), state); err != nil {
-		return err
-	}
 	caller := link.WithBackground(g.host.config.Pool.Get(address))
 	calls, ctx := errgroup.WithContext(g.ctx)
 	calls.SetLimit(1)
 	transferID := rand.Uint64()
-	iterator.SeekGE([]byte{firstStatePrefix})
 	for sequence, isLast := uint64(0), false; !isLast && ctx.Err() == nil; sequence++ {
 		payload, err := readSnapshotPayload(iterator)
 		if err != nil {

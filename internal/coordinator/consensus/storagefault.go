@@ -46,7 +46,7 @@ func (r *replica) mustStepDown() bool {
 	status := r.storageStatus.Load()
 	// A transfer away from a stalled write helps only if the others commit without this disk. If all disks are slow
 	// or full, it would abort every write and could leave the group without a leader for reads.
-	return status.readFault != nil || status.writeFault != nil && r.commitHistory[0] > r.log.applied.index
+	return status.readFault != nil || status.writeFault != nil && r.commitHistory[0] > r.log.committedIndex
 }
 
 // planTransfer selects the first healthy one of successors, other than this replica, that has no storage fault.

@@ -14,12 +14,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// Method IDs 200 to 219 belong to this package. An incompatible change takes a new ID.
+// Method IDs 200 to 219 and 300 to 319 belong to this package; 203 is no longer used. An incompatible change takes a new ID.
 var (
 	deliverMethod  = link.Method[consensuspb.DeliverRequest, consensuspb.Empty]{ID: 200, Name: "RaftDeliver"}
 	surveyMethod   = link.Method[consensuspb.SurveyRequest, consensuspb.SurveyResponse]{ID: 201, Name: "RaftSurvey"}
 	snapshotMethod = link.Method[consensuspb.SnapshotChunk, consensuspb.Empty]{ID: 202, Name: "RaftSnapshot"}
-	handoverMethod = link.Method[consensuspb.HandoverRequest, consensuspb.Handover]{ID: 203, Name: "RaftHandover"}
+	haltMethod     = link.Method[consensuspb.HaltRequest, consensuspb.Empty]{ID: 300, Name: "RaftHalt"}
 )
 
 const (
@@ -174,13 +174,12 @@ func (h *Host) handleDeliver(_ context.Context, request *consensuspb.DeliverRequ
 	return &consensuspb.Empty{}, nil
 }
 
-// createEmptyReplica starts a replica in the background if the message shows that its group has had a leader and counts
+// createEmptyReplica starts a replica in the background if the message shows that its group has started and counts
 // this host as a member. Replicas are created one at a time; the sender repeats a message that is dropped meanwhile.
 func (h *Host) createEmptyReplica(inbound inboundMessage) {
 	groupID, messageType := inbound.envelope.GroupId, inbound.message.GetType()
-	hasHadLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat ||
-		messageType == raftpb.MsgPreVote && !isSeed(entryID{inbound.message.GetLogTerm(), inbound.message.GetIndex()})
-	if !hasHadLeader || inbound.envelope.MembershipIndex <= h.getTombstone(groupID).GetIndex() || h.isCreating.Swap(true) {
+	isFromStartedGroup := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgPreVote
+	if !isFromStartedGroup || inbound.envelope.MembershipIndex <= h.getTombstone(groupID).GetIndex() || h.isCreating.Swap(true) {
 		return
 	}
 	h.startGoroutine(func() {

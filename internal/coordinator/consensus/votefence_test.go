@@ -19,7 +19,7 @@ func (n *testNode) hasReplicaState(isReached func(*replica) bool) (result bool) 
 // requestVote delivers a request of a candidate whose log equals the replica's, and reports whether that has its vote.
 func requestVote(t *testing.T, r *replica, messageType raftpb.MessageType, candidate *testNode, term uint64) bool {
 	candidateID, last := computeMemberID(candidate.address), r.log.last
-	message := &raftpb.Message{Type: messageType.Enum(), From: &candidateID, To: new(computeMemberID(r.address)), Term: &term, LogTerm: &last.term, Index: &last.index}
+	message := &raftpb.Message{Type: messageType.Enum(), From: &candidateID, To: new(computeMemberID(r.address)), Term: &term, LogTerm: &last.Term, Index: &last.Index}
 	if err := r.handleMessage(inboundMessage{candidate.address, &consensuspb.Envelope{GroupId: testGroupID}, message}); err != nil {
 		t.Error(err)
 	}
@@ -35,7 +35,7 @@ func TestDelayedVoteCannotCompleteQuorumWithForgottenVote(t *testing.T) {
 	candidate, forgetful, delayed := c.nodes[0], c.nodes[1], c.nodes[2]
 	var term uint64
 	for _, node := range c.nodes {
-		testutil.WaitUntil(t, "the replica has recovered", func() bool { return node.hasReplicaState(func(r *replica) bool { return r.recovery.isComplete }) })
+		testutil.WaitUntil(t, "the replica has recovered", func() bool { return node.hasReplicaState(func(r *replica) bool { return r.member.IsComplete }) })
 	}
 	for _, node := range c.nodes {
 		node.isIsolated.Store(true)
@@ -53,7 +53,7 @@ func TestDelayedVoteCannotCompleteQuorumWithForgottenVote(t *testing.T) {
 		testutil.WaitUntil(t, "the pre-vote is granted", func() bool {
 			return node.hasReplicaState(func(r *replica) bool {
 				requestVote(t, r, raftpb.MsgPreVote, candidate, term)
-				return r.recovery.campaignTerm >= term
+				return r.member.CampaignTerm >= term
 			})
 		})
 	}
@@ -64,7 +64,7 @@ func TestDelayedVoteCannotCompleteQuorumWithForgottenVote(t *testing.T) {
 	forgetful.filesystem = oldDisk
 	startNodes(forgetful)
 	testutil.WaitUntil(t, "the old disk is surveyed", func() bool {
-		return forgetful.hasReplicaState(func(r *replica) bool { return r.recovery.isSurveyed })
+		return forgetful.hasReplicaState(func(r *replica) bool { return r.member.IsSurveyed })
 	})
 	if forgetful.hasReplicaState(func(r *replica) bool { return requestVote(t, r, raftpb.MsgVote, c.nodes[3], term) }) {
 		t.Errorf("the old disk voted a second time in term %d", term)

@@ -9,6 +9,7 @@
 package consensuspb
 
 import (
+	logstorepb "github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,133 +24,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Membership lists a group's members by address.
-type Membership struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Index of the log entry that made this membership.
-	Index         uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters        []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []string `protobuf:"bytes,3,rep,name=learners,proto3" json:"learners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Membership) Reset() {
-	*x = Membership{}
-	mi := &file_consensus_consensus_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Membership) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Membership) ProtoMessage() {}
-
-func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
-func (*Membership) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Membership) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Membership) GetVoters() []string {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-func (x *Membership) GetLearners() []string {
-	if x != nil {
-		return x.Learners
-	}
-	return nil
-}
-
-// EntryID identifies a log entry.
-type EntryID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EntryID) Reset() {
-	*x = EntryID{}
-	mi := &file_consensus_consensus_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EntryID) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EntryID) ProtoMessage() {}
-
-func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
-func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *EntryID) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *EntryID) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
 // AppliedState describes the state machine's keys. It is written atomically with them.
 type AppliedState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *EntryID               `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	state      protoimpl.MessageState    `protogen:"open.v1"`
+	Entry      *logstorepb.Position      `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Membership *logstorepb.Configuration `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The first entry of each of the history's latest ballots, oldest first, without hashes.
+	BallotStarts  []*logstorepb.Position `protobuf:"bytes,3,rep,name=ballot_starts,json=ballotStarts,proto3" json:"ballot_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_consensus_consensus_proto_msgTypes[2]
+	mi := &file_consensus_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +49,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[2]
+	mi := &file_consensus_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,19 +62,26 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{2}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *AppliedState) GetEntry() *EntryID {
+func (x *AppliedState) GetEntry() *logstorepb.Position {
 	if x != nil {
 		return x.Entry
 	}
 	return nil
 }
 
-func (x *AppliedState) GetMembership() *Membership {
+func (x *AppliedState) GetMembership() *logstorepb.Configuration {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *AppliedState) GetBallotStarts() []*logstorepb.Position {
+	if x != nil {
+		return x.BallotStarts
 	}
 	return nil
 }
@@ -197,20 +92,26 @@ type Envelope struct {
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// An encoded raftpb.Message.
 	Message []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Random, and new each time that the replica is opened.
+	// Random, and new each time that the replica is opened or leaves Raft.
 	Incarnation     uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	MembershipIndex uint64 `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	AppliedIndex    uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Recovering      bool   `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The replica cannot read or write its database, so the leadership is not transferred to it.
 	HasStorageFault bool `protobuf:"varint,7,opt,name=has_storage_fault,json=hasStorageFault,proto3" json:"has_storage_fault,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The term of the entry at applied_index.
+	AppliedTerm uint64 `protobuf:"varint,100,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// Replicas of the sender's ballot may apply their committed entries up to this index.
+	DurableIndex uint64 `protobuf:"varint,101,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	// Configuration.loss_ballot of the sender's history.
+	LossBallot    uint64 `protobuf:"varint,102,opt,name=loss_ballot,json=lossBallot,proto3" json:"loss_ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_consensus_proto_msgTypes[3]
+	mi := &file_consensus_consensus_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +123,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[3]
+	mi := &file_consensus_consensus_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +136,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{3}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Envelope) GetGroupId() uint32 {
@@ -287,6 +188,27 @@ func (x *Envelope) GetHasStorageFault() bool {
 	return false
 }
 
+func (x *Envelope) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *Envelope) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
+}
+
+func (x *Envelope) GetLossBallot() uint64 {
+	if x != nil {
+		return x.LossBallot
+	}
+	return 0
+}
+
 // DeliverRequest is a batch of messages from one host, for any of its groups.
 type DeliverRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +220,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_consensus_consensus_proto_msgTypes[4]
+	mi := &file_consensus_consensus_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +232,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[4]
+	mi := &file_consensus_consensus_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +245,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeliverRequest) GetSender() string {
@@ -348,7 +270,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_consensus_consensus_proto_msgTypes[5]
+	mi := &file_consensus_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +282,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[5]
+	mi := &file_consensus_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,27 +295,26 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{3}
 }
 
-// SurveyRequest asks a host for the state of its replica of a group.
+// SurveyRequest asks a host for the state of its replica of a group. At most one of fence_term, ballot and decision is set.
 type SurveyRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// The replica advances to at least this term before it answers.
+	// A replica of this term's ballot advances to at least this term before it answers.
 	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	// The asking replica's address and Envelope.incarnation. Releases 1 and 2 send neither.
-	Asker       string `protobuf:"bytes,3,opt,name=asker,proto3" json:"asker,omitempty"`
-	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The token that the asker stored when it last stopped, or zero.
-	HandoverToken uint64 `protobuf:"fixed64,5,opt,name=handover_token,json=handoverToken,proto3" json:"handover_token,omitempty"`
+	Asker     string `protobuf:"bytes,3,opt,name=asker,proto3" json:"asker,omitempty"`
+	// A replica of a lower ballot leaves Raft and syncs this one before it answers. A host without a replica creates an empty one.
+	Ballot        uint64    `protobuf:"varint,100,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Decision      *Decision `protobuf:"bytes,101,opt,name=decision,proto3" json:"decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_consensus_consensus_proto_msgTypes[6]
+	mi := &file_consensus_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +326,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[6]
+	mi := &file_consensus_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +339,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SurveyRequest) GetGroupId() uint32 {
@@ -442,18 +363,82 @@ func (x *SurveyRequest) GetAsker() string {
 	return ""
 }
 
-func (x *SurveyRequest) GetIncarnation() uint64 {
+func (x *SurveyRequest) GetBallot() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.Ballot
 	}
 	return 0
 }
 
-func (x *SurveyRequest) GetHandoverToken() uint64 {
+func (x *SurveyRequest) GetDecision() *Decision {
 	if x != nil {
-		return x.HandoverToken
+		return x.Decision
 	}
-	return 0
+	return nil
+}
+
+// Decision ends a cold start.
+type Decision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the winning log.
+	Floor *logstorepb.Position `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The incarnations that the cold start's ballot began. No other may use the decision.
+	Incarnations []uint64 `protobuf:"fixed64,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// A voter that has the winning log, and campaigns at once.
+	Candidate     string `protobuf:"bytes,3,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_consensus_consensus_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_consensus_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Decision) GetFloor() *logstorepb.Position {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *Decision) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *Decision) GetCandidate() string {
+	if x != nil {
+		return x.Candidate
+	}
+	return ""
 }
 
 // SurveyResponse is empty from a host that has never had a replica of the group.
@@ -464,24 +449,31 @@ type SurveyResponse struct {
 	IsLeader  bool   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	Term      uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The highest term in which the replica has allowed a campaign, by a pre-vote or a leadership transfer.
-	CampaignTerm uint64   `protobuf:"varint,4,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"`
-	LastEntry    *EntryID `protobuf:"bytes,5,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	AppliedEntry *EntryID `protobuf:"bytes,6,opt,name=applied_entry,json=appliedEntry,proto3" json:"applied_entry,omitempty"`
+	CampaignTerm uint64               `protobuf:"varint,4,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"`
+	LastEntry    *logstorepb.Position `protobuf:"bytes,5,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	AppliedEntry *logstorepb.Position `protobuf:"bytes,6,opt,name=applied_entry,json=appliedEntry,proto3" json:"applied_entry,omitempty"`
 	// The applied membership, or the one that removed the host's replica.
-	Membership *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *logstorepb.Configuration `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Memberships that are in the log but not applied.
-	PendingMemberships []*Membership `protobuf:"bytes,8,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
-	// True if the replica issued the request's handover_token, and knows of no other start of the asker since.
-	ConfirmsHandover bool `protobuf:"varint,9,opt,name=confirms_handover,json=confirmsHandover,proto3" json:"confirms_handover,omitempty"`
-	// The epoch of the replica's state, which each restore changes. Zero if it is unknown.
-	Epoch         uint32 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PendingMemberships []*logstorepb.Configuration `protobuf:"bytes,8,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
+	Incarnation        uint64                      `protobuf:"fixed64,100,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// True if the request's ballot was higher than the replica's, and is now synced.
+	IsFenced bool `protobuf:"varint,101,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// True if the replica takes part in Raft.
+	IsSurveyed bool `protobuf:"varint,102,opt,name=is_surveyed,json=isSurveyed,proto3" json:"is_surveyed,omitempty"`
+	// True if the replica leads, or has heard its leader within an election timeout.
+	HasActiveLeader bool `protobuf:"varint,103,opt,name=has_active_leader,json=hasActiveLeader,proto3" json:"has_active_leader,omitempty"`
+	// True while the replica runs a cold start of its own.
+	IsColdStarting bool `protobuf:"varint,104,opt,name=is_cold_starting,json=isColdStarting,proto3" json:"is_cold_starting,omitempty"`
+	// True if the running process seeded the replica, so that its disk cannot be old.
+	IsNew         bool `protobuf:"varint,105,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_consensus_consensus_proto_msgTypes[7]
+	mi := &file_consensus_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +485,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[7]
+	mi := &file_consensus_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +498,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SurveyResponse) GetRecovered() bool {
@@ -537,142 +529,103 @@ func (x *SurveyResponse) GetCampaignTerm() uint64 {
 	return 0
 }
 
-func (x *SurveyResponse) GetLastEntry() *EntryID {
+func (x *SurveyResponse) GetLastEntry() *logstorepb.Position {
 	if x != nil {
 		return x.LastEntry
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetAppliedEntry() *EntryID {
+func (x *SurveyResponse) GetAppliedEntry() *logstorepb.Position {
 	if x != nil {
 		return x.AppliedEntry
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetMembership() *Membership {
+func (x *SurveyResponse) GetMembership() *logstorepb.Configuration {
 	if x != nil {
 		return x.Membership
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetPendingMemberships() []*Membership {
+func (x *SurveyResponse) GetPendingMemberships() []*logstorepb.Configuration {
 	if x != nil {
 		return x.PendingMemberships
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetConfirmsHandover() bool {
-	if x != nil {
-		return x.ConfirmsHandover
-	}
-	return false
-}
-
-func (x *SurveyResponse) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-// HandoverRequest asks for a token with which a stopping replica can later show that its disk is current.
-type HandoverRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	GroupId     uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Sender      string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Set by a replica that stops before its token was confirmed. The request then fails unless the receiver confirms it.
-	UnconfirmedToken uint64 `protobuf:"fixed64,4,opt,name=unconfirmed_token,json=unconfirmedToken,proto3" json:"unconfirmed_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *HandoverRequest) Reset() {
-	*x = HandoverRequest{}
-	mi := &file_consensus_consensus_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandoverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandoverRequest) ProtoMessage() {}
-
-func (x *HandoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandoverRequest.ProtoReflect.Descriptor instead.
-func (*HandoverRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *HandoverRequest) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *HandoverRequest) GetSender() string {
-	if x != nil {
-		return x.Sender
-	}
-	return ""
-}
-
-func (x *HandoverRequest) GetIncarnation() uint64 {
+func (x *SurveyResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *HandoverRequest) GetUnconfirmedToken() uint64 {
+func (x *SurveyResponse) GetIsFenced() bool {
 	if x != nil {
-		return x.UnconfirmedToken
+		return x.IsFenced
 	}
-	return 0
+	return false
 }
 
-// Handover is that token. The stored message also has the end of the log.
-type Handover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	LastEntry     *EntryID               `protobuf:"bytes,2,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+func (x *SurveyResponse) GetIsSurveyed() bool {
+	if x != nil {
+		return x.IsSurveyed
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetHasActiveLeader() bool {
+	if x != nil {
+		return x.HasActiveLeader
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetIsColdStarting() bool {
+	if x != nil {
+		return x.IsColdStarting
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
+// HaltRequest passes a member's halt on.
+type HaltRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Sender  string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	// Configuration.loss_ballot of the halted history. A replica of another history ignores the request.
+	LossBallot    uint64 `protobuf:"varint,3,opt,name=loss_ballot,json=lossBallot,proto3" json:"loss_ballot,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Handover) Reset() {
-	*x = Handover{}
-	mi := &file_consensus_consensus_proto_msgTypes[9]
+func (x *HaltRequest) Reset() {
+	*x = HaltRequest{}
+	mi := &file_consensus_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Handover) String() string {
+func (x *HaltRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Handover) ProtoMessage() {}
+func (*HaltRequest) ProtoMessage() {}
 
-func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[9]
+func (x *HaltRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,23 +636,37 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
-func (*Handover) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{9}
+// Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
+func (*HaltRequest) Descriptor() ([]byte, []int) {
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Handover) GetToken() uint64 {
+func (x *HaltRequest) GetGroupId() uint32 {
 	if x != nil {
-		return x.Token
+		return x.GroupId
 	}
 	return 0
 }
 
-func (x *Handover) GetLastEntry() *EntryID {
+func (x *HaltRequest) GetSender() string {
 	if x != nil {
-		return x.LastEntry
+		return x.Sender
 	}
-	return nil
+	return ""
+}
+
+func (x *HaltRequest) GetLossBallot() uint64 {
+	if x != nil {
+		return x.LossBallot
+	}
+	return 0
+}
+
+func (x *HaltRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 // SnapshotChunk is part of a snapshot. Its payload is keys and values in key order, each prefixed by its uvarint length.
@@ -721,7 +688,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensus_consensus_proto_msgTypes[10]
+	mi := &file_consensus_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +700,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_consensus_proto_msgTypes[10]
+	mi := &file_consensus_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +713,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensus_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotChunk) GetGroupId() uint32 {
@@ -809,20 +776,13 @@ var File_consensus_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x19consensus/consensus.proto\x12\x12holdfast.consensus\"V\n" +
-	"\n" +
-	"Membership\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"3\n" +
-	"\aEntryID\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\x01\n" +
+	"\x19consensus/consensus.proto\x12\x12holdfast.consensus\x1a\x17logstore/logstore.proto\"\xc5\x01\n" +
 	"\fAppliedState\x121\n" +
-	"\x05entry\x18\x01 \x01(\v2\x1b.holdfast.consensus.EntryIDR\x05entry\x12>\n" +
+	"\x05entry\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\x05entry\x12@\n" +
 	"\n" +
-	"membership\x18\x02 \x01(\v2\x1e.holdfast.consensus.MembershipR\n" +
-	"membership\"\xfd\x01\n" +
+	"membership\x18\x02 \x01(\v2 .holdfast.logstore.ConfigurationR\n" +
+	"membership\x12@\n" +
+	"\rballot_starts\x18\x03 \x03(\v2\x1b.holdfast.logstore.PositionR\fballotStarts\"\xe6\x02\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12 \n" +
@@ -832,42 +792,53 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x06 \x01(\bR\n" +
 	"recovering\x12*\n" +
-	"\x11has_storage_fault\x18\a \x01(\bR\x0fhasStorageFault\"d\n" +
+	"\x11has_storage_fault\x18\a \x01(\bR\x0fhasStorageFault\x12!\n" +
+	"\fapplied_term\x18d \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rdurable_index\x18e \x01(\x04R\fdurableIndex\x12\x1f\n" +
+	"\vloss_ballot\x18f \x01(\x04R\n" +
+	"lossBallot\"d\n" +
 	"\x0eDeliverRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12:\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x1c.holdfast.consensus.EnvelopeR\tenvelopes\"\a\n" +
-	"\x05Empty\"\xa8\x01\n" +
+	"\x05Empty\"\xbd\x01\n" +
 	"\rSurveyRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12\x14\n" +
-	"\x05asker\x18\x03 \x01(\tR\x05asker\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ehandover_token\x18\x05 \x01(\x06R\rhandoverToken\"\xd6\x03\n" +
+	"\x05asker\x18\x03 \x01(\tR\x05asker\x12\x16\n" +
+	"\x06ballot\x18d \x01(\x04R\x06ballot\x128\n" +
+	"\bdecision\x18e \x01(\v2\x1c.holdfast.consensus.DecisionR\bdecisionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x7f\n" +
+	"\bDecision\x121\n" +
+	"\x05floor\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\x05floor\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12\x1c\n" +
+	"\tcandidate\x18\x03 \x01(\tR\tcandidate\"\xf0\x04\n" +
 	"\x0eSurveyResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
 	"\rcampaign_term\x18\x04 \x01(\x04R\fcampaignTerm\x12:\n" +
 	"\n" +
-	"last_entry\x18\x05 \x01(\v2\x1b.holdfast.consensus.EntryIDR\tlastEntry\x12@\n" +
-	"\rapplied_entry\x18\x06 \x01(\v2\x1b.holdfast.consensus.EntryIDR\fappliedEntry\x12>\n" +
+	"last_entry\x18\x05 \x01(\v2\x1b.holdfast.logstore.PositionR\tlastEntry\x12@\n" +
+	"\rapplied_entry\x18\x06 \x01(\v2\x1b.holdfast.logstore.PositionR\fappliedEntry\x12@\n" +
 	"\n" +
-	"membership\x18\a \x01(\v2\x1e.holdfast.consensus.MembershipR\n" +
-	"membership\x12O\n" +
-	"\x13pending_memberships\x18\b \x03(\v2\x1e.holdfast.consensus.MembershipR\x12pendingMemberships\x12+\n" +
-	"\x11confirms_handover\x18\t \x01(\bR\x10confirmsHandover\x12\x14\n" +
-	"\x05epoch\x18\n" +
-	" \x01(\rR\x05epoch\"\x93\x01\n" +
-	"\x0fHandoverRequest\x12\x19\n" +
+	"membership\x18\a \x01(\v2 .holdfast.logstore.ConfigurationR\n" +
+	"membership\x12Q\n" +
+	"\x13pending_memberships\x18\b \x03(\v2 .holdfast.logstore.ConfigurationR\x12pendingMemberships\x12 \n" +
+	"\vincarnation\x18d \x01(\x06R\vincarnation\x12\x1b\n" +
+	"\tis_fenced\x18e \x01(\bR\bisFenced\x12\x1f\n" +
+	"\vis_surveyed\x18f \x01(\bR\n" +
+	"isSurveyed\x12*\n" +
+	"\x11has_active_leader\x18g \x01(\bR\x0fhasActiveLeader\x12(\n" +
+	"\x10is_cold_starting\x18h \x01(\bR\x0eisColdStarting\x12\x15\n" +
+	"\x06is_new\x18i \x01(\bR\x05isNewJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"y\n" +
+	"\vHaltRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
-	"\x06sender\x18\x02 \x01(\tR\x06sender\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12+\n" +
-	"\x11unconfirmed_token\x18\x04 \x01(\x06R\x10unconfirmedToken\"\\\n" +
-	"\bHandover\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\x12:\n" +
-	"\n" +
-	"last_entry\x18\x02 \x01(\v2\x1b.holdfast.consensus.EntryIDR\tlastEntry\"\x8b\x02\n" +
+	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1f\n" +
+	"\vloss_ballot\x18\x03 \x01(\x04R\n" +
+	"lossBallot\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8b\x02\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -891,35 +862,37 @@ func file_consensus_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_consensus_proto_rawDescData
 }
 
-var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_consensus_consensus_proto_goTypes = []any{
-	(*Membership)(nil),      // 0: holdfast.consensus.Membership
-	(*EntryID)(nil),         // 1: holdfast.consensus.EntryID
-	(*AppliedState)(nil),    // 2: holdfast.consensus.AppliedState
-	(*Envelope)(nil),        // 3: holdfast.consensus.Envelope
-	(*DeliverRequest)(nil),  // 4: holdfast.consensus.DeliverRequest
-	(*Empty)(nil),           // 5: holdfast.consensus.Empty
-	(*SurveyRequest)(nil),   // 6: holdfast.consensus.SurveyRequest
-	(*SurveyResponse)(nil),  // 7: holdfast.consensus.SurveyResponse
-	(*HandoverRequest)(nil), // 8: holdfast.consensus.HandoverRequest
-	(*Handover)(nil),        // 9: holdfast.consensus.Handover
-	(*SnapshotChunk)(nil),   // 10: holdfast.consensus.SnapshotChunk
+	(*AppliedState)(nil),             // 0: holdfast.consensus.AppliedState
+	(*Envelope)(nil),                 // 1: holdfast.consensus.Envelope
+	(*DeliverRequest)(nil),           // 2: holdfast.consensus.DeliverRequest
+	(*Empty)(nil),                    // 3: holdfast.consensus.Empty
+	(*SurveyRequest)(nil),            // 4: holdfast.consensus.SurveyRequest
+	(*Decision)(nil),                 // 5: holdfast.consensus.Decision
+	(*SurveyResponse)(nil),           // 6: holdfast.consensus.SurveyResponse
+	(*HaltRequest)(nil),              // 7: holdfast.consensus.HaltRequest
+	(*SnapshotChunk)(nil),            // 8: holdfast.consensus.SnapshotChunk
+	(*logstorepb.Position)(nil),      // 9: holdfast.logstore.Position
+	(*logstorepb.Configuration)(nil), // 10: holdfast.logstore.Configuration
 }
 var file_consensus_consensus_proto_depIdxs = []int32{
-	1, // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.consensus.EntryID
-	0, // 1: holdfast.consensus.AppliedState.membership:type_name -> holdfast.consensus.Membership
-	3, // 2: holdfast.consensus.DeliverRequest.envelopes:type_name -> holdfast.consensus.Envelope
-	1, // 3: holdfast.consensus.SurveyResponse.last_entry:type_name -> holdfast.consensus.EntryID
-	1, // 4: holdfast.consensus.SurveyResponse.applied_entry:type_name -> holdfast.consensus.EntryID
-	0, // 5: holdfast.consensus.SurveyResponse.membership:type_name -> holdfast.consensus.Membership
-	0, // 6: holdfast.consensus.SurveyResponse.pending_memberships:type_name -> holdfast.consensus.Membership
-	1, // 7: holdfast.consensus.Handover.last_entry:type_name -> holdfast.consensus.EntryID
-	2, // 8: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	9,  // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.logstore.Position
+	10, // 1: holdfast.consensus.AppliedState.membership:type_name -> holdfast.logstore.Configuration
+	9,  // 2: holdfast.consensus.AppliedState.ballot_starts:type_name -> holdfast.logstore.Position
+	1,  // 3: holdfast.consensus.DeliverRequest.envelopes:type_name -> holdfast.consensus.Envelope
+	5,  // 4: holdfast.consensus.SurveyRequest.decision:type_name -> holdfast.consensus.Decision
+	9,  // 5: holdfast.consensus.Decision.floor:type_name -> holdfast.logstore.Position
+	9,  // 6: holdfast.consensus.SurveyResponse.last_entry:type_name -> holdfast.logstore.Position
+	9,  // 7: holdfast.consensus.SurveyResponse.applied_entry:type_name -> holdfast.logstore.Position
+	10, // 8: holdfast.consensus.SurveyResponse.membership:type_name -> holdfast.logstore.Configuration
+	10, // 9: holdfast.consensus.SurveyResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
+	0,  // 10: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_consensus_consensus_proto_init() }
@@ -933,7 +906,7 @@ func file_consensus_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_consensus_proto_rawDesc), len(file_consensus_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

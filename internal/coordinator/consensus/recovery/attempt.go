@@ -1,0 +1,326 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+)
+
+var (
+	errDeferred   = errors.New("other voters are starting or running the group")
+	errSuperseded = errors.New("another cold start has a higher ballot")
+)
+
+// Options are what a replica knows when it begins an Attempt.
+type Options struct {
+	GroupID uint32
+	Address string
+	Own     *Answer
+	// Contacts are asked in addition to the members that the answers name.
+	Contacts []string
+	// BallotSuffix is random.
+	BallotSuffix uint16
+	// MayPreempt is true once the replica has waited, for a random time, for another voter to start the group.
+	MayPreempt bool
+
+	// PossibleStores could be the group's stores if its log names none. IsStoreless is true if it never gets any.
+	PossibleStores []string
+	IsStoreless    bool
+	// Destroyed stores count as empty if they do not answer.
+	Destroyed []string
+	// TrustsDisk reduces the quorums of a cold start to that of the voters.
+	TrustsDisk bool
+	// RestoreStores, if not empty, makes this a cold start from these stores alone, after which the replica is the only voter.
+	RestoreStores []string
+}
+
+func (o Options) isRestore() bool { return len(o.RestoreStores) > 0 }
+
+// Call is work that an Attempt needs. Exactly one of the pointers is set.
+type Call struct {
+	// Address is that of a host, possibly the attempt's own, for Survey, and otherwise that of a store.
+	Address string
+	Survey  *consensuspb.SurveyRequest
+	Report  *logstorepb.ReportRequest
+	Fence   *logstorepb.FenceRequest
+	Install *Install
+}
+
+// Install gives the attempt's own replica the winning log, and syncs it. It fails once the replica has another incarnation.
+type Install struct {
+	Incarnation uint64
+	// Source describes the log of the store at the call's address. It is nil if the replica's own log won.
+	Source *logstorepb.State
+	// Restored, if not nil, is appended to that log, in a term that equals the replica's ballot.
+	Restored *Configuration
+}
+
+// Reply is the result of a Call.
+type Reply struct {
+	Call Call
+	Err  error
+	// Answer is the response to Survey.
+	Answer *Answer
+	// Store is the state after Report, or after a Fence that was accepted. It is empty, not nil, for an unknown group.
+	Store *logstorepb.State
+}
+
+// Attempt is one survey and, if that is insufficient, one cold start. A cold start changes nothing until the survey shows
+// that it can succeed. It then fences voters, fences stores, installs the winning log and announces its decision.
+//
+// The caller makes the calls that Start and HandleReply return, in any order, and gives each one a reply until IsDone.
+type Attempt struct {
+	options      Options
+	pendingCount int
+	// finishRound runs when every call of the round has its reply. It is nil once the attempt is done.
+	finishRound func() []Call
+
+	askedReplicas, askedStores []string
+	fenceTerm                  uint64
+	surveyed                   reports
+
+	ballot uint64
+	fenced reports
+	winner reportedLog
+
+	// Survey is set once IsDone. If it is insufficient, Err says why no cold start succeeded.
+	Survey Survey
+	Err    error
+}
+
+// Start begins an attempt and returns its first calls.
+func Start(options Options) (*Attempt, []Call) {
+	a := &Attempt{options: options, fenced: newReports()}
+	return a, a.advance(a.beginSurvey(0))
+}
+
+// IsDone reports whether the attempt has ended. Calls may still be outstanding; their replies are not needed.
+func (a *Attempt) IsDone() bool { return a.finishRound == nil }
+
+// IsColdStarting reports whether the attempt has selected a ballot.
+func (a *Attempt) IsColdStarting() bool { return a.ballot != 0 }
+
+// HandleReply returns the calls that follow from reply.
+func (a *Attempt) HandleReply(reply Reply) []Call {
+	a.pendingCount--
+	round := a.surveyed
+	if a.IsColdStarting() {
+		round = a.fenced
+	}
+	switch {
+	case reply.Call.Install != nil:
+		a.Err = reply.Err
+	case reply.Err != nil:
+	case reply.Store != nil:
+		round.stores[reply.Call.Address] = reply.Store
+	case reply.Answer != nil && reply.Answer.IsFenced == a.IsColdStarting():
+		round.replicas[reply.Call.Address] = reply.Answer
+	}
+	if a.IsColdStarting() {
+		return a.advance(nil)
+	}
+	return a.advance(a.continueSurvey())
+}
+
+// advance finishes rounds until one has outstanding calls.
+func (a *Attempt) advance(calls []Call) []Call {
+	for a.pendingCount += len(calls); a.pendingCount == 0 && !a.IsDone(); a.pendingCount += len(calls) {
+		finishRound := a.finishRound
+		a.finishRound = nil
+		calls = finishRound()
+	}
+	return calls
+}
+
+func (a *Attempt) makeSurveyCalls(addresses []string, request *consensuspb.SurveyRequest) (calls []Call) {
+	request.GroupId, request.Asker = a.options.GroupID, a.options.Address
+	for _, address := range addresses {
+		calls = append(calls, Call{Address: address, Survey: request})
+	}
+	return calls
+}
+
+func (a *Attempt) beginSurvey(fenceTerm uint64) []Call {
+	a.fenceTerm, a.surveyed, a.finishRound = fenceTerm, newReports(), a.finishSurvey
+	a.askedReplicas, a.askedStores = []string{a.options.Address}, nil
+	a.surveyed.replicas[a.options.Address] = a.options.Own
+	return a.continueSurvey()
+}
+
+// continueSurvey ends the attempt as soon as the survey is settled. Until then it asks every member that an answer names.
+func (a *Attempt) continueSurvey() []Call {
+	o := a.options
+	var replicas []string
+	winner := o.selectWinner(a.surveyed).configuration
+	if !o.isRestore() {
+		a.Survey = evaluateSurvey(o.Address, a.surveyed.replicas)
+		if a.Survey.IsSufficient && (o.Own.Recovered || a.Survey.fenceTerm == 0 || GetBallot(a.fenceTerm) == GetBallot(a.Survey.Term)) {
+			a.finishRound = nil
+			return nil
+		}
+		replicas = slices.Concat(o.Contacts, a.Survey.Applied.GetVoters(), a.Survey.Applied.GetLearners(), winner.GetVoters())
+		for _, membership := range a.Survey.Pending {
+			replicas = append(replicas, membership.Voters...)
+		}
+	}
+	stores := ListStores(winner, o.RestoreStores...)
+	if len(winner.GetStores()) == 0 {
+		stores = append(stores, o.PossibleStores...)
+	}
+	calls := a.makeSurveyCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.SurveyRequest{FenceTerm: a.fenceTerm})
+	for _, address := range addMissing(&a.askedStores, stores) {
+		calls = append(calls, Call{Address: address, Report: &logstorepb.ReportRequest{GroupIds: []uint32{o.GroupID}}})
+	}
+	return calls
+}
+
+// addMissing appends the addresses that list lacks, and returns them.
+func addMissing(list *[]string, addresses []string) []string {
+	count := len(*list)
+	*list = listDistinct(*list, addresses)
+	return (*list)[count:]
+}
+
+func (a *Attempt) finishSurvey() []Call {
+	o := a.options
+	if a.Survey.IsSufficient && a.fenceTerm == 0 {
+		return a.beginSurvey(a.Survey.fenceTerm)
+	}
+	a.Survey.IsSufficient = false
+	reservationErr := a.dropReservedStores()
+	a.winner = o.selectWinner(a.surveyed)
+	if err := o.checkWinner(a.surveyed, a.winner); err != nil {
+		a.Err = cmp.Or(reservationErr, err)
+		return nil
+	}
+	if a.Err = o.checkPossibleStores(a.surveyed, a.winner); a.Err != nil {
+		return nil
+	}
+	if !o.isRestore() && a.mustDefer() {
+		a.Err = errDeferred
+		return nil
+	}
+	highestTerm := max(a.Survey.Term, o.Own.Term)
+	for _, state := range a.surveyed.stores {
+		highestTerm = max(highestTerm, state.Ballot)
+	}
+	a.ballot, a.finishRound = MakeBallotAbove(highestTerm, o.BallotSuffix), a.fenceStores
+	// A voter that was silent would only delay this round.
+	voters := filterAddresses(slices.Sorted(maps.Keys(a.surveyed.replicas)), func(address string) bool {
+		return address == o.Address || address == a.winner.address || slices.Contains(a.winner.configuration.Voters, address)
+	})
+	return a.makeSurveyCalls(voters, &consensuspb.SurveyRequest{Ballot: a.ballot})
+}
+
+// dropReservedStores forgets the stores that an unfinished restore has reserved for another voter, and describes one of them.
+func (a *Attempt) dropReservedStores() (err error) {
+	lastTerm := a.options.selectWinner(a.surveyed).last.Term
+	for _, address := range slices.Sorted(maps.Keys(a.surveyed.stores)) {
+		if state := a.surveyed.stores[address]; state.RestoreBallot > lastTerm && state.RestoreVoter != a.options.Address && !a.options.isRestore() {
+			delete(a.surveyed.stores, address)
+			err = fmt.Errorf("the log store %s is reserved for a restore to %s that has not finished; repeat holdfast restore", address, state.RestoreVoter)
+		}
+	}
+	return err
+}
+
+// mustDefer keeps cold starts from interrupting each other, or a group that works. It matters only for availability.
+func (a *Attempt) mustDefer() bool {
+	if a.options.Own.IsSurveyed && !a.options.MayPreempt {
+		return true
+	}
+	// A replica that is no voter starts only to lift a running group to the ballot of an abandoned cold start, which it has synced.
+	isEarlier, isOutranked := true, false
+	for _, address := range a.winner.configuration.Voters {
+		answer := a.surveyed.replicas[address]
+		if isEarlier = isEarlier && address != a.options.Address; answer == nil || address == a.options.Address {
+			continue
+		}
+		isRunning := answer.IsSurveyed && answer.Term >= GetBallot(a.Survey.Term)
+		isOutranked = isOutranked || answer.IsSurveyed && answer.Term < GetBallot(a.options.Own.Term)
+		isLikelyToStart := isRunning || isEarlier && !answer.IsSurveyed && answer.LastEntry.GetIndex() > 0
+		if answer.IsColdStarting || isRunning && answer.HasActiveLeader || isLikelyToStart && !a.options.MayPreempt {
+			return true
+		}
+	}
+	isVoter := !isEarlier
+	return !isVoter && (!isOutranked || !a.options.MayPreempt || !isMember(a.winner.configuration, a.options.Address))
+}
+
+func (a *Attempt) fenceStores() (calls []Call) {
+	o := a.options
+	if a.fenced.replicas[o.Address] == nil {
+		a.Err = errSuperseded
+		return nil
+	}
+	// The voters' logs may have grown since the survey.
+	known := reports{a.fenced.replicas, a.surveyed.stores}
+	a.winner = o.selectWinner(known)
+	if a.Err = o.checkWinner(known, a.winner); a.Err != nil {
+		return nil
+	}
+	for _, address := range slices.Sorted(maps.Keys(a.surveyed.stores)) {
+		if address == a.winner.address || slices.Contains(ListStores(a.winner.configuration), address) {
+			state := a.surveyed.stores[address]
+			request := &logstorepb.FenceRequest{GroupId: o.GroupID, Ballot: a.ballot, Voter: o.Address, IsRestore: o.isRestore(), ObservedBallot: state.Ballot}
+			if !o.isRestore() { // A store that is still reserved has only missed the end of its restore.
+				request.Voter = cmp.Or(state.RestoreVoter, o.Address)
+			}
+			calls = append(calls, Call{Address: address, Fence: request})
+		}
+	}
+	a.finishRound = a.installWinner
+	return calls
+}
+
+func (a *Attempt) installWinner() []Call {
+	o, expected := a.options, a.winner
+	a.winner = o.selectWinner(a.fenced)
+	if a.Err = o.checkWinner(a.fenced, a.winner); a.Err != nil {
+		return nil
+	}
+	// A lower log may name no store, and would then pass the check.
+	if a.winner.last.IsBefore(expected.last) {
+		a.Err = errSuperseded
+		return nil
+	}
+	if a.winner.isStore && !o.isRestore() && !slices.Contains(a.winner.configuration.Voters, o.Address) {
+		a.Err = errDeferred
+		return nil
+	}
+	a.finishRound = a.announceDecision
+	install := &Install{Incarnation: a.fenced.replicas[o.Address].Incarnation}
+	if a.winner.isStore {
+		install.Source = a.fenced.stores[a.winner.address]
+	}
+	if last := a.winner.configuration; o.isRestore() {
+		a.winner.last = EntryID{a.ballot, a.winner.last.Index + 1}
+		install.Restored = &Configuration{
+			Index: a.winner.last.Index, Voters: []string{o.Address}, IsForced: true,
+			Stores: last.Stores, OldStores: last.OldStores, LossBallot: last.LossBallot, IsTrial: last.IsTrial,
+		}
+	} else if !a.winner.isStore {
+		return nil
+	}
+	return []Call{{Address: a.winner.address, Install: install}}
+}
+
+func (a *Attempt) announceDecision() []Call {
+	if a.Err != nil {
+		return nil
+	}
+	decision, voters := &consensuspb.Decision{Floor: a.winner.last.Encode()}, slices.Sorted(maps.Keys(a.fenced.replicas))
+	if decision.Candidate = a.winner.address; a.winner.isStore {
+		decision.Candidate = a.options.Address
+	}
+	for _, address := range voters {
+		decision.Incarnations = append(decision.Incarnations, a.fenced.replicas[address].Incarnation)
+	}
+	a.finishRound = func() []Call { return nil }
+	return a.makeSurveyCalls(voters, &consensuspb.SurveyRequest{Decision: decision})
+}

@@ -1,0 +1,179 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+)
+
+// ErrNoLog means that no voter or store that answered has a log of the group.
+var ErrNoLog = errors.New("no voter or log store that answered has the group's log")
+
+// reports has the answers, by address, to one round of a cold start.
+type reports struct {
+	replicas map[string]*Answer
+	stores   map[string]*logstorepb.State
+}
+
+func newReports() reports { return reports{map[string]*Answer{}, map[string]*logstorepb.State{}} }
+
+// reportedLog is the log of a replica or a store.
+type reportedLog struct {
+	address       string
+	isStore       bool
+	last, applied EntryID
+	// configuration is the last one in the log.
+	configuration *Configuration
+}
+
+func getLast(configurations []*Configuration) *Configuration {
+	if len(configurations) == 0 {
+		return nil
+	}
+	return configurations[len(configurations)-1]
+}
+
+// listLogs returns the logs that are not empty, those of replicas first.
+func (r reports) listLogs() (logs []reportedLog) {
+	for _, address := range slices.Sorted(maps.Keys(r.replicas)) {
+		if answer := r.replicas[address]; answer.LastEntry.GetIndex() > 0 {
+			logs = append(logs, reportedLog{address, false, GetEntryID(answer.LastEntry), GetEntryID(answer.AppliedEntry), getLast(listConfigurations(answer))})
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(r.stores)) {
+		if state := r.stores[address]; logstore.IsFilled(state) {
+			logs = append(logs, reportedLog{address, true, GetEntryID(state.Last), GetEntryID(state.Applied), getLast(state.Configurations)})
+		}
+	}
+	return logs
+}
+
+// selectWinner returns the log with the highest last entry, a replica's if a store's is no higher. Without one, its
+// configuration is nil.
+func (o Options) selectWinner(r reports) (winner reportedLog) {
+	for _, log := range r.listLogs() {
+		if winner.last.IsBefore(log.last) && (log.isStore || o.isRestore() || canCampaign(log.address, r.replicas[log.address])) {
+			winner = log
+		}
+	}
+	// Of equal logs, that of the first voter wins, because it is usually the preferred leader.
+	for _, address := range winner.configuration.GetVoters() {
+		if GetEntryID(r.replicas[address].GetLastEntry()) == winner.last {
+			winner.address, winner.isStore = address, false
+			break
+		}
+	}
+	return winner
+}
+
+// checkWinner returns nil if this replica may start the group from winner, and otherwise what it must wait for.
+func (o Options) checkWinner(r reports, winner reportedLog) error {
+	if winner.configuration == nil {
+		if silent := o.listSilentStores(r, o.RestoreStores); len(silent) > 0 {
+			return fmt.Errorf("the log stores %v did not answer, and no other has the log", silent)
+		}
+		return ErrNoLog
+	}
+	if err := checkHistories(r, winner); err != nil {
+		return err
+	}
+	if err := o.checkVoters(r, winner); err != nil || o.TrustsDisk {
+		return err
+	}
+	return errors.Join(o.checkReadQuorum(r, winner.configuration.Stores), o.checkReadQuorum(r, winner.configuration.OldStores))
+}
+
+// checkHistories refuses a winner against which the reports are evidence.
+func checkHistories(r reports, winner reportedLog) error {
+	var otherReplicas, otherStores []string
+	isStored := false
+	for _, log := range r.listLogs() {
+		switch isOther := log.configuration.GetLossBallot() != winner.configuration.LossBallot; {
+		case winner.last.IsBefore(log.applied):
+			return fmt.Errorf("the learner %s has applied entry %d, which no voter or log store that answered has", log.address, log.applied.Index)
+		case isOther && log.isStore:
+			otherStores = append(otherStores, log.address)
+		case isOther:
+			otherReplicas = append(otherReplicas, log.address)
+		case log.isStore:
+			isStored = true
+		}
+	}
+	// Either voters and stores both have old disks, or a loss was accepted with a clock that was behind.
+	if !isStored && len(otherReplicas) > 0 && len(otherStores) > 0 {
+		return fmt.Errorf("an accepted loss separates the history of %s from that of the voters %v and log stores %v; empty the data directories from before it",
+			winner.address, otherReplicas, otherStores)
+	}
+	return nil
+}
+
+func (o Options) checkVoters(r reports, winner reportedLog) error {
+	if o.isRestore() {
+		return nil
+	}
+	voters := winner.configuration.Voters
+	silent := filterAddresses(voters, func(address string) bool { return r.replicas[address] == nil })
+	counted := filterAddresses(voters, func(address string) bool {
+		last := GetEntryID(r.replicas[address].GetLastEntry())
+		return last.Index > 0 && !winner.last.IsBefore(last)
+	})
+	switch {
+	case len(silent) > 0 && len(counted) <= len(voters)/2:
+		return fmt.Errorf("a majority of the voters %v must answer with a log, but %v did not answer", voters, silent)
+	case len(silent) > 0 && !o.TrustsDisk && SharesHost(winner.configuration):
+		return fmt.Errorf("a log store shares a host with a voter, so every voter must answer, but %v did not", silent)
+	case len(counted) <= len(voters)/2 && r.replicas[winner.address].GetIsNew() && winner.last.Term <= max(1, winner.configuration.LossBallot):
+		return fmt.Errorf("only %v of the voters %v are seeded yet", counted, voters)
+	}
+	return nil
+}
+
+// SharesHost reports whether one old disk could hold both a voter and a store, outside a trial cluster.
+func SharesHost(configuration *Configuration) bool {
+	getHost := func(address string) string {
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			return host
+		}
+		return address
+	}
+	return !configuration.GetIsTrial() && slices.ContainsFunc(ListStores(configuration), func(store string) bool {
+		return slices.ContainsFunc(configuration.Voters, func(voter string) bool { return strings.EqualFold(getHost(voter), getHost(store)) })
+	})
+}
+
+func (o Options) listSilentStores(r reports, stores []string) []string {
+	return filterAddresses(stores, func(address string) bool { return r.stores[address] == nil && !slices.Contains(o.Destroyed, address) })
+}
+
+// checkReadQuorum requires logs from more than half of stores, or answers from all.
+func (o Options) checkReadQuorum(r reports, stores []string) error {
+	filled := filterAddresses(stores, func(address string) bool { return logstore.IsFilled(r.stores[address]) })
+	if silent := o.listSilentStores(r, stores); len(silent) > 0 && len(filled) < logstore.GetReadQuorum(len(stores)) {
+		return fmt.Errorf("%d of the log stores %v must answer with a log, but %v did not answer", logstore.GetReadQuorum(len(stores)), stores, silent)
+	}
+	return nil
+}
+
+// checkPossibleStores guards a winner that names no store. It may predate the first stores, so every place where they
+// could be must have answered, unless a majority of voters has run since the group was seeded.
+func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
+	voters := winner.configuration.Voters
+	newVoters := filterAddresses(voters, func(address string) bool { return r.replicas[address].GetIsNew() })
+	if len(winner.configuration.Stores) > 0 || o.TrustsDisk || o.IsStoreless || len(newVoters) > len(voters)/2 {
+		return nil
+	}
+	possible := listDistinct(o.PossibleStores, o.RestoreStores)
+	if len(possible) == 0 {
+		return errors.New("the log names no log store, and may predate the first; start a gateway")
+	}
+	if silent := o.listSilentStores(r, possible); len(silent) > 0 {
+		return fmt.Errorf("the log names no log store, and %v, which may have a later log, did not answer", silent)
+	}
+	return nil
+}

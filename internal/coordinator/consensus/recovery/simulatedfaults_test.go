@@ -1,0 +1,128 @@
+package recovery
+
+import (
+	"slices"
+)
+
+// injectFault injects one fault or operator's action within the fault model: disks are old or empty among the voters or
+// among the stores, but not among both at once. A restore discards the voters' disks.
+func (w *world) injectFault() {
+	configuration := w.history.getLastConfiguration()
+	// Before the first stores, the voters have the only copies.
+	mayFailVoters := len(configuration.Stores) > 0 && (len(w.faultyStores) == 0 && w.failsVoters || w.mixesFaults)
+	mayFailStores := len(configuration.Stores) > 0 && (len(w.faultyReplicas) == 0 && w.failsStores || w.mixesFaults)
+	switch kind := w.faultKinds[w.random.IntN(len(w.faultKinds))]; kind {
+	case "crash", "old voter", "empty voter":
+		for _, address := range w.drawSubset(listDistinct(configuration.Voters, w.drawAddresses(w.replicaAddresses, 1))) {
+			w.restartReplica(w.getReplica(address), kind, mayFailVoters)
+		}
+	case "old store":
+		for _, address := range w.drawSubset(ListStores(configuration, w.intendedStores...)) {
+			if store := w.stores[address]; mayFailStores {
+				w.trace("%s gets an old or empty disk", address)
+				store.MemoryLog, w.faultyStores[address] = store.oldDisks[w.drawAge(len(store.oldDisks))], true
+				w.counts["old stores"]++
+			}
+		}
+	case "partition":
+		for _, address := range slices.Concat(w.replicaAddresses, w.storeAddresses) {
+			w.sides[address] = w.random.IntN(3)
+		}
+	case "isolate leader":
+		clear(w.sides)
+		for _, r := range w.replicas {
+			if w.sides[r.address] = 1; r.leader != nil && w.random.IntN(4) > 0 {
+				w.sides[r.address] = 2
+			}
+		}
+	case "heal":
+		clear(w.sides)
+	case "change stores":
+		w.drawIntendedStores()
+	case "change voters":
+		w.intendedVoters = w.drawAddresses(w.replicaAddresses, 1+2*w.random.IntN(3))
+	case "restore":
+		if mayFailVoters {
+			w.beginRestore()
+		}
+	case "destroy stores":
+		if destroyed := listDistinct(w.destroyed, w.drawSubset(ListStores(configuration))); mayFailStores && len(destroyed) < len(w.storeAddresses) {
+			w.trace("destroyed stores are %v", destroyed)
+			w.destroyed = destroyed
+			for _, address := range destroyed {
+				w.faultyStores[address] = true
+			}
+			w.drawIntendedStores()
+		}
+	}
+}
+
+func (w *world) drawIntendedStores() {
+	w.intendedStores = w.drawAddresses(w.listSurvivingStores(), 1+w.random.IntN(3))
+}
+
+func (w *world) listSurvivingStores() []string {
+	return filterAddresses(w.storeAddresses, func(address string) bool { return !slices.Contains(w.destroyed, address) })
+}
+
+// drawAge returns the offset of one of count saved disks, often a recent one.
+func (w *world) drawAge(count int) int {
+	return count - 1 - w.random.IntN(min(count, 1<<w.random.IntN(8)))
+}
+
+func (w *world) restartReplica(r *simulatedReplica, kind string, mayFailDisk bool) {
+	disk := r.replicaDisk
+	if kind != "crash" && mayFailDisk {
+		if disk, w.faultyReplicas[r.address] = r.oldDisks[w.drawAge(len(r.oldDisks))], true; kind == "empty voter" {
+			disk = replicaDisk{}
+		}
+		w.counts[kind+"s"]++
+	}
+	// Only the apply of a configuration is synced.
+	syncedIndex := max(disk.compactedIndex, disk.log.getConfiguration(disk.appliedIndex).GetIndex())
+	disk.appliedIndex -= w.random.Uint64N(min(4, disk.appliedIndex-syncedIndex) + 1)
+	w.trace("%s restarts: %s, faulty %t", r.address, kind, w.faultyReplicas[r.address])
+	r.restart(disk)
+}
+
+func (w *world) beginRestore() {
+	for _, r := range w.replicas {
+		if r.node != nil {
+			w.faultyReplicas[r.address] = true
+		}
+	}
+	w.intendedVoters = w.drawAddresses(w.replicaAddresses, 1+2*w.random.IntN(3))
+	w.restorer = w.getReplica(w.intendedVoters[0])
+	w.trace("%s restores", w.restorer.address)
+	w.restorer.restart(replicaDisk{})
+}
+
+func (w *world) saveDisks() {
+	for _, r := range w.replicas {
+		r.oldDisks = append(r.oldDisks, r.replicaDisk)
+	}
+	for _, store := range w.stores {
+		store.oldDisks = append(store.oldDisks, store.MemoryLog)
+	}
+}
+
+// clearRepairedFaults ends the fault of each disk that is refilled, once no replica has a superseded ballot.
+func (w *world) clearRepairedFaults() {
+	last := w.history.getLast()
+	ballot := GetBallot(last.Term)
+	if w.restorer != nil || slices.ContainsFunc(w.replicas, func(r *simulatedReplica) bool {
+		return r.node != nil && (r.member.Ballot != ballot || !r.member.IsComplete)
+	}) {
+		return
+	}
+	for _, r := range w.replicas {
+		if !r.log.getLast().IsBefore(last) || r.node == nil && r.tombstone != nil && !isMember(w.history.getLastConfiguration(), r.address) {
+			delete(w.faultyReplicas, r.address)
+		}
+	}
+	for address, store := range w.stores {
+		if !GetEntryID(store.GetState().GetLast()).IsBefore(last) && !slices.Contains(w.destroyed, address) {
+			delete(w.faultyStores, address)
+		}
+	}
+}
