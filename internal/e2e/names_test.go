@@ -211,7 +211,8 @@ func (c *s3Cluster) computeNameShard(key string) uint32 {
 
 func (c *s3Cluster) commitName(key string, object *wire.ObjectRecord) (*wire.NameResult, error) {
 	return c.applyName(c.computeNameShard(key), &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: &wire.ChangeName{
-		Kind: wire.ChangeName_KIND_PUT, OperationId: object.Reference, Bucket: *s3Bucket, Key: key, Object: object,
+		RetentionMs: new(wire.DefaultRetention.Milliseconds()),
+		Kind:        wire.ChangeName_KIND_PUT, OperationId: object.Reference, Bucket: *s3Bucket, Key: key, Object: object,
 	}}})
 }
 
@@ -286,7 +287,7 @@ func TestNamesListingPagesThroughManyKeys(t *testing.T) {
 }
 
 func TestNamesReadRacingWithOverwriteRetries(t *testing.T) {
-	c := startS3Cluster(t, nil)
+	c := startS3Cluster(t, disableRetention)
 	store := c.openNameStore()
 	c.putObject("key", "text/plain", []byte("first"))
 	var visitedHashes []string

@@ -55,6 +55,8 @@ func startS3Cluster(t *testing.T, configure func(*localcluster.Options)) *s3Clus
 	return c
 }
 
+func disableRetention(options *localcluster.Options) { options.Settings.SetRetention(0) }
+
 func mustSucceed[Value any](value Value, err error) func(*testing.T) Value {
 	return func(t *testing.T) Value {
 		t.Helper()
@@ -104,7 +106,7 @@ func (c *s3Cluster) waitForFileCount(count int64) {
 }
 
 func TestS3ObjectsAndListings(t *testing.T) {
-	c, ctx := startS3Cluster(t, nil), t.Context()
+	c, ctx := startS3Cluster(t, disableRetention), t.Context()
 	keys := []string{"a", "a/", "a//b", "a/../b", "../up", "/lead", "a+b c%20", "é/日本語/😀", "<&>\"'?#;=", "tab\tcr\r", "z/1", "z/2/3", "z0", strings.Repeat("k", 1024)}
 	for _, key := range keys {
 		c.putObject(key, "text/plain", []byte(key))

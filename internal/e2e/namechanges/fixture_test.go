@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -18,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const bucket = "family"
@@ -30,8 +32,16 @@ func TestMain(m *testing.M) {
 type testCluster struct{ *clustertest.Cluster }
 
 func startCluster(t *testing.T) testCluster {
+	return startClusterWithRetention(t, wire.DefaultRetention)
+}
+
+// startClusterWithoutRetention is for tests that expect the delete of a file's last name to delete the file.
+func startClusterWithoutRetention(t *testing.T) testCluster { return startClusterWithRetention(t, 0) }
+
+func startClusterWithRetention(t *testing.T, retention time.Duration) testCluster {
 	c := testCluster{clustertest.Start(t, func(options *localcluster.Options) {
 		options.GatewayCount, options.Peers = 2, localcluster.GeneratePeers(6)
+		options.Settings.SetRetention(retention)
 	})}
 	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/"+bucket, nil)
 	return c

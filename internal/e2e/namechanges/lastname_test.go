@@ -12,7 +12,7 @@ import (
 func TestFileEndsWithANameThatWasJustOverwritten(t *testing.T) {
 	// After releaseTimeout, an overwrite leaves the release of the replaced reference to the background.
 	const releaseTimeout = 2 * time.Second
-	c := startCluster(t)
+	c := startClusterWithoutRetention(t)
 	var checkCount int
 	overwriteAndDelete := func(overwrittenKey string, replacement []byte, lastKey string, content []byte) {
 		startedAt := time.Now()

@@ -65,7 +65,7 @@ func (c testCluster) runWithLateAttempt(change func(*client.Client, *s3.Client) 
 }
 
 func TestLateAttemptOfRetriedRequestChangesNothing(t *testing.T) {
-	c, ctx := startCluster(t), t.Context()
+	c, ctx := startClusterWithoutRetention(t), t.Context()
 	overwrite := client.CopyOptions{Overwrite: true}
 	source := c.putObject("source", makeContent())
 	for key, change := range map[string]func(*client.Client, *s3.Client, client.Object) error{

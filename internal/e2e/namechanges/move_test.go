@@ -122,7 +122,7 @@ func (c testCluster) completeWithIdempotencyKey(key string, content []byte, opti
 }
 
 func TestMoveKeepsSourceOnlyAfterNewWrite(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithoutRetention(t)
 	for key, test := range map[string]struct {
 		options        []func(*s3.Options)
 		sendRequest    func(*multipartUpload) error

@@ -63,7 +63,7 @@ func (c testCluster) removeReference(key string) {
 }
 
 func TestEverySuccessCommitsTheReferenceOfItsName(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithoutRetention(t)
 	appendOnly, appendOnlyAPI := c.createCredential("scanner", "--append-only")
 	for key, write := range map[string]func(c testCluster, key string, content []byte, first *multipartUpload){
 		"confirmation": func(c testCluster, key string, _ []byte, _ *multipartUpload) {
@@ -140,7 +140,7 @@ func TestDryRunRefusesDeleteOfNamedFile(t *testing.T) {
 }
 
 func TestWriteToDeletedBucketKeepsNoFile(t *testing.T) {
-	c, uploaded, copied := startCluster(t), makeContent(), makeContent()
+	c, uploaded, copied := startClusterWithoutRetention(t), makeContent(), makeContent()
 	c.putObject("source", copied)
 	for bucket, body := range map[string][]byte{"uploads": uploaded, "copies": nil} {
 		// The first gateway remembers the bucket from a write, and the second deletes it.
