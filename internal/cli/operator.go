@@ -71,7 +71,7 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 // newAdministrationCommands returns the commands that change the directory or protect the catalog.
 func newAdministrationCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newCoordinatorsCommand(), newGatewaysCommand(), newCredentialsCommand(), newRevokeCommand(), newReadmitCommand(),
+		newCoordinatorsCommand(), newGatewaysCommand(), newLogStoresCommand(), newCredentialsCommand(), newRevokeCommand(), newReadmitCommand(),
 		newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newFsckCommand(), newSettingsCommand(),
 	}
 }

@@ -32,7 +32,7 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
 		newCopyCommand(), newMoveCommand(), newRemoveCommand(), newVersionsCommand(), newUndeleteCommand(), newBucketCommand(), newStatusCommand())
 	addGroup(root, "Operator commands:", newClusterCommand(), newInitCommand(), newInviteCommand())
 	addGroup(root, "Administration commands:", newAdministrationCommands()...)
-	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newPeerCommand())
+	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newLogStoreCommand(), newPeerCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

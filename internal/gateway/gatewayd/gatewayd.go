@@ -1,8 +1,8 @@
 // Package gatewayd runs the gateway role: it connects the peer hub, the coordinator client, the read and upload paths
 // and the HTTP API.
 //
-// A gateway takes no credentials and no tombstones from its data directory. That holds a cached directory, for the addresses of
-// the other servers, and cached segments, spooled bodies and chart samples.
+// A gateway takes no credentials and no tombstones from its data directory. That holds a log store, a cached directory, for
+// the addresses of the other servers, and cached segments, spooled bodies and chart samples.
 package gatewayd
 
 import (
@@ -35,6 +35,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/gateway/readproxy"
+	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -92,6 +93,7 @@ type Config struct {
 // daemon holds the components of a running gateway.
 type daemon struct {
 	config       Config
+	logStore     *storehost.Host
 	pool         *link.Pool
 	keyring      *auth.Keyring
 	peers        *hub.Hub
@@ -147,8 +149,15 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
 	mux := link.NewMux()
+	logStore, err := storehost.Start(storehost.Config{
+		DataDirectory: config.DataDirectory, AdvertiseAddress: config.AdvertiseAddress, Cluster: config.Cluster, Logger: config.Logger,
+	}, pool, mux)
+	if err != nil {
+		return err
+	}
+	defer logStore.Close()
 	d := &daemon{
-		config: config, pool: pool, keyring: auth.NewKeyring(authority), instanceID: rand.Uint64() | 1,
+		config: config, pool: pool, logStore: logStore, keyring: auth.NewKeyring(authority), instanceID: rand.Uint64() | 1,
 		registrar: newRegistrar(config), proxiedReads: readproxy.NewServer(config.Logger),
 	}
 	d.peers = hub.New(hub.Config{
@@ -170,7 +179,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	wire.GetGatewayIdentity.Handle(mux, d.getIdentity)
 
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(logStore, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	files, err := d.startGateway(metrics)
 	if err != nil {
 		return err
@@ -269,6 +278,7 @@ func (d *daemon) applyDirectory(directory *wire.Directory) {
 		d.config.onShardCount(directory.GetSettings().GetShardCount())
 	}
 	d.peers.SetDirectory(directory)
+	d.logStore.AddCoordinators(directory.CoordinatorAddresses)
 	d.registrar.applyDirectory(directory)
 }
 

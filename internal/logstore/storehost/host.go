@@ -4,7 +4,6 @@ package storehost
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -54,7 +53,7 @@ type Host struct {
 // GetDirectory returns where a store keeps its files. The name depends on the cluster, so that a data directory which is
 // reused with another key neither offers nor overwrites the first cluster's log.
 func GetDirectory(dataDirectory string, cluster *identity.ClusterFile) string {
-	fingerprint := sha256.Sum256(append([]byte("holdfast log store directory"), cluster.Key[:]...))
+	fingerprint := cluster.Key.Derive("log store directory v1", nil)
 	return filepath.Join(dataDirectory, fmt.Sprintf("log-store-%x", fingerprint[:4]))
 }
 

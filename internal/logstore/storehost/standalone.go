@@ -17,6 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const metricsHeaderTimeout = 10 * time.Second
@@ -50,6 +51,10 @@ func Run(ctx context.Context, config StandaloneConfig) (err error) {
 		return err
 	}
 	defer h.Close()
+	wire.AnnounceCoordinators.Handle(mux, func(_ context.Context, request *wire.AnnounceCoordinatorsRequest) (*wire.Empty, error) {
+		h.AddCoordinators(request.CoordinatorAddresses)
+		return &wire.Empty{}, nil
+	})
 	config.Logger.Info("log store is listening", "address", listener.Addr().String())
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -1,0 +1,91 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstatus"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+func (s *Session) collectLogViews(ctx context.Context) logstatus.Views {
+	return logstatus.CollectViews(ctx, s.getServer, s.ClusterFile.CoordinatorAddresses)
+}
+
+// GetCatalogLog needs no quorum.
+func (s *Session) GetCatalogLog(ctx context.Context) client.CatalogLog {
+	return s.collectLogViews(ctx).Summarize()
+}
+
+// CheckRetirement returns an error if request names an unknown store, or calls one destroyed that still has a log.
+func (s *Session) CheckRetirement(ctx context.Context, request *logstorepb.RetireRequest) error {
+	log := s.GetCatalogLog(ctx)
+	if len(log.Groups) == 0 {
+		return link.Errorf(link.CodeUnavailable, "%s", strings.Join(log.Problems, "; "))
+	}
+	// A group whose log names no store waits for every gateway.
+	known := slices.Clone(s.client.GetDirectory().GetGatewayAddresses())
+	for _, store := range log.Stores {
+		known = append(known, store.Address)
+	}
+	for _, address := range request.Addresses {
+		// A cold start can wait for a store that only another store's log names.
+		if !slices.Contains(known, address) && !strings.Contains(strings.Join(log.Problems, " "), address) {
+			return link.Errorf(link.CodeNotFound, "%s is not a log store's link address; the stores are %v", address, slices.Compact(slices.Sorted(slices.Values(known))))
+		}
+		if request.AreDestroyed && s.hasLog(ctx, address) {
+			return link.Errorf(link.CodeConflict, "log store %s is running and has a log, so it is not destroyed; omit it, or --confirm-destroyed", address)
+		}
+	}
+	if !slices.ContainsFunc(log.Stores, func(store client.LogStore) bool {
+		return store.State == "running" && !slices.Contains(request.Addresses, store.Address)
+	}) {
+		return link.Errorf(link.CodeConflict, "no other log store is running; start a gateway or 'holdfast log-store' first")
+	}
+	return nil
+}
+
+func (s *Session) hasLog(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	report, _ := logstore.ReportMethod.Call(ctx, s.getServer(address), &logstorepb.ReportRequest{})
+	for _, state := range report.GetStates() {
+		if logstore.IsFilled(state) {
+			return true
+		}
+	}
+	return false
+}
+
+// RetireLogStores returns once every group serves without the stores of request. It needs no root group. Coordinators
+// keep a retirement only in memory, so it is repeated until then.
+func (s *Session) RetireLogStores(ctx context.Context, request *logstorepb.RetireRequest, timeout time.Duration) error {
+	return s.waitUntil(ctx, timeout, func() error {
+		views := s.collectLogViews(ctx)
+		for address, view := range views {
+			if view == nil {
+				continue
+			}
+			if _, err := logstore.RetireMethod.Call(ctx, s.getServer(address), request); err != nil {
+				return fmt.Errorf("coordinator %s: %w", address, err)
+			}
+		}
+		log := views.Summarize()
+		if log.State == client.LogWaiting || log.State == client.LogHalted {
+			return errors.New(strings.Join(log.Problems, "; "))
+		}
+		for _, store := range log.Stores {
+			if store.GroupCount > 0 && slices.Contains(request.Addresses, store.Address) {
+				return fmt.Errorf("%d groups still use log store %s", store.GroupCount, store.Address)
+			}
+		}
+		return nil
+	})
+}
