@@ -25,6 +25,7 @@ const (
 	layoutVersion  = 1
 
 	maxServerCountByRole = 100
+	loopbackHost         = "127.0.0.1"
 )
 
 // layout is what a cluster keeps across runs.
@@ -36,6 +37,7 @@ type layout struct {
 	BasePort         int              `json:"base_port"`
 	GatewayCount     int              `json:"gateway_count"`
 	CoordinatorCount int              `json:"coordinator_count"`
+	GatewayHost      string           `json:"gateway_host,omitempty"`
 	AccessKey        string           `json:"access_key"`
 	Settings         *wire.Settings   `json:"settings"`
 	Peers            []*wire.PeerSpec `json:"peers"`
@@ -100,6 +102,7 @@ func resolveLayout(options *Options) (*layout, error) {
 		BasePort:         cmp.Or(options.BasePort, defaults.BasePort),
 		GatewayCount:     cmp.Or(options.GatewayCount, defaults.GatewayCount),
 		CoordinatorCount: cmp.Or(options.CoordinatorCount, defaults.CoordinatorCount),
+		GatewayHost:      cmp.Or(options.GatewayHost, defaults.GatewayHost),
 		AccessKey:        defaults.AccessKey,
 		Settings:         cmp.Or(options.Settings, defaults.Settings),
 	}
@@ -149,6 +152,7 @@ func (l *layout) checkCompatibility(stored *layout) error {
 		requested, stored any
 	}{
 		{"base port", l.BasePort, stored.BasePort},
+		{"gateway host", l.GatewayHost, stored.GatewayHost},
 		{"gateways", l.GatewayCount, stored.GatewayCount},
 		{"coordinators", l.CoordinatorCount, stored.CoordinatorCount},
 		{"shards", l.Settings.ShardCount, stored.Settings.ShardCount},
@@ -182,7 +186,7 @@ func (l *layout) checkCompatibility(stored *layout) error {
 func (l *layout) countPorts() int { return 3*l.GatewayCount + 2*l.CoordinatorCount }
 
 func (l *layout) getAddress(portOffset int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(l.BasePort+portOffset))
+	return net.JoinHostPort(loopbackHost, strconv.Itoa(l.BasePort+portOffset))
 }
 
 func (l *layout) listAddresses(firstOffset, count, stride int) []string {
@@ -198,7 +202,11 @@ func (l *layout) listHTTPAddresses() []string { return l.listAddresses(0, l.Gate
 func (l *layout) listS3Addresses() []string { return l.listAddresses(1, l.GatewayCount, 2) }
 
 func (l *layout) listGatewayAddresses() []string {
-	return l.listAddresses(2*l.GatewayCount, l.GatewayCount, 1)
+	addresses := make([]string, l.GatewayCount)
+	for index := range addresses {
+		addresses[index] = net.JoinHostPort(cmp.Or(l.GatewayHost, loopbackHost), strconv.Itoa(l.BasePort+2*l.GatewayCount+index))
+	}
+	return addresses
 }
 
 func (l *layout) listCoordinatorAddresses() []string {

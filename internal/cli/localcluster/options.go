@@ -36,6 +36,8 @@ type Options struct {
 	Executable string
 	// BasePort is the first of the cluster's consecutive ports. Zero selects free ports.
 	BasePort int
+	// GatewayHost, if set, replaces 127.0.0.1 in the gateways' link addresses, so that they seem to share no host with the coordinators.
+	GatewayHost string
 	// GatewayCount and CoordinatorCount default to 1.
 	GatewayCount     int
 	CoordinatorCount int
