@@ -1,0 +1,67 @@
+package recovery
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds in which TestSimulationFindsMutations must find each mutation")
+
+// mutations weaken one rule each.
+var mutations = []struct{ name, file, original, replacement string }{
+	{"no gate", "gate.go", "min(commitIndex, ComputeQuorumValue(configuration, getSyncedIndex))", "commitIndex"},
+	{"one store is a write quorum", "gate.go", "logstore.GetWriteQuorum(len(values))]", "min(1, logstore.GetWriteQuorum(len(values)))]"},
+	{"an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
+	{"a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
+	{"one store is a read quorum", "coldstart.go", "len(filled) < logstore.GetReadQuorum(len(stores))", "len(filled) < 1"},
+	{"a cold start ignores the old stores", "coldstart.go", "winner.configuration.OldStores", "nil"},
+	{"one voter is a quorum", "coldstart.go", "len(silent) > 0 && len(counted) <= len(voters)/2", "false"},
+	{"the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},
+	{"a log without stores is trusted", "coldstart.go", "len(winner.configuration.Stores) > 0 ||", "true ||"},
+	{"fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
+	{"a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
+	{"ballots have no suffix", "ballot.go", " | uint64(suffix)<<electionBits", ""},
+	{"any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},
+	{"a decision has no floor", "member.go", "true, GetEntryID(decision.Floor),", "true, EntryID{},"},
+	{"pending configurations are never committed at a start", "member.go", "if !pending[i].IsForced {", "if false {"},
+	{"one recovered voter is a sufficient survey", "survey.go", "recoveredCount > len(voters)-quorum", "recoveredCount > min(0, len(voters)-quorum)"},
+	{"a voter vouches before the first election", "survey.go", "answer.LastEntry.GetTerm() >= ballot", "answer.Term >= ballot"},
+}
+
+// Without -mutation-seed-count, the test only checks that each mutation still matches the source.
+func TestSimulationFindsMutations(t *testing.T) {
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Parallel()
+			source, err := os.ReadFile(mutation.file)
+			testutil.RequireNoError(t, err)
+			if count := strings.Count(string(source), mutation.original); count != 1 {
+				t.Fatalf("%s contains %q %d times; expected once", mutation.file, mutation.original, count)
+			}
+			if *mutationSeedCount == 0 {
+				return
+			}
+			mutantPath, overlayPath := filepath.Join(t.TempDir(), mutation.file), filepath.Join(t.TempDir(), "overlay.json")
+			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{mutation.file: mutantPath}})
+			mutant := strings.Replace(string(source), mutation.original, mutation.replacement, 1)
+			testutil.RequireNoError(t, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600), os.WriteFile(mutantPath, []byte(mutant), 0o600)))
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0", "-run", "TestSimulation$", ".", "-seed-count", fmt.Sprint(*mutationSeedCount))
+			output, _ := command.CombinedOutput()
+			violation := regexp.MustCompile(`seed \d+: .*`).Find(output)
+			if violation == nil {
+				t.Fatalf("the simulation found no violation: %s", output)
+			}
+			t.Logf("%s: %s", mutation.name, violation)
+		})
+	}
+}
