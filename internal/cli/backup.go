@@ -93,7 +93,7 @@ func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) error {
 	defer backup.Close()
 	directory, err := backup.MakeDirectory(f.coordinatorAddresses, func(settings *wire.Settings) error {
 		settings.ReplicaCount = min(settings.ReplicaCount, wire.ChooseReplicaCount(len(f.coordinatorAddresses)))
-		return f.settings.Apply(settings)
+		return f.settings.ApplyToExisting(settings)
 	})
 	if err != nil {
 		return cliutil.WithExitCode(cliutil.ExitUsage, err)

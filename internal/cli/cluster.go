@@ -92,6 +92,9 @@ func (f *clusterUpFlags) buildOptions(command *cobra.Command) (localcluster.Opti
 	if options.GatewayDiskCacheBytes = 0; command.Flags().Changed("gateway-disk-cache-bytes") {
 		options.GatewayDiskCacheBytes = cmp.Or(int64(f.diskCacheBytes), localcluster.NoGatewayCache)
 	}
+	if isStored {
+		return options, f.settings.ApplyToExisting(options.Settings)
+	}
 	return options, f.settings.Apply(options.Settings)
 }
 

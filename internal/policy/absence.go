@@ -1,7 +1,7 @@
 package policy
 
 import (
-	"slices"
+	"math"
 	"time"
 )
 
@@ -21,16 +21,15 @@ func (p *Population) SetAbsence(index PeerIndex, absence time.Duration) {
 	p.addToTotals(index)
 }
 
-// ComputeTimeBelowFloor returns the least time for which fewer than Floor of holders have been reachable, as their
-// absences show.
-func (p *Population) ComputeTimeBelowFloor(holders []PeerIndex) time.Duration {
-	if len(holders) < p.settings.Floor {
-		return 0
+// computeTimeAtRisk returns the least time for which fewer than the urgent floor of holders have been reachable, as
+// their absences show. It needs no state of the volume, so it does not start again with a new leader.
+func (p *Population) computeTimeAtRisk(holders []PeerIndex) time.Duration {
+	shortest := [RequiredGroupCount]time.Duration{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+	for _, index := range holders {
+		absence := p.getAbsence(index)
+		for rank := range shortest {
+			shortest[rank], absence = min(shortest[rank], absence), max(shortest[rank], absence)
+		}
 	}
-	absences := make([]time.Duration, len(holders))
-	for position, index := range holders {
-		absences[position] = p.getAbsence(index)
-	}
-	slices.Sort(absences)
-	return absences[p.settings.Floor-1]
+	return shortest[p.settings.GetUrgentFloor()-1]
 }

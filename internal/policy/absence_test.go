@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestTimeBelowFloorBeginsWithDecisiveDeparture(t *testing.T) {
+func TestTimeAtRiskBeginsWithDecisiveDeparture(t *testing.T) {
 	population := NewPopulation(defaultSettings)
 	var holders []PeerIndex
 	for range 5 {
@@ -15,8 +15,8 @@ func TestTimeBelowFloorBeginsWithDecisiveDeparture(t *testing.T) {
 	for hour, expected := range []time.Duration{0, 0, time.Hour, 2 * time.Hour} {
 		population.Observe(holders[hour], Offline, time.Duration(hour)*time.Hour)
 		population.Advance(time.Duration(hour+1) * time.Hour)
-		if actual := population.ComputeTimeBelowFloor(holders); actual != expected {
-			t.Errorf("after %d departures, the time below floor is %v; expected %v", hour+1, actual, expected)
+		if actual := population.computeTimeAtRisk(holders); actual != expected {
+			t.Errorf("after %d departures, the time at risk is %v; expected %v", hour+1, actual, expected)
 		}
 	}
 }

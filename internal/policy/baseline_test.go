@@ -10,7 +10,7 @@ func TestBaselinesRepairAtOnceBelowTheirThreshold(t *testing.T) {
 			population := newOnlinePopulation(settings, 12)
 			population.Advance(10 * day)
 			observeRange(population, onlineCount, 8, Offline)
-			transfers := NewPlanner(population, 1, 1).PlanRepairs([]Volume{{Holders: listRange(0, 8), BelowFloorSince: population.now}})
+			transfers := NewPlanner(population, 1, 1).PlanRepairs([]Volume{{Holders: listRange(0, 8)}})
 			if isExpected := onlineCount < threshold; isExpected != (len(transfers) == 1) {
 				t.Errorf("%s with %d reachable copies: got %v; expected a transfer below %d", name, onlineCount, transfers, threshold)
 			}

@@ -10,8 +10,6 @@ const (
 	// Bucket 0 holds ages below ageUnit, and each further bucket ends at twice the age of the one before.
 	ageUnit        = 30 * time.Second
 	ageBucketCount = 16
-	// A peer that has not returned after maxAbsence is assumed to have left permanently.
-	maxAbsence = 11 * day
 
 	// A peer's class combines how periodic it is with its mean transition rate.
 	periodicityCount      = 3
@@ -86,9 +84,8 @@ func getAgeBucketEnd(bucket int) time.Duration { return ageUnit << bucket }
 // getOctave returns the floor of the base-2 logarithm of a positive value.
 func getOctave(value float32) int { return int(math.Float32bits(value)>>23) - 127 }
 
-// updateFactors decays the evidence by elapsed, and recomputes the factors.
-func (c *calibration) updateFactors(elapsed time.Duration) {
-	decay := math.Exp(-float64(elapsed) / float64(historyLifetime))
+// updateFactors multiplies the evidence by decay, and recomputes the factors.
+func (c *calibration) updateFactors(decay float64) {
 	for kind := range transitionCount {
 		for periodicity := range periodicityCount {
 			for bucket := range ratioBucketCount {

@@ -131,6 +131,7 @@ func (p *Population) recordHistory(index PeerIndex) {
 			h.week.addInterval(start, p.now, true)
 		} else {
 			kind = arrival
+			p.survival.addAbsence(startAge, startAge+p.now-start)
 			h.absentHours.addHours(start, min(p.now, start+maxRoutineAbsence-startAge))
 			h.week.addInterval(start, min(p.now, start+maxWeekendAbsence-startAge), false)
 		}
@@ -149,7 +150,9 @@ func (p *Population) recordTransition(index PeerIndex, kind transition) {
 	p.calibration.addTransition(&peer.forecast, kind, p.now, age)
 	if kind == departure {
 		peer.history.departures[getSlot(p.now)]++
-	} else if age < maxRoutineAbsence {
+		return
+	}
+	if p.survival.addReturn(age); age < maxRoutineAbsence {
 		peer.history.arrivals[getSlot(p.now)]++
 	}
 }
@@ -247,19 +250,6 @@ func (p *Population) updateRates(rates *transitionRates, kind transition, period
 		rates.ratioBuckets[slot], rates.uncorrected[slot] = uint8(bucket), ratio*rates.mean
 		rates.corrected[slot] = rates.uncorrected[slot] * factors[bucket]
 	}
-}
-
-// estimateSurvival returns the probability that a holder's copies will be reachable again.
-func (p *Population) estimateSurvival(index PeerIndex) float32 {
-	switch state := p.Classify(index); {
-	case state.IsReachable():
-		return 1
-	case state == StateExpired:
-		return 0
-	}
-	rates := &p.peers[index].forecast.rates[arrival]
-	curve := &p.calibration.ageFactors[arrival][rates.class]
-	return 1 - approximateDecay(rates.mean*max(curve.integrate(maxAbsence)-curve.integrate(p.getAbsence(index)), 0))
 }
 
 // approximateDecay returns exp(-x) for x >= 0, with an absolute error below 0.01.

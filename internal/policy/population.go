@@ -30,6 +30,7 @@ type Population struct {
 	labels      labelTable
 	departures  departureLog
 	calibration calibration
+	survival    survivalModel
 	weekend     weekend
 
 	// hasStaleFactors is set from a change by SetLearnedLabels until the next learnGroups.
@@ -91,7 +92,8 @@ type peerRecord struct {
 // NewPopulation returns an empty Population. The settings must have passed Validate.
 func NewPopulation(settings Settings) *Population {
 	p := &Population{settings: settings, labels: newLabelTable()}
-	p.calibration.updateFactors(0)
+	p.calibration.updateFactors(1)
+	p.survival.updateProbabilities(1)
 	return p
 }
 
@@ -180,7 +182,9 @@ func (p *Population) Advance(now time.Duration) {
 		}
 	}
 	if elapsed := now.Truncate(calibrationInterval) - previous.Truncate(calibrationInterval); elapsed > 0 {
-		p.calibration.updateFactors(elapsed)
+		decay := math.Exp(-float64(elapsed) / float64(historyLifetime))
+		p.calibration.updateFactors(decay)
+		p.survival.updateProbabilities(decay)
 		p.assignBands()
 		if now/periodDuration != previous/periodDuration {
 			p.learnWeekend()

@@ -80,11 +80,6 @@ func TestForecastLearnsDailyPattern(t *testing.T) {
 	if morningReturn := forecastNextHour(arrival); morningReturn < 10*nightReturn {
 		t.Errorf("return probability is %.3f at 07:30 and %.3f at 01:00; expected a ratio above 10", morningReturn, nightReturn)
 	}
-	morningSurvival := population.estimateSurvival(0)
-	population.Advance(23*day + 12*time.Hour)
-	if lateSurvival := population.estimateSurvival(0); morningSurvival < 0.7 || lateSurvival > 0.4 {
-		t.Errorf("survival is %.3f after 9 hours and %.3f after 62; expected above 0.7 and below 0.4", morningSurvival, lateSurvival)
-	}
 }
 
 func TestRequiredSpreadCountsAcceptingOnlinePeers(t *testing.T) {

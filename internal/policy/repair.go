@@ -18,9 +18,7 @@ const (
 	weakSetCost     = 0.08
 	weakSetMultiple = 6
 	minPriceShare   = 0.1
-	// minSurvivingCopies is the expected number of existing copies below which a volume is repaired at once.
-	minSurvivingCopies = 3
-	// A volume waits below floor for at most maxRepairDelay, and at most DepartureTimeout/repairDelayDivisor.
+	// A volume waits below the urgent floor for at most maxRepairDelay, and at most DepartureTimeout/repairDelayDivisor.
 	maxRepairDelay     = 12 * time.Hour
 	repairDelayDivisor = 4
 	// A waiting volume is assessed again after waitPerMargin for each multiple by which a repair costs more than waiting,
@@ -28,6 +26,8 @@ const (
 	waitPerMargin    = 3 * time.Minute
 	minWait, maxWait = time.Minute, 30 * time.Minute
 	blockedWait      = 10 * time.Minute
+	// A volume that is not at risk is assessed again after durabilityWait, because survival changes only over days.
+	durabilityWait = 3 * time.Hour
 
 	// maxPeerTransfers limits one shard's transfers from a peer, and separately those to a peer.
 	maxPeerTransfers = 4
@@ -54,10 +54,12 @@ type Volume struct {
 	OtherHolders []PeerIndex
 	// UnwritableHolders are the PartialHolders and OtherHolders that cannot be a destination now.
 	UnwritableHolders []PeerIndex
-	// BelowFloorSince is the time, on the clock of Observe, at which the reachable count fell below Floor.
-	BelowFloorSince time.Duration
+	// OwedHolders are the PartialHolders and OtherHolders that are owed initial copies of those files, which need no repair.
+	OwedHolders []PeerIndex
 	// WaitUntil is set by PlanRepairs. Until then, the caller may omit the volume unless it or a holder changes.
 	WaitUntil time.Duration
+	// IsDue is set by PlanRepairs if the volume needs a copy now, whether or not a transfer can start.
+	IsDue bool
 }
 
 // Transfer is a decision to copy a volume from one peer to another.
@@ -74,7 +76,8 @@ type transferBudget struct {
 
 type pendingRepair struct {
 	volumeIndex int
-	risk        float32
+	// risk orders the repairs. It is negative for a volume that has the urgent floor of reachable copies.
+	risk float32
 	// hasFreeSlot is set when the volume may gain a holder.
 	hasFreeSlot bool
 }
@@ -82,8 +85,9 @@ type pendingRepair struct {
 // PlanRepairs returns the transfers to start now, riskiest volume first and at most one per volume. The volumes must
 // have no running transfer. Each transfer holds part of the budgets until it is passed to FinishTransfer.
 //
-// A volume is repaired only while it has at least one and fewer than Floor reachable copies, and only if waiting for
-// a holder's return costs more than a repair, is unsafe or has lasted getMaxRepairDelay. A new holder never raises the
+// A volume is repaired only while it has at least one and fewer than Floor reachable copies. It is then repaired if too
+// few of its copies probably still exist. Below the urgent floor it is also repaired if waiting for a holder's return
+// costs more than a repair, has no forecast to justify it or has lasted getMaxRepairDelay. A new holder never raises the
 // number of holders that have not expired above Target+Spare.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	transferLimit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
@@ -98,7 +102,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	p.repairs = p.repairs[:0]
 	for index := range volumes {
 		if repair, isDue := assessVolume(&volumes[index]); isDue {
-			repair.volumeIndex = index
+			repair.volumeIndex, volumes[index].IsDue = index, true
 			p.repairs = append(p.repairs, repair)
 		}
 	}
@@ -117,6 +121,10 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 		}
 		destination := p.selectDestination(volume, repair.hasFreeSlot)
 		if destination == noPeer {
+			// No peer is busy, so none is suitable. That lasts in a cluster with fewer than Floor peers.
+			if p.transferCount == 0 && repair.risk < 0 {
+				p.postponeVolume(volume, minWait)
+			}
 			continue
 		}
 		transfer := Transfer{VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes}
@@ -132,7 +140,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 // failed or never started. Call it once per transfer.
 func (p *Planner) FinishTransfer(transfer Transfer) { p.adjustBudgets(transfer, -1) }
 
-// getMaxRepairDelay returns the longest time for which a volume below floor waits for a holder's return.
+// getMaxRepairDelay returns the longest time for which a volume below the urgent floor waits for a holder's return.
 func (s Settings) getMaxRepairDelay() time.Duration {
 	return min(maxRepairDelay, s.DepartureTimeout/repairDelayDivisor)
 }
@@ -180,17 +188,29 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 		usableSpares = max(usableSpares-1, 0)
 	}
 	if repair.hasFreeSlot = usedSpares < usableSpares; !repair.hasFreeSlot && len(volume.PartialHolders) == 0 {
-		volume.WaitUntil = population.now + min(blockedWait, settings.getMaxRepairDelay())
+		p.postponeVolume(volume, blockedWait)
+		return repair, false
+	}
+	if arrivingCount, _ := population.countStates(volume.OwedHolders); reachableCount+arrivingCount >= settings.GetUrgentFloor() {
+		relativeLoss := population.estimateRelativeLoss(volume)
+		if repair.risk = float32(-1 / relativeLoss); relativeLoss >= maxRelativeLoss {
+			return repair, true
+		}
+		p.postponeVolume(volume, durabilityWait)
 		return repair, false
 	}
 	repair.risk = p.estimateRisk(volume, usedSpares)
-	deadline := volume.BelowFloorSince + settings.getMaxRepairDelay()
-	if repair.risk >= 1 || population.now >= deadline || !p.isWaitingSafe(volume.Holders) {
+	if repair.risk >= 1 || !population.IsAbsenceRoutine(volume) {
 		return repair, true
 	}
+	remainingDelay := settings.getMaxRepairDelay() - population.computeTimeAtRisk(volume.Holders)
 	wait := time.Duration(min(max(float64(waitPerMargin)*float64(1/repair.risk-1), float64(minWait)), float64(maxWait)))
-	volume.WaitUntil = min(population.now+wait, population.now.Truncate(slotDuration)+slotDuration, deadline)
+	volume.WaitUntil = min(population.now+min(wait, remainingDelay), population.now.Truncate(slotDuration)+slotDuration)
 	return repair, false
+}
+
+func (p *Planner) postponeVolume(volume *Volume, wait time.Duration) {
+	volume.WaitUntil = p.population.now + min(wait, p.population.settings.getMaxRepairDelay())
 }
 
 // estimateRisk returns the cost of waiting divided by the price of a repair.
@@ -204,18 +224,6 @@ func (p *Planner) estimateRisk(volume *Volume, usedSpares int) float32 {
 	p.set.loadHolders(p.population, volume.Holders)
 	weakness := p.set.computeCost() / max(weakSetCost, weakSetMultiple*p.typicalCost)
 	return float32(risk / max(1-weakness, minPriceShare))
-}
-
-// isWaitingSafe reports whether enough copies probably still exist, and some reachable holder has a history.
-func (p *Planner) isWaitingSafe(holders []PeerIndex) bool {
-	population := p.population
-	var survivingCopies float32
-	hasForecast := false
-	for _, holder := range holders {
-		survivingCopies += population.estimateSurvival(holder)
-		hasForecast = hasForecast || population.Classify(holder).IsReachable() && population.peers[holder].forecast.observedHours >= newcomerHours
-	}
-	return hasForecast && survivingCopies >= minSurvivingCopies
 }
 
 // selectSource returns the online holder within its budget that would finish the transfer first, or noPeer.

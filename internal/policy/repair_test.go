@@ -76,7 +76,10 @@ func TestPlanRepairsForNewcomers(t *testing.T) {
 		expectedCount                          int
 	}{
 		{name: "below floor", floor: 3, onlineCount: 2, holderCount: 8, expectedCount: 1},
-		{name: "below a high floor", floor: 8, onlineCount: 7, holderCount: 8, expectedCount: 1},
+		{name: "absences below a high floor", floor: 6, onlineCount: 3, holderCount: 8},
+		{name: "lost copy below a high floor", floor: 6, onlineCount: 5, holderCount: 7, expectedCount: 1},
+		{name: "lost copy at a high floor", floor: 6, onlineCount: 6, holderCount: 6},
+		{name: "at risk below a high floor", floor: 6, onlineCount: 2, holderCount: 8, expectedCount: 1},
 		{name: "at floor", floor: 3, onlineCount: 3, holderCount: 8},
 		{name: "unknown holder is reachable", floor: 3, onlineCount: 2, unknownCount: 1, holderCount: 8},
 		{name: "unknown holder is no source", floor: 3, unknownCount: 1, holderCount: 8},
@@ -109,24 +112,34 @@ func TestPlanRepairsReusesSlotsOfExpiredHolders(t *testing.T) {
 	}
 }
 
+func listRepairedIDs(population *Population, volumes ...Volume) (ids []uint64) {
+	for _, transfer := range NewPlanner(population, 1, 1).PlanRepairs(volumes) {
+		ids = append(ids, transfer.VolumeID)
+	}
+	return ids
+}
+
 func TestPlanRepairsWaitsOnlyWhileSafe(t *testing.T) {
 	population := newOnlinePopulation(defaultSettings, 12)
 	replaySchedule(population, 20*day+23*time.Hour, time.Hour, func(index int, now time.Duration) bool {
 		return index < 2 || index >= 8 || isInDailyPeriod(now, 8, 14)
 	})
-	planner, now := NewPlanner(population, 1, 1), population.now
-	transfers := planner.PlanRepairs([]Volume{
-		{ID: 1, Holders: listRange(0, 8), BelowFloorSince: now - time.Hour},
-		{ID: 2, Holders: listRange(0, 8), BelowFloorSince: now - defaultSettings.getMaxRepairDelay()},
-		{ID: 3, Holders: listRange(0, 3), BelowFloorSince: now},
-		{ID: 4, Holders: listRange(1, 3), BelowFloorSince: now},
-	})
-	var actualIDs []uint64
-	for _, transfer := range transfers {
-		actualIDs = append(actualIDs, transfer.VolumeID)
-	}
-	if expectedIDs := []uint64{4, 3, 2}; !slices.Equal(actualIDs, expectedIDs) {
+	actualIDs := listRepairedIDs(population, Volume{ID: 1, Holders: listRange(0, 8)}, Volume{ID: 2, Holders: listRange(0, 7)}, Volume{ID: 3, Holders: listRange(1, 3)})
+	if expectedIDs := []uint64{3, 2}; !slices.Equal(actualIDs, expectedIDs) {
 		t.Errorf("volumes %v are repaired; expected %v", actualIDs, expectedIDs)
+	}
+}
+
+func TestPlanRepairsWaitsAtRiskForBoundedTime(t *testing.T) {
+	// Peers 2 to 7 are offline from 22:00 to 11:00, one hour longer than maxRepairDelay.
+	population := newOnlinePopulation(defaultSettings, 12)
+	for expectedCount, now := range []time.Duration{21*day + 9*time.Hour, 21*day + 10*time.Hour} {
+		replaySchedule(population, now, time.Hour, func(index int, now time.Duration) bool {
+			return index < 2 || index >= 8 || isInDailyPeriod(now, 11, 11)
+		})
+		if ids := listRepairedIDs(population, Volume{Holders: listRange(0, 8)}); len(ids) != expectedCount {
+			t.Errorf("got %d transfers after an absence of %v; expected %d", len(ids), population.GetAbsence(2), expectedCount)
+		}
 	}
 }
 
@@ -190,7 +203,7 @@ func BenchmarkPlanRepairs(b *testing.B) {
 	population := planner.population
 	var volumes []Volume
 	for id := range uint64(20_000) {
-		volume := Volume{ID: id, Bytes: 256 << 20, BelowFloorSince: population.now}
+		volume := Volume{ID: id, Bytes: 256 << 20}
 		for len(volume.Holders) < defaultSettings.Target {
 			index := PeerIndex(planner.random.IntN(population.countPeers()))
 			if isOnline := population.Classify(index) == StateOnline; isOnline == (len(volume.Holders) < 2) {
@@ -219,7 +232,7 @@ func TestPlanRepairsWeighsLengthOfGap(t *testing.T) {
 	}
 	planRepairs := func(now time.Duration) ([]Transfer, Volume) {
 		replaySchedule(population, now, 10*time.Minute, isOnline)
-		volumes := []Volume{{Holders: listRange(0, 8), BelowFloorSince: now}}
+		volumes := []Volume{{Holders: listRange(0, 8)}}
 		return NewPlanner(population, 1, 1).PlanRepairs(volumes), volumes[0]
 	}
 	if transfers, _ := planRepairs(20*day + 23*time.Hour); len(transfers) != 1 {

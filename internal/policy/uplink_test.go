@@ -82,7 +82,7 @@ func TestRepairDoesNotWaitOnUnusuallySlowHolders(t *testing.T) {
 		replaySchedule(population, 20*day+23*time.Hour, 10*time.Minute, func(index int, now time.Duration) bool {
 			return index < 2 && int(now/time.Hour)%50 != 25+15*index || index >= 8 || index >= 2 && isInDailyPeriod(now, 8, 14)
 		})
-		volumes := []Volume{{Bytes: 256 << 20, Holders: listRange(0, 8), BelowFloorSince: population.now}}
+		volumes := []Volume{{Bytes: 256 << 20, Holders: listRange(0, 8)}}
 		if transfers := NewPlanner(population, 1, 1).PlanRepairs(volumes); len(transfers) != test.expectedCount {
 			t.Errorf("%d uplinks of %d bytes per second: got %v; expected %d transfers", test.peerCount, test.uplink, transfers, test.expectedCount)
 		}

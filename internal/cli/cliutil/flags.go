@@ -170,7 +170,7 @@ func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFl
 	flags.Uint32Var(&f.replicaCount, "replicas", 0, "replicas of each shard: 1, 3 or 5 (default: the largest that the coordinators allow)")
 	flags.Uint32Var(&f.target, "target", defaults.Target, "copies written by an upload")
 	flags.Uint32Var(&f.spare, "spare", defaults.Spare, "copies that repair may add beyond the target")
-	flags.Uint32Var(&f.floor, "floor", defaults.Floor, "reachable copies below which repair may start")
+	flags.Uint32Var(&f.floor, "floor", 0, "reachable copies below which repair may start (default: the target minus 2, and at least 3)")
 	flags.Var((*Duration)(&f.departureTimeout), "departure-timeout", "how long an offline peer's copies count toward the limit")
 	flags.DurationVar(&f.heartbeatInterval, "heartbeat-interval", defaults.GetHeartbeatInterval(), "time between a gateway's pings of a peer")
 	flags.Var(&f.maxVolumeBytes, "max-volume-bytes", "size at which a volume is closed to new files")
@@ -179,8 +179,16 @@ func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFl
 	return f
 }
 
-// Apply overwrites the settings whose flags were given, and returns a usage error if the result is invalid.
+// Apply is ApplyToExisting for the settings of a new cluster, whose default floor follows --target.
 func (f *SettingsFlags) Apply(settings *wire.Settings) error {
+	if f.flags.Changed("target") {
+		settings.Floor = wire.ChooseFloor(f.target)
+	}
+	return f.ApplyToExisting(settings)
+}
+
+// ApplyToExisting overwrites the settings whose flags were given, and returns a usage error if the result is invalid.
+func (f *SettingsFlags) ApplyToExisting(settings *wire.Settings) error {
 	f.flags.Visit(func(flag *pflag.Flag) {
 		switch flag.Name {
 		case "shards":

@@ -113,7 +113,7 @@ func (m *maintenance) selectAuditedCopies(peer *peerState) (*catalog.Volume, seq
 	for step := range searchCount {
 		state := peer.volumes[(first+step)%len(peer.volumes)]
 		copies := state.volume.ListCopies(state.volume.FindPeer(peer.ID))
-		if needed := copies.Intersect(state.reachable.listBelow(int(m.Settings.Floor) + 1)); !needed.IsEmpty() {
+		if needed := copies.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor() + 1)); !needed.IsEmpty() {
 			return state.volume, needed
 		}
 	}

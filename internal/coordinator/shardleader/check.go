@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -322,6 +323,21 @@ func (l *Leader) listDamagedCopies(ctx context.Context, volumeID, peerID uint64)
 	return damaged
 }
 
+// isAbsenceRoutine reports whether the holders that have all of files are only absent as in an ordinary night.
+func (l *Leader) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck, files seqset.Set) (isRoutine bool) {
+	l.Roster.Read(func(table *roster.Table) {
+		var description policy.Volume
+		for index, holder := range volume.Holders {
+			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(holders[index].bad)
+			if peer.Index >= 0 && holders[index].class.includes(classTrusted|classTimely) && files.Subtract(copies).IsEmpty() {
+				description.Holders = append(description.Holders, peer.Index)
+			}
+		}
+		isRoutine = table.Population.IsAbsenceRoutine(&description)
+	})
+	return isRoutine
+}
+
 // classifyFiles returns the files that have each problem. Bad copies do not count as copies.
 func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) map[string]seqset.Set {
 	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
@@ -342,11 +358,15 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) ma
 			}
 		}
 	})
+	atRisk := reachable.listBelow(l.Settings.GetUrgentFloor()).Subtract(reachable.listBelow(1))
+	if !atRisk.IsEmpty() && l.isAbsenceRoutine(volume, holders, atRisk) {
+		atRisk = ""
+	}
 	lost, unreachable := counted.listBelow(1), reachable.listBelow(1)
 	problems := map[string]seqset.Set{
 		wire.ProblemLost:        lost,
 		wire.ProblemUnreachable: unreachable.Subtract(lost),
-		wire.ProblemBelowFloor:  reachable.listBelow(int(l.Settings.Floor)).Subtract(unreachable),
+		wire.ProblemBelowFloor:  atRisk,
 		wire.ProblemFewGroups:   volume.Live.Subtract(copiesByGroup.listSpread(volume.Live)).Subtract(lost),
 		wire.ProblemOverLimit:   counted.listAtLeast(l.Settings.GetCopyLimit() + 1),
 		wire.ProblemBadCopy:     withBadCopy,

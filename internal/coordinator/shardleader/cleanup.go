@@ -148,7 +148,7 @@ func (m *maintenance) startTrim(ctx context.Context, state *volumeState, excess 
 	})
 }
 
-// startDistrustedEviction frees a slot of each file that is below floor and has none that a repair may use, if a
+// startDistrustedEviction frees a slot of each file that is at risk and has none that a repair may use, if a
 // distrusted peer has one, or a peer whose copy is damaged and cannot be rewritten.
 func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volumeState) {
 	var files seqset.Set
@@ -156,9 +156,9 @@ func (m *maintenance) startDistrustedEviction(ctx context.Context, state *volume
 		switch peer := m.peers[holder.PeerID]; {
 		case !peer.IsOnline():
 		case peer.Distrusted:
-			files = files.Union(holder.SelectReserved(state.work.belowFloor))
+			files = files.Union(holder.SelectReserved(state.work.atRisk))
 		case !holder.Corrupt.IsEmpty() && (!peer.Accepting || state.isFailedDestination(peer.ID)):
-			files = files.Union(holder.SelectReserved(state.work.belowFloor).Intersect(holder.Corrupt))
+			files = files.Union(holder.SelectReserved(state.work.atRisk).Intersect(holder.Corrupt))
 		}
 	}
 	if files.IsEmpty() || state.work.transfer.isRunning() {

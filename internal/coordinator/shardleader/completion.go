@@ -44,9 +44,9 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 	if owed = owed.Intersect(m.listReadableFiles(volume)); work.owed.Intersect(owed).IsEmpty() {
 		work.owed, work.owedTime = owed, time.Now()
 	}
-	// Owed copies postpone a repair, so a file that is below floor without them does not wait for a slow gateway.
+	// Owed copies postpone a repair, so a file that is at risk without them does not wait for a slow gateway.
 	due, age := work.owed.Intersect(owed), time.Since(work.owedTime)
-	urgent := due.Intersect(state.reachable.listBelow(int(m.Settings.Floor)))
+	urgent := due.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor()))
 	hasWaited := age >= completionDelay+min(time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second, wire.UploadRenewInterval)
 	if !work.completion.isReady() || work.transfer.isRunning() || work.delivery != nil || age < completionDelay || !hasWaited && urgent.IsEmpty() || m.isAtTaskLimit(taskCompletion) {
 		return

@@ -39,7 +39,7 @@ type copyJob struct {
 	destination   catalog.Holder
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
-	// isUrgent is set if some of files were below floor at the start.
+	// isUrgent is set if some of files were at risk at the start.
 	isUrgent bool
 	// abandonsSlowDestination makes a gateway report a slow destination as full.
 	abandonsSlowDestination bool

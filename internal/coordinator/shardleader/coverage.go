@@ -54,6 +54,14 @@ func (c coverage) listAtLeast(count int) seqset.Set {
 // listBelow returns the files that have fewer than count copies.
 func (c coverage) listBelow(count int) seqset.Set { return c.live.Subtract(c.listAtLeast(count)) }
 
+// selectFewest returns those of files that have the fewest copies.
+func (c coverage) selectFewest(files seqset.Set) (fewest seqset.Set) {
+	for count := c.completeCount; fewest.IsEmpty() && count <= c.getMaximum(); count++ {
+		fewest = files.Subtract(c.listAtLeast(count + 1))
+	}
+	return fewest
+}
+
 // getMaximum returns the largest number of copies of a file.
 func (c coverage) getMaximum() int { return c.completeCount + len(c.partial) }
 

@@ -138,10 +138,10 @@ func (m *maintenance) canAbandonDestination(state *volumeState, job *copyJob) bo
 }
 
 // noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies
-// that files below floor have awaited for that long.
+// that files at risk have awaited for that long.
 func (m *maintenance) noteOverdueDelivery(state *volumeState) {
 	work := state.work
-	if owed := m.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty() {
+	if owed := m.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor())).IsEmpty() {
 		work.urgentTime = time.Time{}
 	} else if work.urgentTime.IsZero() {
 		work.urgentTime = time.Now()
@@ -166,7 +166,7 @@ func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *v
 	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
 		return false
 	}
-	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(int(m.Settings.Floor))).IsEmpty()
+	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor())).IsEmpty()
 	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
 	isStarted := !state.mayBeFenced(job) && m.startTask(ctx, kind, slot, task, func(err error) {
 		if !started.isOverdue {

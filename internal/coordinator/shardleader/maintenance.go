@@ -38,6 +38,8 @@ type volumeState struct {
 	excess             seqset.Set
 	// work is nil while the volume needs nothing, as nearly all volumes do.
 	work *volumeWork
+	// dueTime is that of the volume's entry in maintenance.waiting, or 0.
+	dueTime time.Duration
 	// failedDestinations is keyed by peer ID, and nil for nearly all volumes.
 	failedDestinations map[uint64]destinationFailure
 	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
@@ -55,8 +57,9 @@ type volumeWork struct {
 	// orders is keyed by placement number.
 	orders map[uint32]*taskSlot
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
-	belowFloor      seqset.Set
-	belowFloorSince time.Duration
+	belowFloor seqset.Set
+	// atRisk is those of them that are below the urgent floor.
+	atRisk seqset.Set
 	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
 	waitUntil time.Duration
 	// repair is the running repair, or nil.
@@ -65,7 +68,7 @@ type volumeWork struct {
 	// owed is the generations that were owed to some holder at owedTime.
 	owed     seqset.Set
 	owedTime time.Time
-	// urgentTime is since when files below floor have been owed, or zero. isUrgentOverdue is set maxDeliveryTime later.
+	// urgentTime is since when files at risk have been owed, or zero. isUrgentOverdue is set maxDeliveryTime later.
 	urgentTime      time.Time
 	isUrgentOverdue bool
 }
@@ -90,8 +93,9 @@ type maintenance struct {
 	taskCounts     [taskKindCount]int
 	abortSlot      taskSlot
 	nextRepairRun  time.Time
-	// onlineCount is the number of online peers at the last call of applyChanges.
+	// onlineCount is the number of online peers, and policyTime the roster's time, at the last call of applyChanges.
 	onlineCount int
+	policyTime  time.Duration
 
 	volumes map[uint64]*volumeState
 	// volumeList holds the same volumes in a stable order, and peerList the same peers.
@@ -102,6 +106,7 @@ type maintenance struct {
 	freeStates []*volumeState
 	// dirty holds the volumes to assess, and working those whose work is not nil.
 	dirty, working map[*volumeState]struct{}
+	waiting        waitingVolumes
 	// unscanned is the rest of the current pass over working, and repairCandidates what the pass has found so far.
 	unscanned, repairCandidates []*volumeState
 	inventoryQueue              map[*peerState]struct{}
@@ -181,6 +186,8 @@ func (m *maintenance) applyChanges() {
 	for key, kind := range m.suspects.Take() {
 		m.suspectHolder(key, kind)
 	}
+	m.Roster.Read(func(table *roster.Table) { m.onlineCount, m.policyTime = table.Population.CountOnline(), table.Now })
+	m.markDueVolumes()
 	for len(m.dirty) > 0 {
 		m.plan(func(*roster.Table) {
 			count := 0
@@ -193,7 +200,6 @@ func (m *maintenance) applyChanges() {
 			}
 		})
 	}
-	m.Roster.Read(func(table *roster.Table) { m.onlineCount = table.Population.CountOnline() })
 	m.status.Store(m.totals.summarize(m.Settings.GetCopyLimit(), m.taskCounts[taskRepair]+m.taskCounts[taskCompletion]))
 }
 
@@ -266,10 +272,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	}
 	work := m.getWork(state)
 	work.reconstruction.update(reconstructible, sourcePeerIDs)
-	if work.belowFloor.IsEmpty() {
-		work.belowFloorSince = -1
-	}
-	work.belowFloor, work.waitUntil = belowFloor, 0
+	work.belowFloor, work.atRisk, work.waitUntil = belowFloor, belowFloor.Intersect(expected.listBelow(m.Settings.GetUrgentFloor())), 0
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
 	if work.repair != nil {
 		if work.repair.lacking.Store(&lacking); work.repair.listNeededFiles().IsEmpty() {
@@ -319,7 +322,9 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			isIdle = false
 			m.startReconstruction(ctx, state)
 		}
-		if !work.belowFloor.IsEmpty() {
+		if !work.belowFloor.IsEmpty() && work.atRisk.IsEmpty() && work.waitUntil > m.policyTime {
+			m.waiting.addVolume(state, work.waitUntil)
+		} else if !work.belowFloor.IsEmpty() {
 			isIdle = false
 			m.repairCandidates = append(m.repairCandidates, state)
 			m.startDistrustedEviction(ctx, state)

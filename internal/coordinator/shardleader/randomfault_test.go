@@ -213,7 +213,12 @@ func (r *faultRun) checkConvergence() {
 	for _, file := range r.oracle.contents {
 		r.logSlots(file)
 	}
-	r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor)) })
+	r.withLock(func() { r.oracle.checkConvergence(min(int(r.settings.Floor), requiredGroupCount)) })
+	// A file with three reachable copies may wait for an absent holder for up to four departure timeouts.
+	if r.settings.Floor > requiredGroupCount {
+		time.Sleep(3 * departureTimeout)
+		r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor)) })
+	}
 
 	r.editPeers(r.healPeer, r.faultyPeerIDs...)
 	for _, peer := range r.peers {

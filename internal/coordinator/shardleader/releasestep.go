@@ -132,7 +132,7 @@ func (m *maintenance) lacksSlot(volume *catalog.Volume, step releaseStep) bool {
 
 // planStepWithHolders returns the drop if holders are verified, else their verification if they suffice on record, else a copy.
 func (m *maintenance) planStepWithHolders(state *volumeState, leaving *catalog.Holder, progress *volumeRelease, holders []remainingHolder) (releaseStep, error) {
-	volume, floor := state.volume, int(m.Settings.Floor)
+	volume, floor := state.volume, m.Settings.GetUrgentFloor()
 	// Bytes that failed verification may still be the best that is left of a file.
 	files := volume.ListCopies(leaving).Union(leaving.Corrupt)
 	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)

@@ -51,27 +51,30 @@ func (m *maintenance) startRepairs(ctx context.Context, candidates []*volumeStat
 		return
 	}
 	volumes := make([]policy.Volume, 0, len(candidates))
+	// generations holds the file that each of volumes describes.
+	var generations []uint64
 	m.plan(func(table *roster.Table) {
 		for _, state := range candidates {
-			if state.work.belowFloorSince < 0 {
-				state.work.belowFloorSince = table.Now
-			}
 			if table.Now >= state.work.waitUntil && m.growingVolumes[state.volume.ID] == 0 {
-				volumes = append(volumes, m.describeVolume(state)...)
+				for _, generation := range m.listRepresentativeFiles(state) {
+					volumes, generations = append(volumes, m.describeFile(state, generation)), append(generations, generation)
+				}
 			}
 		}
-		// belowFloorSince starts again with each leader, and whenever no copy is reachable. The holders' absences do not.
-		for index := range volumes {
-			volume := &volumes[index]
-			volume.BelowFloorSince = min(volume.BelowFloorSince, table.Now-table.Population.ComputeTimeBelowFloor(volume.Holders))
+		transfers, dueGenerations := m.planner.PlanRepairs(volumes), map[uint64][]uint64{}
+		for index, volume := range volumes {
+			if volume.IsDue {
+				dueGenerations[volume.ID] = append(dueGenerations[volume.ID], generations[index])
+			}
 		}
-		for _, transfer := range m.planner.PlanRepairs(volumes) {
-			if !m.startRepair(ctx, transfer, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
+		for _, transfer := range transfers {
+			files := m.volumes[transfer.VolumeID].listRepairedFiles(dueGenerations[transfer.VolumeID]...)
+			if !m.startRepair(ctx, transfer, files, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
 				m.planner.FinishTransfer(transfer)
 			}
 		}
 		for index, volume := range volumes {
-			if state := m.volumes[volume.ID]; volume.WaitUntil == 0 && state.work.transfer.isReady() {
+			if state := m.volumes[volume.ID]; volume.IsDue && state.work.transfer.isReady() {
 				m.startTrustProbe(ctx, state)
 			}
 			if work := m.volumes[volume.ID].work; index == 0 || volumes[index-1].ID != volume.ID || volume.WaitUntil < work.waitUntil {
@@ -121,17 +124,29 @@ func (m *maintenance) listRepairableFiles(state *volumeState) seqset.Set {
 	return files.Intersect(state.work.belowFloor)
 }
 
-// describeVolume presents a volume to the policy once for each set of files that have the same holders, so that one
-// which has to wait does not keep the others from being repaired. The first is that of the least-replicated file that
-// has a destination.
-func (m *maintenance) describeVolume(state *volumeState) (descriptions []policy.Volume) {
-	volume, files := state.volume, cmp.Or(m.listRepairableFiles(state), state.work.belowFloor)
-	var generation uint64
-	for count := 1; generation == 0; count++ {
-		generation = state.reachable.listBelow(count).Intersect(files).GetMinimum()
+// listRepairedFiles returns the files that a repair of some generations copies: those at risk, and those below floor that
+// have no holder beyond one generation's. Other files are below floor only because their holders are absent.
+func (s *volumeState) listRepairedFiles(generations ...uint64) seqset.Set {
+	files := s.work.atRisk
+	for _, generation := range generations {
+		dominated := s.work.belowFloor
+		for index := range s.volume.Holders {
+			if holder := &s.volume.Holders[index]; !holder.HasFile(generation) {
+				dominated = dominated.Subtract(s.volume.ListCopies(holder))
+			}
+		}
+		files = files.Union(dominated)
 	}
-	for {
-		descriptions = append(descriptions, m.describeFile(state, generation))
+	return files
+}
+
+// listRepresentativeFiles returns one generation for each set of files that have the same holders, so that one which has
+// to wait does not keep the others from being repaired. Of the files that have a destination, the first has the fewest
+// reachable copies. The others are random files at risk, and then those with the fewest counted copies.
+func (m *maintenance) listRepresentativeFiles(state *volumeState) (generations []uint64) {
+	volume, files := state.volume, cmp.Or(m.listRepairableFiles(state), state.work.belowFloor)
+	for generation := state.reachable.selectFewest(files).GetMinimum(); ; {
+		generations = append(generations, generation)
 		equal := files
 		for index := range volume.Holders {
 			holder := &volume.Holders[index]
@@ -139,10 +154,10 @@ func (m *maintenance) describeVolume(state *volumeState) (descriptions []policy.
 				equal, _ = selectEqualMembership(equal, set, generation)
 			}
 		}
-		if files = files.Subtract(equal); files.IsEmpty() || len(descriptions) == maxRepairClasses {
-			return descriptions
+		if files = files.Subtract(equal); files.IsEmpty() || len(generations) == maxRepairClasses {
+			return generations
 		}
-		generation = m.sampleFiles(files, 1).GetMinimum()
+		generation = m.sampleFiles(cmp.Or(files.Intersect(state.work.atRisk), state.counted.selectFewest(files)), 1).GetMinimum()
 	}
 }
 
@@ -157,10 +172,7 @@ func selectEqualMembership(files, set seqset.Set, generation uint64) (equal seqs
 // describeFile presents a volume to the policy as one of its files.
 func (m *maintenance) describeFile(state *volumeState, generation uint64) policy.Volume {
 	volume := state.volume
-	result := policy.Volume{
-		ID: volume.ID, BelowFloorSince: state.work.belowFloorSince,
-		Bytes: estimateBytes(volume, state.work.belowFloor),
-	}
+	result := policy.Volume{ID: volume.ID, Bytes: estimateBytes(volume, state.listRepairedFiles(generation))}
 	// The policy counts every holder that it is given. Without a copy that counts toward floor, it gets one that does not, as the source.
 	var sourceID uint64
 	if !state.reachable.listAtLeast(1).Contains(generation) {
@@ -177,6 +189,10 @@ func (m *maintenance) describeFile(state *volumeState, generation uint64) policy
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
+		// A file is at risk only if the copies that online holders are owed do not suffice.
+		if holder.Owed.Contains(generation) && !(class.includes(classPresumed) && state.work.atRisk.Contains(generation)) {
+			result.OwedHolders = append(result.OwedHolders, peer.Index)
+		}
 		// The holders of overdue owed copies may all be on slow links, so they are the last choice.
 		isOverdue := state.getOverdueDestination() == holder.PeerID ||
 			state.areOwedCopiesOverdue() && holder.Owed.Contains(generation) && m.hasOutsideDestination(state, generation, 0)
@@ -192,11 +208,11 @@ func (m *maintenance) describeFile(state *volumeState, generation uint64) policy
 	return result
 }
 
-// startRepair copies the files that are below floor, and no others, to a destination.
-func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer, sourceID, destinationID uint64) bool {
+// startRepair copies files, which are below floor, to a destination.
+func (m *maintenance) startRepair(ctx context.Context, transfer policy.Transfer, files seqset.Set, sourceID, destinationID uint64) bool {
 	state := m.volumes[transfer.VolumeID]
 	volume, work := state.volume, state.work
-	job := &copyJob{volumeID: volume.ID, files: work.belowFloor, destination: catalog.Holder{PeerID: destinationID, State: catalog.HolderStaged}}
+	job := &copyJob{volumeID: volume.ID, files: files, destination: catalog.Holder{PeerID: destinationID, State: catalog.HolderStaged}}
 	if holder := volume.FindPeer(destinationID); holder != nil {
 		job.files, job.destination = job.files.Intersect(m.listReceivableFiles(volume, holder)), *holder
 	}

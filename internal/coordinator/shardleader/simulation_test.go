@@ -112,7 +112,7 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{t: t, db: db, settings: wire.NewDefaultSettings()}
 		s.settings.ShardCount, s.settings.MaxVolumeBytes = 1, volumeFileSize
-		s.settings.Target, s.settings.Spare = cluster.target, cluster.spare
+		s.settings.Target, s.settings.Spare, s.settings.Floor = cluster.target, cluster.spare, wire.ChooseFloor(cluster.target)
 		s.mockNetwork = newMockNetwork(func(reports []*wire.CopyReport) {
 			_, _ = s.leader.Load().ReportCopies(t.Context(), &wire.ReportCopiesRequest{Reports: reports})
 		})

@@ -15,7 +15,11 @@ func TestFileInTwoGroupsReturnsToCopyLimit(t *testing.T) {
 		var expired []uint64
 		for len(expired) <= copyLimit {
 			expired = append(expired, s.listReadableCopies(file)[1:]...)
-			s.setOnline(false, expired...)
+			// The policy would learn a further group from peers that both depart and return together.
+			for _, peerID := range expired {
+				s.setOnline(false, peerID)
+				time.Sleep(policyHour / 10)
+			}
 			time.Sleep(5 * policyDay)
 			s.requireReadable(3, file)
 		}

@@ -36,7 +36,7 @@ func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder
 	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(m.Settings.Target))).Subtract(holder.Owed))
 	// The policy keeps a file's last slot in reserve, so a repair can need two.
 	if !m.peers[holder.PeerID].Accepting && state.work != nil {
-		needy := state.work.belowFloor.Union(state.work.reconstruction.files)
+		needy := state.work.atRisk.Union(state.work.reconstruction.files)
 		unused = unused.Union(needy.Intersect(volume.ListExcess(m.Settings.GetCopyLimit()-2, volume.ListSlots)))
 	}
 	return unused.Intersect(empty)

@@ -76,7 +76,7 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 			}
 		})
 		for _, entry := range batch {
-			addVolumeUsage(usage, entry.volume, entry.reachable, int(l.Settings.Floor))
+			addVolumeUsage(usage, entry.volume, entry.reachable, l.Settings.GetUrgentFloor())
 		}
 		usage.VolumesAtRisk = wire.SelectVolumesAtRisk(usage.VolumesAtRisk)
 	}

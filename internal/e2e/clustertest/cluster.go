@@ -61,9 +61,13 @@ func NewOptions(t *testing.T, configure func(*localcluster.Options)) localcluste
 		Directory: t.TempDir(), Executable: Executable, GatewayCount: 1, CoordinatorCount: 1, GatewayCacheBytes: localcluster.NoGatewayCache,
 		Peers: localcluster.GeneratePeers(12), Settings: localcluster.NewDefaultSettings(1),
 	}
-	options.Settings.ShardCount = 2
+	// As with the flags, the floor follows the target unless configure sets it.
+	options.Settings.ShardCount, options.Settings.Floor = 2, 0
 	if configure != nil {
 		configure(&options)
+	}
+	if options.Settings.Floor == 0 {
+		options.Settings.Floor = wire.ChooseFloor(options.Settings.Target)
 	}
 	options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
 	return options

@@ -41,7 +41,7 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	if len(overview.MissingShards) > 0 {
 		return
 	}
-	addGauge("files_at_risk", "Files with fewer reachable copies than floor.", float64(overview.FilesAtRisk), nil)
+	addGauge("files_at_risk", "Files with fewer than three reachable copies, or than floor if that is lower.", float64(overview.FilesAtRisk), nil)
 	addGauge("free_bytes", "Unused quota of the peers that are neither expired nor revoked.", float64(overview.Capacity.FreeBytes), nil)
 	if days := overview.Capacity.DaysLeft; days != nil {
 		addGauge("capacity_left_seconds", "Time until the free quota is used at the last week's growth.", *days*daySeconds, nil)

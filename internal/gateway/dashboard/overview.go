@@ -11,6 +11,7 @@ type Overview struct {
 	IsReplay                bool     `json:"is_replay"`
 	Target                  uint32   `json:"target"`
 	Floor                   uint32   `json:"floor"`
+	UrgentFloor             int      `json:"urgent_floor"`
 	ShardCount              int      `json:"shard_count"`
 	MissingShards           []int    `json:"missing_shards,omitempty"`
 	MissingGateways         []string `json:"missing_gateways,omitempty"`
@@ -38,7 +39,7 @@ type Overview struct {
 	Capacity  Capacity                            `json:"capacity"`
 }
 
-// VolumeAtRisk is a volume with files below floor.
+// VolumeAtRisk is a volume with files below the urgent floor.
 type VolumeAtRisk struct {
 	ID              string  `json:"volume_id"`
 	FileCount       int64   `json:"file_count"`
@@ -69,6 +70,7 @@ type Capacity struct {
 func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsage, samples []sample) {
 	o := &s.overview
 	o.IsReplay, o.Target, o.Floor = directory.Clock != nil, directory.Settings.Target, directory.Settings.Floor
+	o.UrgentFloor = directory.Settings.GetUrgentFloor()
 	var statuses []*wire.ShardStatus
 	var risks []*wire.VolumeAtRisk
 	for _, shard := range shards {
@@ -82,7 +84,7 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 	o.FileCount, o.FileBytes, o.OverLimitFiles, o.ActiveTransfers = total.FileCount, total.FileBytes, total.OverLimitFiles, total.ActiveTransfers
 	o.FilesByReachableCopies = make([]int64, max(int(o.Target)+1, len(total.FilesByReachableCopies)))
 	copy(o.FilesByReachableCopies, total.FilesByReachableCopies)
-	for _, fileCount := range o.FilesByReachableCopies[:o.Floor] {
+	for _, fileCount := range o.FilesByReachableCopies[:o.UrgentFloor] {
 		o.FilesAtRisk += fileCount
 	}
 	s.volumesAtRisk, s.volunteers = wire.SelectVolumesAtRisk(risks), s.listVolunteers(shards)

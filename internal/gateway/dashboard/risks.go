@@ -14,7 +14,7 @@ import (
 
 const maxListedVolunteers = 20
 
-// Risks lists the worst files below floor, and the absent peers that hold the most of all such files.
+// Risks lists the worst files at risk, and the absent peers that hold the most of all such files.
 type Risks struct {
 	Files      []FileAtRisk `json:"files"`
 	Volunteers []Volunteer  `json:"volunteers"`

@@ -1,6 +1,8 @@
 package labcli
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -9,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func newSimulateCommand() *cobra.Command {
@@ -84,9 +87,15 @@ func addSimulateFlags(flags *pflag.FlagSet, options *simulate.Options) {
 // addModelFlags adds the flags that apply to every policy.
 func addModelFlags(flags *pflag.FlagSet, options *simulate.Options) {
 	settings := &options.Settings
-	flags.IntVar(&settings.Target, "target", settings.Target, "copies written by an upload")
+	flags.Func("target", fmt.Sprintf("`number` of copies written by an upload (default %d)", settings.Target), func(text string) error {
+		target, err := strconv.ParseUint(text, 10, 16)
+		if settings.Target = int(target); !flags.Changed("floor") {
+			settings.Floor = int(wire.ChooseFloor(uint32(target)))
+		}
+		return err
+	})
 	flags.IntVar(&settings.Spare, "spare", settings.Spare, "copies that repair may add beyond the target")
-	flags.IntVar(&settings.Floor, "floor", settings.Floor, "reachable copies below which repair may start")
+	flags.IntVar(&settings.Floor, "floor", settings.Floor, "reachable copies below which repair may start; it follows --target")
 	flags.DurationVar(&settings.DepartureTimeout, "departure-timeout", settings.DepartureTimeout, "how long an offline peer's copies count toward the limit")
 	flags.Float64Var(&options.WarmupDays, "warmup-days", options.WarmupDays, "days of history before the first upload")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice")

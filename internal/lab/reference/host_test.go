@@ -57,7 +57,7 @@ func TestDemoReadsWithoutEmulatedLinks(t *testing.T) {
 		t.Skip("needs Unix and a loopback device")
 	}
 	options := NewDemoOptions()
-	options.UsesLoopback, options.Executable, options.Settings.Target = true, buildExecutable(t), 3
+	options.UsesLoopback, options.Executable, options.Settings.Target, options.Settings.Floor = true, buildExecutable(t), 3, 3
 	if p := runShortPhase(t, options); p.Households.Count != 0 {
 		t.Errorf("measured %d homes; expected none", p.Households.Count)
 	}
@@ -67,7 +67,7 @@ func TestRunMeasuresEveryPhaseOfASmallCluster(t *testing.T) {
 	skipWithoutKernelSupport(t)
 	options := NewDefaultOptions()
 	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay = 20, 10, 3, 0
-	options.Settings.ReplicaCount, options.Settings.Target = 1, 3
+	options.Settings.ReplicaCount, options.Settings.Target, options.Settings.Floor = 1, 3, 3
 	options.Directory, options.Executable, options.Logger = t.TempDir(), buildExecutable(t), slog.New(slog.DiscardHandler)
 	for _, text := range []string{"evening,hours=1,cache=0", "scan,fault=kill,client=owner,online=1"} {
 		phase, err := ParsePhase(text+",warmup=0s,duration=3s,drain=0s,reads=0.3", NewDefaultPhase())

@@ -33,9 +33,7 @@ func (h *shard) startRepairs() {
 			continue
 		}
 		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay {
-			h.candidates = append(h.candidates, policy.Volume{
-				ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders, BelowFloorSince: v.belowFloorSince,
-			})
+			h.candidates = append(h.candidates, policy.Volume{ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders})
 		}
 	}
 	planRepairs := h.planner.PlanRepairs

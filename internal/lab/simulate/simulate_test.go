@@ -40,7 +40,7 @@ func buildSteadyTrace(peerCount int) *trace.Trace {
 // configureOneVolume stores one volume of 600 MB on three peers, without reads.
 func configureOneVolume(options *Options) {
 	options.WarmupDays, options.BytesPerPeer, options.VolumeBytes, options.ReadBytesPerSecond = 0, 1, 600e6, 0
-	options.Settings.Target = 3
+	options.Settings.Target, options.Settings.Floor = 3, 3
 }
 
 func TestUnreachableTimeIsExact(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
@@ -78,7 +79,7 @@ func (s *system) pinCommand(command []string) []string {
 func (s *system) startHoldfast(ctx context.Context, cacheBytes int64, target uint32) error {
 	settings := localcluster.NewDefaultSettings(1)
 	if target > 0 {
-		settings.Target = target
+		settings.Target, settings.Floor = target, wire.ChooseFloor(target)
 	}
 	debugPorts, err := s.reservePorts(3)
 	if err != nil {

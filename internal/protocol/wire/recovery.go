@@ -9,7 +9,7 @@ const (
 	ProblemLost = "lost"
 	// ProblemUnreachable means that no holder is online, and one has not expired.
 	ProblemUnreachable = "unreachable"
-	// ProblemBelowFloor means that fewer than floor copies are reachable.
+	// ProblemBelowFloor means that fewer copies than the urgent floor are reachable, and routine absences do not explain it.
 	ProblemBelowFloor = "below_floor"
 	// ProblemFewGroups means that the unexpired holders span fewer than AcknowledgementGroups churn groups.
 	ProblemFewGroups = "few_groups"

@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	defaultTarget        = 8
 	maxCopyLimit         = 64
 	minHeartbeatInterval = 50 * time.Millisecond
 	minVolumeBytes       = 4 << 10
@@ -18,14 +19,20 @@ func NewDefaultSettings() *Settings {
 	return &Settings{
 		ShardCount:          4,
 		ReplicaCount:        1,
-		Target:              8,
+		Target:              defaultTarget,
 		Spare:               4,
-		Floor:               3,
+		Floor:               ChooseFloor(defaultTarget),
 		DepartureTimeoutMs:  (72 * time.Hour).Milliseconds(),
 		HeartbeatIntervalMs: (5 * time.Second).Milliseconds(),
 		MaxVolumeBytes:      256 << 20,
 	}
 }
+
+// ChooseFloor returns the default floor for a target. It is high enough that a file which has lost a copy soon falls below it.
+func ChooseFloor(target uint32) uint32 { return max(target, AcknowledgementGroups+2) - 2 }
+
+// GetUrgentFloor returns the number of reachable copies below which a file is at risk. It equals that of policy.Settings.
+func (s *Settings) GetUrgentFloor() int { return int(min(s.GetFloor(), AcknowledgementGroups)) }
 
 // ChooseReplicaCount returns the largest of 1, 3 and 5 that coordinatorCount allows.
 func ChooseReplicaCount(coordinatorCount int) uint32 {

@@ -71,13 +71,13 @@ export function renderCopies(width, overview) {
   const categories = overview.files_by_reachable_copies.map((value, copyCount) => ({
     label: String(copyCount),
     bars: [{
-      value, tone: copyCount === 0 ? "critical" : copyCount < overview.floor ? "warning" : "accent",
+      value, tone: copyCount === 0 ? "critical" : copyCount < overview.urgent_floor ? "warning" : "accent",
       title: `${formatQuantity(value, "file")} with ${formatQuantity(copyCount, "reachable copy", "reachable copies")}`,
     }],
   }));
   return [
     drawBarChart({ width, height: 200, label: "Files by reachable copies", format: formatCompact }, categories),
-    createLegend([{ name: "Unreachable", tone: "critical" }, { name: `Below floor (${overview.floor})`, tone: "warning" }, { name: "At or above floor", tone: "accent" }]),
+    createLegend([{ name: "Unreachable", tone: "critical" }, { name: "At risk", tone: "warning" }, { name: `${overview.urgent_floor} or more`, tone: "accent" }]),
   ];
 }
 
@@ -128,7 +128,7 @@ export function renderRisks(risks, overview, selectPeer) {
   if (!risks.files.length || !overview.files_at_risk) {
     if (overview.files_at_risk) return createEmpty(`${formatQuantity(overview.files_at_risk, "file")} at risk. ${fsckCommand} lists them.`, "warning");
     if (overview.missing_shards) return createEmpty("None in the shards that answered.");
-    return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
+    return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.urgent_floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
   }
   const rows = risks.files.map((file) => createRow({ title: `File ID ${file.file_id}` }, [
     createHTML("bdi", {}, file.name || `${risks.has_all_names ? "Unnamed file" : "File"} ${file.file_id.slice(0, 16)}…`),
@@ -139,7 +139,7 @@ export function renderRisks(risks, overview, selectPeer) {
   const omission = omittedCount > 0 ? ` ${formatQuantity(omittedCount, "unreachable file is", "unreachable files are")} not shown.` : "";
   return [
     createHTML("div", { class: "scroll" }, createTable(["Name", "Online", "Absent holders"], rows)),
-    createNote(`From the worst volumes: ${rows.length} of ${formatQuantity(Math.max(rows.length, overview.files_at_risk), "file")} with fewer than ${overview.floor} copies online.${omission} ${fsckCommand} lists and names them all.`),
+    createNote(`From the worst volumes: ${rows.length} of ${formatQuantity(Math.max(rows.length, overview.files_at_risk), "file")} with fewer than ${overview.urgent_floor} copies online.${omission} ${fsckCommand} lists and names them all.`),
   ];
 }
 

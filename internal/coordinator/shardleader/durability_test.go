@@ -1,0 +1,62 @@
+package shardleader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func (s *simulation) countProblems(problem string) int64 {
+	response, err := s.leader.Load().CheckShard(s.t.Context(), &wire.CheckShardRequest{})
+	s.require(err)
+	return response.ProblemCounts[problem]
+}
+
+func TestFileBelowFloorWaitsForAbsentHoldersUntilTheyAreProbablyLost(t *testing.T) {
+	runSimulation(t, layout{12, 6, 8, 4}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		s.setOnline(false, s.listDiskCopies(file)[:5]...)
+		time.Sleep(policyDay)
+		if copiedBytes := s.getCopiedBytes(); copiedBytes > 0 {
+			s.t.Errorf("%d bytes were copied within a day; expected 0", copiedBytes)
+		}
+		usage, err := s.leader.Load().GetUsage(s.t.Context(), &wire.ShardUsageRequest{})
+		s.require(err)
+		if count := s.countProblems(wire.ProblemBelowFloor); count > 0 || len(usage.VolumesAtRisk) > 0 {
+			s.t.Errorf("fsck reports %d files, and the volumes at risk are %v; expected none", count, usage.VolumesAtRisk)
+		}
+		time.Sleep(5 * policyDay)
+		s.requireReadable(6, file)
+	})
+}
+
+func TestRepairOfLostCopyOmitsFilesWhoseHoldersAreOnlyAbsent(t *testing.T) {
+	runSimulation(t, layout{12, 6, 8, 4}, func(s *simulation) {
+		files := s.uploadFiles(40, volumeFileSize/40)
+		holders := s.listDiskCopies(files[0])
+		s.setRefusesWrites(true, holders[0])
+		s.loseFile(true, files[0], holders[0])
+		s.setOnline(false, holders[1:4]...)
+		time.Sleep(8 * policyHour)
+		for index, file := range files {
+			if copies := s.listDiskCopies(file); len(copies) != 8 {
+				s.t.Errorf("file %d is on %v; expected 8 peers", index, copies)
+			}
+		}
+	})
+}
+
+func TestFsckReportsFileWithTwoReachableCopiesOnlyAfterLongerThanANight(t *testing.T) {
+	runSimulation(t, layout{8, 4, 8, 4}, func(s *simulation) {
+		s.uploadFiles(1, volumeFileSize)
+		time.Sleep(2 * policyDay)
+		s.setOnline(false, s.ListOnlinePeers()[:6]...)
+		for expected := range int64(2) {
+			time.Sleep(7 * policyHour)
+			if actual := s.countProblems(wire.ProblemBelowFloor); actual != expected {
+				s.t.Errorf("%d files are below_floor after %d hours; expected %d", actual, 7*(expected+1), expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package policy
+
+import "slices"
+
+const (
+	// massDepartureShare is the share of all peers whose sudden, permanent loss a volume is meant to survive.
+	massDepartureShare = 0.3
+	// maxRelativeLoss is the result of estimateRelativeLoss from which a volume below Floor is repaired. A volume with
+	// Target holders reaches it when the probability that one of them returns has fallen to 36%.
+	maxRelativeLoss = 2.5
+)
+
+// estimateRelativeLoss returns the probability that a mass departure destroys the volume, divided by that for Target copies.
+func (p *Population) estimateRelativeLoss(volume *Volume) float64 {
+	loss := 1.0
+	for range p.settings.Target {
+		loss /= massDepartureShare
+	}
+	for _, holders := range [...][]PeerIndex{volume.Holders, volume.OwedHolders} {
+		for _, holder := range holders {
+			loss *= 1 - (1-massDepartureShare)*float64(p.estimateSurvival(holder))
+		}
+	}
+	return loss
+}
+
+// IsAbsenceRoutine reports whether a volume below the urgent floor may wait for its holders: their copies probably still
+// exist, the wait has not lasted too long, and some reachable holder has enough history for a forecast.
+func (p *Population) IsAbsenceRoutine(volume *Volume) bool {
+	hasForecast := slices.ContainsFunc(volume.Holders, func(holder PeerIndex) bool {
+		return p.Classify(holder).IsReachable() && p.peers[holder].forecast.observedHours >= newcomerHours
+	})
+	return hasForecast && p.computeTimeAtRisk(volume.Holders) < p.settings.getMaxRepairDelay() && p.estimateRelativeLoss(volume) < maxRelativeLoss
+}
