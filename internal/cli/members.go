@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -157,12 +158,13 @@ func printGateways(ctx context.Context, run *operatorRun, directory *wire.Direct
 		if run.IsGatewayRunning(ctx, address) {
 			state = "running"
 		}
-		rows = append(rows, map[string]any{"address": address, "state": state, "stop_recorded": directory.IsGatewayStopped(address)})
+		id := owner.ComputeGatewayID(address).String()
+		rows = append(rows, map[string]any{"address": address, "id": id, "state": state, "stop_recorded": directory.IsGatewayStopped(address)})
 		note := ""
 		if state == "down" && !directory.IsGatewayStopped(address) {
 			note = "  no stop recorded; deletes by hash and revocations await it"
 		}
-		fmt.Fprintf(&text, "%s  %s%s\n", address, state, note)
+		fmt.Fprintf(&text, "%s  %-7s  %s%s\n", address, state, id, note)
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"gateways": rows}, text.String())
 }

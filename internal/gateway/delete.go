@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -23,7 +23,7 @@ const (
 	deleteTimeout = 30 * time.Second
 	// deleteConfirmationTimeout outlasts one failed request for a lease, and its retry.
 	deleteConfirmationTimeout = 1500 * time.Millisecond
-	// maxNamedGateways bounds the addresses in the message of ErrDeletePending.
+	// maxNamedGateways bounds the gateways in the message of ErrDeletePending.
 	maxNamedGateways = 16
 )
 
@@ -129,12 +129,22 @@ func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, del
 	if current, err := g.readCurrentDirectory(ctx); err == nil {
 		maps.DeleteFunc(failures, func(address string, _ error) bool { return !current.AwaitsGateway(address) })
 	}
-	addresses := slices.Sorted(maps.Keys(failures))
-	if len(addresses) == 0 {
+	if len(failures) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d of %d gateways did not confirm (%s): gateway %s: %w", len(addresses), len(directory.GatewayAddresses),
-		strings.Join(addresses[:min(len(addresses), maxNamedGateways)], ", "), addresses[0], failures[addresses[0]])
+	return describeUnconfirmed(failures, len(directory.GatewayAddresses))
+}
+
+// describeUnconfirmed names the gateways first by their public IDs, because a response omits the causes that have an address.
+func describeUnconfirmed(failures map[string]error, gatewayCount int) error {
+	addresses := slices.Sorted(maps.Keys(failures))
+	addresses = addresses[:min(len(addresses), maxNamedGateways)]
+	ids := make([]string, len(addresses))
+	for index, address := range addresses {
+		ids[index] = owner.ComputeGatewayID(address).String()
+	}
+	return fmt.Errorf("%d of %d gateways did not confirm, with the IDs %v in holdfast gateways list: addresses %v: %w",
+		len(failures), gatewayCount, ids, addresses, failures[addresses[0]])
 }
 
 // readCurrentDirectory is a linearizable read, because this gateway's directory may lack a gateway that has just registered.

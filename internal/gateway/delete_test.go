@@ -81,7 +81,7 @@ func TestDeleteAwaitsAndNamesEveryGatewayWithoutStopRecord(t *testing.T) {
 			}
 		}
 		recordStops("orderly")
-		if _, err := g.Delete(t.Context(), file.sha256); !errors.Is(err, ErrDeletePending) || !strings.Contains(err.Error(), "(crashed, cut-off)") {
+		if _, err := g.Delete(t.Context(), file.sha256); !errors.Is(err, ErrDeletePending) || !strings.Contains(err.Error(), "[crashed cut-off]") {
 			t.Errorf("Delete returned %v; expected ErrDeletePending with both gateways that have no stop record", err)
 		}
 		recordStops("crashed", "cut-off", "orderly")

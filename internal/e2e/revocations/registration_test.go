@@ -3,7 +3,6 @@
 package revocations
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
@@ -60,8 +60,9 @@ func TestDeletesAndRevocationsAwaitOnlyGatewaysWithoutStopRecord(t *testing.T) {
 	file, holders := uploadToAllPeers(c)
 	g.waitForFile(file)
 	c.ApplyToNodes(c.KillNode, holders[0], g.name)
-	if body := c.RequireStatus(http.StatusAccepted, http.MethodDelete, getPath(file), nil).Body; !bytes.Contains(body, []byte(g.address)) {
-		t.Errorf("the pending delete has the body %s; expected the address %s", body, g.address)
+	id, body := owner.ComputeGatewayID(g.address).String(), string(c.RequireStatus(http.StatusAccepted, http.MethodDelete, getPath(file), nil).Body)
+	if !strings.Contains(body, id) || strings.Contains(body, g.address) {
+		t.Errorf("the pending delete has the body %s; expected the ID %s and no address", body, id)
 	}
 	if result := c.RunCommand("credentials", "revoke", revoked.AccessKey, "--cluster-file", c.Manifest().ClusterFile); result.ExitCode != cliutil.ExitUnavailable ||
 		!strings.Contains(result.Log, g.address) {

@@ -63,7 +63,7 @@ func startClusterOn(t testing.TB, network livenesstest.Network, gatewayCount int
 		ctx:       livenesstest.NewContext(t),
 		authority: identity.NewAuthority(crypt.Key{1}),
 		directory: &wire.Directory{Settings: &wire.Settings{HeartbeatIntervalMs: heartbeatInterval.Milliseconds()}},
-		timeouts:  timeouts{hello: time.Minute},
+		timeouts:  timeouts{hello: time.Minute, directory: time.Minute},
 	}
 	c.pool = livenesstest.NewPoolOn(t, network, c.authority)
 	for range gatewayCount {

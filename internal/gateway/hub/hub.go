@@ -80,12 +80,15 @@ type timeouts struct {
 	hello time.Duration
 	// reconnect is the time allowed for a peer's dial, handshake and Hello.
 	reconnect time.Duration
+	// directory is the time from the start of Serve after which enrolled peers are admitted without a directory.
+	directory time.Duration
 }
 
-var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 2 * time.Second}
+var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 2 * time.Second, directory: 2 * time.Second}
 
 // settings is the part of the directory that a hub uses. It is immutable.
 type settings struct {
+	// directory is nil for a gateway that has an empty disk and reaches no coordinator.
 	directory            *wire.Directory
 	gatewayAddresses     []string
 	heartbeatInterval    time.Duration
@@ -96,15 +99,18 @@ type settings struct {
 }
 
 // listPeerGateways returns the gateways that a peer stores. A restored directory may list only gateways that no longer
-// exist, so this one is included before it has registered.
+// exist, so this one is included before it has registered. An empty result leaves the peer's list unchanged.
 func (h *Hub) listPeerGateways(current *settings) []string {
+	if current.directory == nil {
+		return nil
+	}
 	if slices.Contains(current.gatewayAddresses, h.config.AdvertiseAddress) {
 		return current.gatewayAddresses
 	}
 	return append(slices.Clone(current.gatewayAddresses), h.config.AdvertiseAddress)
 }
 
-// New returns a hub. It accepts peers once both Serve and SetDirectory have been called.
+// New returns a hub. It accepts peers once Serve has been called, and either SetDirectory too or a timeout has passed.
 func New(config Config) *Hub {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
@@ -142,6 +148,12 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	h.serveCtx = ctx
 	h.mutex.Unlock()
 	h.waitGroup.Go(func() { h.superviseSessions(ctx) })
+	h.waitGroup.Go(func() {
+		// After the loss of every server, a restore reads the peers' packs before a directory exists.
+		if syncutil.Sleep(ctx, h.timeouts.directory) {
+			h.SetDirectory(nil)
+		}
+	})
 	if h.config.LastSeenPath != "" {
 		h.waitGroup.Go(func() { h.saveLastSeen(ctx) })
 	}
@@ -159,7 +171,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-// SetDirectory applies a new directory, and disconnects the peers that it revokes.
+// SetDirectory applies a new directory, and disconnects the peers that it revokes. nil has no effect after an earlier call.
 func (h *Hub) SetDirectory(directory *wire.Directory) {
 	next := &settings{
 		directory:            directory,
@@ -178,6 +190,9 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 	}
 	h.settingsMutex.Lock()
 	defer h.settingsMutex.Unlock()
+	if directory == nil && h.settings.Load() != nil {
+		return
+	}
 
 	h.mutex.Lock()
 	previous := h.settings.Swap(next)

@@ -130,7 +130,7 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 		current := h.settings.Load()
 		timer.Reset(s.limitPingDelay(current.heartbeatInterval))
 		request := &wire.PingRequest{HeartbeatIntervalMs: current.heartbeatInterval.Milliseconds()}
-		if current != sent && !slices.Equal(current.gatewayAddresses, sent.gatewayAddresses) {
+		if current != sent && !slices.Equal(h.listPeerGateways(current), h.listPeerGateways(sent)) {
 			request.GatewayAddresses = h.listPeerGateways(current)
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, max(pingTimeoutIntervals*current.heartbeatInterval, minPingTimeout))
