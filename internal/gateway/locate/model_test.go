@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -32,6 +33,7 @@ type catalogState struct {
 // model is one shard with a leader, a replica that lags by any amount, and a holder that removes dead copies at any later time.
 type model struct {
 	leader, replica, holder *link.Mux
+	refusesLoads            atomic.Bool
 
 	mutex               sync.Mutex
 	random              *rand.Rand
@@ -143,6 +145,9 @@ func (m *model) isDead(stored *wire.LocatedFile) bool {
 
 // listDeadCopies omits the recent deletes, on which the rule must not depend.
 func (m *model) listDeadCopies(context.Context, *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
+	if m.refusesLoads.Load() {
+		return nil, errRefused
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	page := &wire.ListDeadCopiesResponse{}

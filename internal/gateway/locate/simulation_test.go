@@ -196,20 +196,35 @@ func (s *simulation) runStep(random *rand.Rand, g *simulatedGateway, file *simul
 		g.areGatewaysCutOff.Store(random.IntN(4) > 0)
 	case action < 33:
 		s.stopGateway(g, random.IntN(2) == 0)
+	case action < 35:
+		s.refusesLoads.Store(random.IntN(4) == 0)
 	case g.resolver.Load() == nil:
 		s.restartGateway(g)
 	}
 }
 
-func runSimulation(t *testing.T, seed uint64, counts *outcomeCounts) {
-	ctx, cancel := context.WithCancel(t.Context())
-	s := &simulation{model: newModel(seed), t: t, ctx: ctx, counts: counts, gateways: map[string]*simulatedGateway{}}
-	s.directory.Store(&wire.Directory{Epoch: modelEpoch})
-	gateways, files := []*simulatedGateway{s.addGateway("first"), s.addGateway("second")}, make([]*simulatedFile, 2)
-	for index := range files {
-		files[index] = &simulatedFile{sha256: [32]byte{byte(index)}}
-		files[index].id = new(crypt.Key).ComputeFileID(files[index].sha256)
-	}
+func runSimulation(t *testing.T, seed uint64, counts *outcomeCounts, run func(*simulation)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		s := &simulation{model: newModel(seed), t: t, ctx: ctx, counts: counts, gateways: map[string]*simulatedGateway{}}
+		s.directory.Store(&wire.Directory{Epoch: modelEpoch})
+		run(s)
+		cancel()
+		s.tasks.Wait()
+		for _, g := range s.gateways {
+			s.stopGateway(g, false)
+		}
+		// The batchers' timers end.
+		time.Sleep(time.Minute)
+	})
+}
+
+func newSimulatedFile(number byte) *simulatedFile {
+	return &simulatedFile{sha256: [32]byte{number}, id: new(crypt.Key).ComputeFileID([32]byte{number})}
+}
+
+func (s *simulation) runRandomSteps(seed uint64) {
+	gateways, files := []*simulatedGateway{s.addGateway("first"), s.addGateway("second")}, []*simulatedFile{newSimulatedFile(0), newSimulatedFile(1)}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range 400 {
 		s.runStep(random, gateways[random.IntN(len(gateways))], files[random.IntN(len(files))])
@@ -217,13 +232,38 @@ func runSimulation(t *testing.T, seed uint64, counts *outcomeCounts) {
 		s.tasks.Go(func() { s.checkRead(g, file) })
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(modelLease/6)))
 	}
-	cancel()
-	s.tasks.Wait()
-	for _, g := range gateways {
-		s.stopGateway(g, false)
-	}
-	// The batchers' timers end.
-	time.Sleep(time.Minute)
+}
+
+// The lease omits a delete, and the holder removes its copy before the next load, so that no tombstone ever arrives.
+func TestLocationFoundDuringGapDoesNotOutlastConfirmedDelete(t *testing.T) {
+	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
+		g, file := s.addGateway("first"), newSimulatedFile(0)
+		setCutOff := func(isCutOff bool) {
+			g.isLeaderCutOff.Store(isCutOff)
+			time.Sleep(2 * modelLease)
+		}
+		s.restartGateway(g)
+		s.uploadFile(file)
+		setCutOff(false)
+		setCutOff(true)
+		s.deleteFile(file)
+		s.update(func() { s.truncatedCount = s.current.deleteCount })
+		s.refusesLoads.Store(true)
+		setCutOff(false)
+		setCutOff(true)
+		s.checkRead(g, file)
+		s.update(func() { s.copies = nil })
+		for _, refusesLoads := range []bool{true, false} {
+			s.refusesLoads.Store(refusesLoads)
+			setCutOff(false)
+			s.deleteFile(file)
+			setCutOff(true)
+			s.checkRead(g, file)
+		}
+		if servedCount, deleteCount := s.counts.servedWithoutLease.Load(), s.counts.confirmedDeletes.Load(); servedCount != 1 || deleteCount != 1 {
+			s.t.Errorf("%d reads and %d deletes succeeded; expected only the first read and the last delete", servedCount, deleteCount)
+		}
+	})
 }
 
 // A seed fixes the faults and the requests. The order of goroutines, and so each message's delay, can vary between its runs.
@@ -231,7 +271,7 @@ func TestResolverServesExactlyWhatNoConfirmedDeleteEnded(t *testing.T) {
 	var counts outcomeCounts
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runSimulation(t, seed, &counts) })
+			runSimulation(t, seed, &counts, func(s *simulation) { s.runRandomSteps(seed) })
 		})
 	}
 	deleteCount, servedCount, hiddenCount := counts.confirmedDeletes.Load(), counts.servedWithoutLease.Load(), counts.hiddenWithoutLease.Load()
