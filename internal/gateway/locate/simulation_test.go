@@ -135,7 +135,8 @@ func (s *simulation) deleteFile(file *simulatedFile) {
 	ctx, cancel := context.WithTimeout(s.ctx, modelLease)
 	defer cancel()
 	for _, address := range s.directory.Load().ListAwaitedGateways() {
-		if resolver := s.gateways[address].resolver.Load(); resolver == nil || resolver.ConfirmDelete(ctx, request) != nil {
+		g := s.gateways[address]
+		if resolver := g.resolver.Load(); resolver == nil || g.areGatewaysCutOff.Load() && g.isLeaderCutOff.Load() || resolver.ConfirmDelete(ctx, request) != nil {
 			return
 		}
 	}
@@ -242,6 +243,7 @@ func TestLocationFoundDuringGapDoesNotOutlastConfirmedDelete(t *testing.T) {
 			g.isLeaderCutOff.Store(isCutOff)
 			time.Sleep(2 * modelLease)
 		}
+		g.areGatewaysCutOff.Store(true)
 		s.restartGateway(g)
 		s.uploadFile(file)
 		setCutOff(false)
