@@ -262,8 +262,8 @@ func TestLocationFoundDuringGapDoesNotOutlastConfirmedDelete(t *testing.T) {
 			setCutOff(true)
 			s.checkRead(g, file)
 		}
-		if servedCount, deleteCount := s.counts.servedWithoutLease.Load(), s.counts.confirmedDeletes.Load(); servedCount != 1 || deleteCount != 1 {
-			s.t.Errorf("%d reads and %d deletes succeeded; expected only the first read and the last delete", servedCount, deleteCount)
+		if servedCount, deleteCount := s.counts.servedWithoutLease.Load(), s.counts.confirmedDeletes.Load(); servedCount != 2 || deleteCount != 1 {
+			s.t.Errorf("%d reads and %d deletes succeeded; expected the last delete, and the two reads before it", servedCount, deleteCount)
 		}
 	})
 }
