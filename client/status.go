@@ -24,9 +24,10 @@ type Status struct {
 	// FilesByReachableCopies has, at index i, the number of files with i reachable copies.
 	FilesByReachableCopies []int64 `json:"files_by_reachable_copies"`
 	UnreachableFiles       int64   `json:"unreachable_files"`
-	// MeanCountedCopies and MaxCountedCopies count copies on online and recently departed peers.
-	MeanCountedCopies float64 `json:"mean_counted_copies"`
-	MaxCountedCopies  int64   `json:"max_counted_copies"`
+	// The next three count copies on online and recently departed peers, so a night's absences do not change them.
+	FilesByCountedCopies []int64 `json:"files_by_counted_copies"`
+	MeanCountedCopies    float64 `json:"mean_counted_copies"`
+	MaxCountedCopies     int64   `json:"max_counted_copies"`
 	// OverLimitFiles counts the files above the copy limit because a returning copy cannot be dropped yet.
 	OverLimitFiles  int64 `json:"over_limit_files"`
 	ActiveTransfers int64 `json:"active_transfers"`

@@ -56,11 +56,17 @@ groups:
         annotations:
           summary: "{{ $value }} files have no reachable copy. The dashboard lists their holders."
       - alert: HoldfastFilesAtRisk
-        expr: max(holdfast_cluster_files_at_risk) / max(holdfast_cluster_files) > 0.01
+        expr: max(holdfast_cluster_files_at_risk) / max(holdfast_cluster_files) > 0.05
         for: 6h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the files are below floor."
+          summary: "{{ $value | humanizePercentage }} of the files have fewer than three reachable copies."
+      - alert: HoldfastCopiesLow
+        expr: max(holdfast_cluster_low_copy_files) / max(holdfast_cluster_files) > 0.01
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the files have at most half of their target copies. Check the free space and the floor."
       - alert: HoldfastFilesOverCopyLimit
         expr: max(holdfast_cluster_over_limit_files) > 0
         for: 6h

@@ -49,6 +49,11 @@ func formatStatus(status client.Status) string {
 	fmt.Fprintf(&text, "Versions: %d retained (%s)\n", status.VersionCount, cliutil.FormatBytes(status.VersionBytes))
 	fmt.Fprintf(&text, "Copies:   mean %.1f, maximum %d; %d files over the limit\n", status.MeanCountedCopies, status.MaxCountedCopies, status.OverLimitFiles)
 	fmt.Fprintf(&text, "Repair:   %s in total; %d active transfers\n", cliutil.FormatBytes(status.RepairBytesTotal), status.ActiveTransfers)
+	for copyCount, fileCount := range status.FilesByCountedCopies {
+		if fileCount > 0 {
+			fmt.Fprintf(&text, "Files with %d copies, online or not: %d\n", copyCount, fileCount)
+		}
+	}
 	for copyCount, fileCount := range status.FilesByReachableCopies {
 		if fileCount > 0 {
 			fmt.Fprintf(&text, "Files with %d reachable copies: %d\n", copyCount, fileCount)

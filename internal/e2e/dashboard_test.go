@@ -159,7 +159,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	waitForText("peers", "<i>isp</i>")
 	waitForText("uptime", markupName)
 	waitForText("health", "Healthy")
-	waitForScript(`["#online path", "#copies rect.accent", "#load rect.accent", "#uptime rect.online"].every((selector) => document.querySelector(selector))`)
+	waitForScript(`["#online path", "#copies rect.accent", "#counted-copies rect.accent", "#load rect.accent", "#uptime rect.online"].every((selector) => document.querySelector(selector))`)
 	waitForScript(`!document.querySelector("main img, main i")`)
 	waitForScript(fmt.Sprintf(`location.href === %q && !document.cookie && localStorage.length + sessionStorage.length === 0`, url+"/"))
 	run(chromedp.Reload())

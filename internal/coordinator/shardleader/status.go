@@ -67,7 +67,7 @@ func (t *totals) add(state *volumeState, weight int64) {
 func (t *totals) summarize(copyLimit, activeTransfers int) *wire.ShardStatus {
 	status := &wire.ShardStatus{
 		FileCount: t.fileCount, FileBytes: t.fileBytes, SealedBytes: t.sealedBytes, VolumeCount: t.volumeCount,
-		FilesByReachableCopies: slices.Clone(t.filesByReachable), ActiveTransfers: int64(activeTransfers),
+		FilesByReachableCopies: slices.Clone(t.filesByReachable), FilesByCountedCopies: slices.Clone(t.filesByCounted), ActiveTransfers: int64(activeTransfers),
 	}
 	for copyCount, fileCount := range t.filesByCounted {
 		status.CountedCopies += int64(copyCount) * fileCount

@@ -139,12 +139,14 @@ func TestOverviewCapacityAndFailures(t *testing.T) {
 	c.rows[3].State = "expired"
 	c.shards[0].StoredBytes = map[uint64]int64{1: 1200, 2: 400, 4: 500}
 	c.shards[0].Status.FilesByReachableCopies, c.shards[1].Status.FilesByReachableCopies = []int64{1, 0, 2, 4}, []int64{0, 8}
+	c.shards[0].Status.FilesByCountedCopies, c.shards[1].Status.FilesByCountedCopies = []int64{4: 2, 5: 5}, []int64{3: 1, 8: 7}
 	for day, sealedBytes := range []int64{195, 200} {
 		c.shards[0].PolicyMs, c.shards[0].Status.SealedBytes = int64(day)*daySeconds*1000, sealedBytes
 		c.dashboard.samples.addSample(c.shards)
 	}
 	overview := fetchJSON[Overview](t, c, "overview")
 	expectEqual(t, "files at risk", overview.FilesAtRisk, int64(11))
+	expectEqual(t, "files with few copies", overview.LowCopyFiles, int64(3))
 	expectEqual(t, "capacity", overview.Capacity, Capacity{3000, 1600, 1600, 0, new(40.0), new(40.0)})
 	expectEqual(t, "least available peers", overview.Stability[0], StabilityClass{PeerCount: 2, StoredBytes: 1600})
 

@@ -29,6 +29,9 @@ type Overview struct {
 	FileBytes              int64   `json:"file_bytes"`
 	FilesByReachableCopies []int64 `json:"files_by_reachable_copies"`
 	FilesAtRisk            int64   `json:"files_at_risk"`
+	FilesByCountedCopies   []int64 `json:"files_by_counted_copies"`
+	// LowCopyFiles have at most half of the target's copies on online and departed peers.
+	LowCopyFiles int64 `json:"low_copy_files"`
 	// LostFiles are unreachable, and have no intact copy on an absent peer either.
 	LostFiles       int64          `json:"lost_files"`
 	OverLimitFiles  int64          `json:"over_limit_files"`
@@ -82,11 +85,8 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 	total := wire.SumShardStatuses(statuses)
 	o.ShardCount, o.AcceptingUploads = len(shards), len(o.MissingShards) == 0 && total.IsAcceptingUploads()
 	o.FileCount, o.FileBytes, o.OverLimitFiles, o.ActiveTransfers = total.FileCount, total.FileBytes, total.OverLimitFiles, total.ActiveTransfers
-	o.FilesByReachableCopies = make([]int64, max(int(o.Target)+1, len(total.FilesByReachableCopies)))
-	copy(o.FilesByReachableCopies, total.FilesByReachableCopies)
-	for _, fileCount := range o.FilesByReachableCopies[:o.UrgentFloor] {
-		o.FilesAtRisk += fileCount
-	}
+	o.FilesByReachableCopies, o.FilesAtRisk = o.summarizeHistogram(total.FilesByReachableCopies, o.UrgentFloor)
+	o.FilesByCountedCopies, o.LowCopyFiles = o.summarizeHistogram(total.FilesByCountedCopies, int(o.Target)/2+1)
 	s.volumesAtRisk, s.volunteers = wire.SelectVolumesAtRisk(risks), s.listVolunteers(shards)
 	s.describeRisks(s.volumesAtRisk)
 	o.UplinkBytesPerSecond = s.sumUplinks()
@@ -98,6 +98,16 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 			o.Capacity.DaysLeft = new(float64(o.Capacity.FreeBytes) / growth)
 		}
 	}
+}
+
+// summarizeHistogram returns fileCounts extended to the target, and the number of files with fewer than minCopyCount copies.
+func (o *Overview) summarizeHistogram(fileCounts []int64, minCopyCount int) (extended []int64, belowCount int64) {
+	extended = make([]int64, max(int(o.Target)+1, len(fileCounts)))
+	copy(extended, fileCounts)
+	for _, fileCount := range extended[:minCopyCount] {
+		belowCount += fileCount
+	}
+	return extended, belowCount
 }
 
 func (s *snapshot) describeRisks(risks []*wire.VolumeAtRisk) {

@@ -16,9 +16,9 @@ func SelectVolumesAtRisk(volumes []*VolumeAtRisk) []*VolumeAtRisk {
 }
 
 // SumShardStatuses adds up the shards' files. Each shard counts all peers, so the result has the lowest online counts:
-// those then hold for an upload to any shard. FilesByReachableCopies has at least one element.
+// those then hold for an upload to any shard. Each histogram has at least one element.
 func SumShardStatuses(shards []*ShardStatus) *ShardStatus {
-	total := &ShardStatus{FilesByReachableCopies: []int64{0}}
+	total := &ShardStatus{FilesByReachableCopies: []int64{0}, FilesByCountedCopies: []int64{0}}
 	for index, shard := range shards {
 		if index == 0 {
 			total.PeersOnline, total.ChurnGroupsOnline, total.ChurnGroupsAccepting = shard.PeersOnline, shard.ChurnGroupsOnline, shard.ChurnGroupsAccepting
@@ -43,14 +43,20 @@ func SumShardStatuses(shards []*ShardStatus) *ShardStatus {
 		total.WrittenBytesTotal += shard.WrittenBytesTotal
 		total.OverLimitFiles += shard.OverLimitFiles
 		total.ActiveTransfers += shard.ActiveTransfers
-		for copyCount, fileCount := range shard.FilesByReachableCopies {
-			if copyCount == len(total.FilesByReachableCopies) {
-				total.FilesByReachableCopies = append(total.FilesByReachableCopies, 0)
-			}
-			total.FilesByReachableCopies[copyCount] += fileCount
-		}
+		total.FilesByReachableCopies = addHistogram(total.FilesByReachableCopies, shard.FilesByReachableCopies)
+		total.FilesByCountedCopies = addHistogram(total.FilesByCountedCopies, shard.FilesByCountedCopies)
 	}
 	return total
+}
+
+func addHistogram(sum, histogram []int64) []int64 {
+	for index, count := range histogram {
+		if index == len(sum) {
+			sum = append(sum, 0)
+		}
+		sum[index] += count
+	}
+	return sum
 }
 
 // IsAcceptingUploads reports whether enough churn groups have space for new files.

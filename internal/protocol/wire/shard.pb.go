@@ -1642,6 +1642,8 @@ type ShardStatus struct {
 	WrittenBytesTotal int64 `protobuf:"varint,6,opt,name=written_bytes_total,json=writtenBytesTotal,proto3" json:"written_bytes_total,omitempty"`
 	// Element i counts the files with i reachable copies.
 	FilesByReachableCopies []int64 `protobuf:"varint,7,rep,packed,name=files_by_reachable_copies,json=filesByReachableCopies,proto3" json:"files_by_reachable_copies,omitempty"`
+	// Element i counts the files with i copies on online and recently departed peers.
+	FilesByCountedCopies []int64 `protobuf:"varint,170,rep,packed,name=files_by_counted_copies,json=filesByCountedCopies,proto3" json:"files_by_counted_copies,omitempty"`
 	// Sum over files of the copies on online and recently departed peers.
 	CountedCopies    int64 `protobuf:"varint,8,opt,name=counted_copies,json=countedCopies,proto3" json:"counted_copies,omitempty"`
 	MaxCountedCopies int64 `protobuf:"varint,9,opt,name=max_counted_copies,json=maxCountedCopies,proto3" json:"max_counted_copies,omitempty"`
@@ -1741,6 +1743,13 @@ func (x *ShardStatus) GetWrittenBytesTotal() int64 {
 func (x *ShardStatus) GetFilesByReachableCopies() []int64 {
 	if x != nil {
 		return x.FilesByReachableCopies
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetFilesByCountedCopies() []int64 {
+	if x != nil {
+		return x.FilesByCountedCopies
 	}
 	return nil
 }
@@ -1986,7 +1995,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xe0\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x98\a\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -1995,7 +2004,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x12repair_bytes_total\x18\x04 \x01(\x03R\x10repairBytesTotal\x124\n" +
 	"\x16completion_bytes_total\x18\x05 \x01(\x03R\x14completionBytesTotal\x12.\n" +
 	"\x13written_bytes_total\x18\x06 \x01(\x03R\x11writtenBytesTotal\x129\n" +
-	"\x19files_by_reachable_copies\x18\a \x03(\x03R\x16filesByReachableCopies\x12%\n" +
+	"\x19files_by_reachable_copies\x18\a \x03(\x03R\x16filesByReachableCopies\x126\n" +
+	"\x17files_by_counted_copies\x18\xaa\x01 \x03(\x03R\x14filesByCountedCopies\x12%\n" +
 	"\x0ecounted_copies\x18\b \x01(\x03R\rcountedCopies\x12,\n" +
 	"\x12max_counted_copies\x18\t \x01(\x03R\x10maxCountedCopies\x12(\n" +
 	"\x10over_limit_files\x18\n" +

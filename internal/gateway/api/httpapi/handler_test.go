@@ -164,9 +164,9 @@ func TestBackendErrors(t *testing.T) {
 func TestStatusAndMetrics(t *testing.T) {
 	shards := []*wire.ShardStatus{
 		{FileCount: 1, FileBytes: 200000, CountedCopies: 8, MaxCountedCopies: 8, RepairBytesTotal: 5,
-			FilesByReachableCopies: []int64{1}, PeersOnline: 9, PeersKnown: 10, ChurnGroupsOnline: 4, ChurnGroupsAccepting: 2},
+			FilesByReachableCopies: []int64{1}, FilesByCountedCopies: []int64{8: 1}, PeersOnline: 9, PeersKnown: 10, ChurnGroupsOnline: 4, ChurnGroupsAccepting: 2},
 		{FileCount: 3, FileBytes: 70, CountedCopies: 12, MaxCountedCopies: 4, RepairBytesTotal: 6,
-			FilesByReachableCopies: []int64{0, 1, 2}, PeersOnline: 8, PeersKnown: 9, ChurnGroupsOnline: 3, ChurnGroupsAccepting: 3},
+			FilesByReachableCopies: []int64{0, 1, 2}, FilesByCountedCopies: []int64{4: 3}, PeersOnline: 8, PeersKnown: 9, ChurnGroupsOnline: 3, ChurnGroupsAccepting: 3},
 	}
 	server := startServer(t, Config{Backend: &memoryBackend{Shards: shards}})
 	cluster, err := client.New(client.Options{Gateways: []string{server.url}, Token: readerToken, HTTPClient: server.client})
@@ -174,14 +174,14 @@ func TestStatusAndMetrics(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := client.Status{PeersOnline: 8, PeersKnown: 10, ChurnGroupsOnline: 3, ChurnGroupsAccepting: 2, FileCount: 4, StoredBytes: 200070, RepairBytesTotal: 11,
-		FilesByReachableCopies: []int64{1, 1, 2}, UnreachableFiles: 1, MeanCountedCopies: 5, MaxCountedCopies: 8, AcceptingUploads: false}
+		FilesByReachableCopies: []int64{1, 1, 2}, FilesByCountedCopies: []int64{4: 3, 8: 1}, UnreachableFiles: 1, MeanCountedCopies: 5, MaxCountedCopies: 8, AcceptingUploads: false}
 	if status, err := cluster.GetStatus(t.Context()); err != nil || !reflect.DeepEqual(status, expected) {
 		t.Errorf("status is %+v, %v; expected %+v", status, err, expected)
 	}
 	server.send("GET", "/unknown", "", 404)
 	metrics := server.send("GET", "/metrics", "", 200).body
 	for _, line := range []string{
-		"holdfast_cluster_peers_online 8", `holdfast_cluster_files_by_reachable_copies{copies="2"} 2`,
+		"holdfast_cluster_peers_online 8", `holdfast_cluster_files_by_reachable_copies{copies="2"} 2`, `holdfast_cluster_files_by_counted_copies{copies="4"} 3`,
 		`holdfast_http_requests_total{operation="unrouted",status="404"} 1`,
 	} {
 		if !strings.Contains(metrics, line+"\n") {

@@ -110,10 +110,14 @@ func listClusterMetrics(status client.Status) []prometheus.Metric {
 		newCounter("completion_bytes_total", "Bytes read to deliver missed initial copies.", status.CompletionBytesTotal),
 		newCounter("written_bytes_total", "Bytes of every copy confirmed on a peer.", status.WrittenBytesTotal),
 	}
-	description := describeMetric("files_by_reachable_copies", "Files by their number of reachable copies.", "copies")
-	for copyCount, fileCount := range status.FilesByReachableCopies {
-		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(fileCount), strconv.Itoa(copyCount)))
+	addHistogram := func(name, help string, fileCounts []int64) {
+		description := describeMetric(name, help, "copies")
+		for copyCount, fileCount := range fileCounts {
+			metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(fileCount), strconv.Itoa(copyCount)))
+		}
 	}
+	addHistogram("files_by_reachable_copies", "Files by their number of reachable copies.", status.FilesByReachableCopies)
+	addHistogram("files_by_counted_copies", "Files by their number of copies on online and recently departed peers.", status.FilesByCountedCopies)
 	return metrics
 }
 

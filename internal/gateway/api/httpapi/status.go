@@ -29,7 +29,7 @@ func summarizeShards(shards []*wire.ShardStatus) client.Status {
 		FileCount: total.FileCount, StoredBytes: total.FileBytes, VolumeCount: total.VolumeCount,
 		VersionCount: total.VersionCount, VersionBytes: total.VersionBytes,
 		RepairBytesTotal: total.RepairBytesTotal, CompletionBytesTotal: total.CompletionBytesTotal, WrittenBytesTotal: total.WrittenBytesTotal,
-		FilesByReachableCopies: total.FilesByReachableCopies, UnreachableFiles: total.FilesByReachableCopies[0],
+		FilesByReachableCopies: total.FilesByReachableCopies, UnreachableFiles: total.FilesByReachableCopies[0], FilesByCountedCopies: total.FilesByCountedCopies,
 		MaxCountedCopies: total.MaxCountedCopies, OverLimitFiles: total.OverLimitFiles, ActiveTransfers: total.ActiveTransfers,
 	}
 	if total.FileCount > 0 {

@@ -82,6 +82,7 @@ const resources = {
       drawReadTiles();
       drawTiles();
       drawPanel("copies", "overview", panels.renderCopies);
+      drawPanel("counted-copies", "overview", panels.renderCountedCopies);
       drawPanel("load", "overview", panels.renderLoad);
       drawRisks();
     },

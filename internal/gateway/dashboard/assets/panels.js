@@ -6,8 +6,11 @@ import {
 } from "./dom.js";
 
 const lowCapacityDays = 30;
+// Repair lets a few files wait through the night for their holders. The alert HoldfastFilesAtRisk has the same threshold.
+const normalRiskShare = 0.05;
+const isRiskUnusual = (overview) => overview.files_at_risk > normalRiskShare * overview.file_count;
 const isCatalogDown = (overview) => overview.missing_shards?.length === overview.shard_count;
-const getRiskTone = (overview) => (overview.files_by_reachable_copies[0] ? "critical" : overview.files_at_risk ? "warning" : "");
+const getRiskTone = (overview) => (overview.files_by_reachable_copies[0] ? "critical" : isRiskUnusual(overview) ? "warning" : "");
 const formatQuota = (bytes) => (bytes ? formatBytes(bytes) : "unlimited");
 const fsckCommand = '"holdfast fsck --names --cluster-file FILE"';
 const createMissingCatalog = () => createEmpty("No catalog shard answered.", "critical");
@@ -21,7 +24,7 @@ export function listStorageConditions(overview) {
     unreachableCount > overview.lost_files && ["critical", `${formatQuantity(unreachableCount - overview.lost_files, "file")} unreachable`],
     overview.missing_coordinator_count && ["warning", `${overview.missing_coordinator_count} of ${overview.coordinator_count} coordinators did not answer`],
     !shards && !overview.accepting_uploads && ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"],
-    overview.files_at_risk > unreachableCount && ["warning", `${formatQuantity(overview.files_at_risk, "file")} at risk`],
+    overview.files_at_risk > unreachableCount && isRiskUnusual(overview) && ["warning", `${formatQuantity(overview.files_at_risk, "file")} at risk`],
     overview.over_limit_files && ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`],
     (overview.capacity.days_left ?? Infinity) < lowCapacityDays && ["warning", "Capacity is running low"],
   ].filter(Boolean);
@@ -65,21 +68,31 @@ export function renderOnline(width, chart) {
   return [drawTimeChart({ width, height: 200, label: "Peers online over time", format: formatCount }, chart, series), createLegend(series)];
 }
 
-export function renderCopies(width, overview) {
+// legendNames are for no copy, and for fewer than minCopyCount.
+function renderHistogram(width, overview, { fileCounts, kind, minCopyCount, legendNames }) {
   if (isCatalogDown(overview)) return createMissingCatalog();
   if (!overview.file_count) return createEmpty("No files are stored yet.");
-  const categories = overview.files_by_reachable_copies.map((value, copyCount) => ({
+  const tones = ["critical", "warning", "accent"];
+  const categories = fileCounts.map((value, copyCount) => ({
     label: String(copyCount),
     bars: [{
-      value, tone: copyCount === 0 ? "critical" : copyCount < overview.urgent_floor ? "warning" : "accent",
-      title: `${formatQuantity(value, "file")} with ${formatQuantity(copyCount, "reachable copy", "reachable copies")}`,
+      value, tone: tones[copyCount === 0 ? 0 : copyCount < minCopyCount ? 1 : 2],
+      title: `${formatQuantity(value, "file")} with ${formatQuantity(copyCount, `${kind} copy`, `${kind} copies`)}`,
     }],
   }));
   return [
-    drawBarChart({ width, height: 200, label: "Files by reachable copies", format: formatCompact }, categories),
-    createLegend([{ name: "Unreachable", tone: "critical" }, { name: "At risk", tone: "warning" }, { name: `${overview.urgent_floor} or more`, tone: "accent" }]),
+    drawBarChart({ width, height: 200, label: `Files by ${kind} copies`, format: formatCompact }, categories),
+    createLegend([...legendNames, `${minCopyCount} or more`].map((name, index) => ({ name, tone: tones[index] }))),
   ];
 }
+
+export const renderCopies = (width, overview) => renderHistogram(width, overview, {
+  fileCounts: overview.files_by_reachable_copies, kind: "reachable", minCopyCount: overview.urgent_floor, legendNames: ["Unreachable", "At risk"],
+});
+
+export const renderCountedCopies = (width, overview) => renderHistogram(width, overview, {
+  fileCounts: overview.files_by_counted_copies, kind: "counted", minCopyCount: Math.floor(overview.target / 2) + 1, legendNames: ["None", "Half of the target or fewer"],
+});
 
 export function renderRepair(width, chart) {
   if (!chart.repair_bytes.length) return createEmpty("This gateway samples repair traffic every five minutes, and has no interval yet.");
