@@ -84,6 +84,7 @@ type peerFlags struct {
 	name            string
 	timeZone        string
 	network         string
+	computerName    string
 	sendDelay       time.Duration
 	ignoresDiskSize bool
 }
@@ -101,7 +102,8 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	cobra.CheckErr(flags.MarkDeprecated("gateway-links", "and has no effect: the peer connects to further gateways when they ask"))
 	flags.DurationVar(&f.sendDelay, "send-delay", 0, "for tests: delay of everything that the peer sends")
 	flags.BoolVar(&f.ignoresDiskSize, "ignore-disk-size", false, "for tests: declare a quota above the disk's size unchanged")
-	cobra.CheckErr(errors.Join(flags.MarkHidden("send-delay"), flags.MarkHidden("ignore-disk-size")))
+	flags.StringVar(&f.computerName, "computer-name", "", "for tests: count as a computer of this name")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("computer-name"), flags.MarkHidden("send-delay"), flags.MarkHidden("ignore-disk-size")))
 	cliutil.RequireFlags(command, "data-directory")
 	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 }
@@ -128,6 +130,7 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 		return err
 	}
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+		config.ComputerName = f.computerName
 		config.Logger, config.SendDelay, config.IgnoresDiskSize = logger, f.sendDelay, f.ignoresDiskSize
 		return peer.Run(ctx, config)
 	})

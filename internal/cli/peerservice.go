@@ -41,7 +41,7 @@ WantedBy=default.target
 )
 
 // foregroundFlags are the flags of a peer that are not stored in its data directory, so a service would not get them.
-var foregroundFlags = []string{"gateway-links", "debug-address", "send-delay"}
+var foregroundFlags = []string{"gateway-links", "debug-address", "send-delay", "computer-name"}
 
 type serviceFlags struct {
 	name     string

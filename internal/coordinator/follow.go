@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +31,8 @@ type loadedRoster struct {
 	*roster.Roster
 	historyVersion uint64
 	settings       *wire.Settings
+	// confirmationTime is when the root replica was first confirmed while this roster ran, or nil.
+	confirmationTime atomic.Pointer[time.Time]
 	// ctx ends when the roster is replaced.
 	ctx  context.Context
 	stop func()
@@ -83,6 +86,9 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 				current.SetRedundancy(directory.Settings)
 				current = c.runRoster(ctx, &loadedRoster{Roster: current.Roster, historyVersion: current.historyVersion, settings: directory.Settings})
 			}
+		}
+		if current != nil && current.confirmationTime.Load() == nil && group != nil && group.IsConfirmed() {
+			current.confirmationTime.Store(new(time.Now()))
 		}
 		select {
 		case <-ctx.Done():
@@ -179,6 +185,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 			serveContext, cancel := context.WithCancel(ctx)
 			stop := context.AfterFunc(current.ctx, cancel)
 			if group.ID() == wire.RootGroup {
+				worker.Go(func() { c.newPositionMonitor(group, current).Run(serveContext) })
 				c.recordHistory(serveContext, group, current)
 			} else {
 				c.leadShard(serveContext, ctx, group, current)

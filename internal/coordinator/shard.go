@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
+	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
@@ -89,10 +90,17 @@ func (c *coordinator) makeRedirect(shard uint32) error {
 
 func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.Group, current *loadedRoster) {
 	shard := wire.GetGroupShard(group.ID())
+	monitor := c.newPositionMonitor(group, current)
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	worker.Go(func() { monitor.Run(ctx) })
+	if current.waitForPeerPositions(ctx, monitor); ctx.Err() != nil {
+		return
+	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never returns an error.
 	leader := shardleader.New(shardleader.Config{
-		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: network{c},
+		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: c.newShardNetwork(group, monitor),
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) },
 	})

@@ -147,6 +147,7 @@ func (g *Gateway) Close() {
 // RegisterHandlers serves the methods for other servers on mux, which only they may reach.
 func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.CopyFiles.Handle(mux, g.copyFiles)
+	wire.GetPeerService.Handle(mux, g.getPeerService)
 	wire.UploadFoundFile.Handle(mux, g.uploadFoundFile)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)

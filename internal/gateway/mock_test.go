@@ -84,6 +84,7 @@ func newMockPeer(id uint64) *mockPeer {
 	p := &mockPeer{id: id, files: map[crypt.FileID][]byte{}, partial: map[uint64]map[int64][]byte{}}
 	p.mux = link.NewMux()
 	wire.Read.HandleWithPayload(p.mux, p.handleRead)
+	wire.Prove.Handle(p.mux, p.handleProve)
 	wire.Append.HandleWithPayload(p.mux, p.handleAppend)
 	wire.AppendFiles.HandleWithPayload(p.mux, p.handleAppendFiles)
 	wire.Locate.Handle(p.mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -22,11 +21,9 @@ type copyProver struct {
 	file     *wire.FileEntry
 	// size is the file's plaintext size.
 	size int64
-	// lacksProve is set once the peer has rejected wire.Prove, as one of release 1 does.
-	lacksProve atomic.Bool
 }
 
-// getStallTimeout allows for a peer that proves its copy by sending it.
+// getStallTimeout allows for a peer whose uplink is busy.
 func (p *copyProver) getStallTimeout() time.Duration {
 	estimate := p.peer.EstimateRead(time.Now(), 0)
 	return writeStallTimeout + 2*estimate.PredictTime(min(p.file.SealedSize, partWindow*wire.PartSize))
@@ -49,20 +46,13 @@ func (p *copyProver) fetchProof(ctx context.Context, chunks crypt.ChunkRange, no
 
 // fetchRangeProof returns wire.ComputeProof of a range of the peer's sealed bytes.
 func (p *copyProver) fetchRangeProof(ctx context.Context, offset, length int64, nonce []byte) (digest []byte, err error) {
-	if !p.lacksProve.Load() {
-		request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: offset, Length: length, Nonce: nonce}
-		err = p.peer.GuardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
-			answer, err := wire.Prove.Call(ctx, caller, request)
-			digest = answer.GetDigest()
-			return err
-		})
-		if link.GetCode(err) != link.CodeInvalid {
-			return digest, err
-		}
-		p.lacksProve.Store(true)
-	}
-	sealed, err := p.readRange(ctx, offset, length)
-	return wire.ComputeProof(nonce, sealed), err
+	request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: offset, Length: length, Nonce: nonce}
+	err = p.peer.GuardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
+		answer, err := wire.Prove.Call(ctx, caller, request)
+		digest = answer.GetDigest()
+		return err
+	})
+	return digest, err
 }
 
 // checkRandomChunk authenticates one chunk of the copy, and has the peer prove that it is from a synced copy.
@@ -115,7 +105,6 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 	})
 }
 
-// newCopySampleBytes is short because a peer of release 1 sends the bytes that it proves.
 const newCopySampleBytes = 64
 
 // verifyNewCopy has a target prove a random range of the copy that it has just confirmed, because its word alone is no copy.

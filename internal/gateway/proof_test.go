@@ -21,13 +21,6 @@ func (p *mockPeer) handleProve(_ context.Context, request *wire.ProveRequest) (*
 	return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, sealed[request.Offset:][:request.Length])}, nil
 }
 
-// enableProofs upgrades the mock peers, which otherwise have the methods of release 1.
-func (c *mockCluster) enableProofs() {
-	for _, peer := range c.peers {
-		wire.Prove.Handle(peer.mux, peer.handleProve)
-	}
-}
-
 func (c *mockCluster) enableCopyLists() {
 	wire.ListCopies.Handle(c.leader.mux, func(_ context.Context, request *wire.LookupRequest) (*wire.ListCopiesResponse, error) {
 		record := c.readRecord(request.FileId, false)
@@ -46,21 +39,8 @@ func expectConfirm(t *testing.T, g *Gateway, file testFile, expected error) {
 	}
 }
 
-func TestPeerOfFirstReleaseProvesNewCopyWithFewBytes(t *testing.T) {
-	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		sizes := []int{0, 1, 100_000, partBytes + 1, maxBufferedBytes + 1}
-		for seed, size := range sizes {
-			expectStore(t, g, c.generateFile(uint64(seed), size), true)
-		}
-		if readBytes, limit := c.countReadBytes(), int64(3*len(sizes)*newCopySampleBytes); readBytes == 0 || readBytes > limit {
-			t.Errorf("the holders sent %d bytes; expected 1 to %d", readBytes, limit)
-		}
-	})
-}
-
 func TestKnownContentIsProvedWithoutReads(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		c.enableProofs()
 		for seed, size := range []int{0, 1, partBytes + 1, maxBufferedBytes + 1} {
 			file := c.addFile(uint64(seed), size, 1, 2, 3)
 			expectStore(t, g, file, false)
@@ -99,20 +79,13 @@ func TestRewriteOfKnownContentNeedsProof(t *testing.T) {
 }
 
 func TestConfirmNeedsThreeIntactCopies(t *testing.T) {
-	t.Run("current peers", func(t *testing.T) { checkConfirm(t, true) })
-	t.Run("peers of release 1", func(t *testing.T) { checkConfirm(t, false) })
-}
-
-func checkConfirm(t *testing.T, hasProofs bool) {
 	runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		if c.enableCopyLists(); hasProofs {
-			c.enableProofs()
-		}
+		c.enableCopyLists()
 		c.getGroup = func(peerID uint64) int32 { return int32(min(peerID, 3)) }
 		for seed, size := range []int{0, 1, crypt.ChunkSize + 1, 4*partBytes + 1} {
 			file, previousBytes := c.addFile(uint64(seed), size, 1, 2, 3, 4), c.countReadBytes()
 			expectConfirm(t, g, file, nil)
-			if readBytes := c.countReadBytes() - previousBytes; hasProofs && readBytes > 3*crypt.SealedChunkSize {
+			if readBytes := c.countReadBytes() - previousBytes; readBytes > 3*crypt.SealedChunkSize {
 				t.Errorf("the holders sent %d bytes of a file of %d; expected one chunk each", readBytes, size)
 			}
 			c.peers[0].corruptChunk(file.id, crypt.CountChunks(int64(size))-1)
@@ -131,7 +104,6 @@ func checkConfirm(t *testing.T, hasProofs bool) {
 
 func TestConfirmRefusesEqualProofsOfWrongBytes(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		c.enableProofs()
 		c.enableCopyLists()
 		file := c.addFile(1, partBytes, 1, 2, 3)
 		for _, peer := range c.peers {
@@ -143,7 +115,6 @@ func TestConfirmRefusesEqualProofsOfWrongBytes(t *testing.T) {
 
 func TestCheckCopiesClassifiesAndReportsHolders(t *testing.T) {
 	runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		c.enableProofs()
 		c.enableCopyLists()
 		file := c.addFile(1, 100, 1, 2, 3, 4)
 		c.peers[1].setCopy(file.id, nil)

@@ -153,8 +153,8 @@ func TestAbortedCommitRestartsUpload(t *testing.T) {
 func TestKnownContentIsVerifiedAndNotRewritten(t *testing.T) {
 	runSimulation(t, 8, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		expectStore(t, g, c.addFile(1, 100, 2, 3, 4, 5, 6), false)
-		if appendCount := c.sumPeers(func(p *mockPeer) *atomic.Int64 { return &p.appendCount }); appendCount != 0 || c.countReads() != 3 {
-			t.Errorf("made %d appends and %d reads; expected 0 and 3", appendCount, c.countReads())
+		if appendCount := c.sumPeers(func(p *mockPeer) *atomic.Int64 { return &p.appendCount }); appendCount != 0 || c.countReads() != 0 {
+			t.Errorf("made %d appends and %d reads; expected none", appendCount, c.countReads())
 		}
 	})
 }

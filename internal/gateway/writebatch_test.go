@@ -121,7 +121,6 @@ func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const peerLatency = 200 * time.Millisecond
 		const maxDuration = 2*peerLatency + maxCommitDelay // One append and one proof.
-		c.enableProofs()
 		for _, peer := range c.peers {
 			peer.latency.Store(int64(peerLatency))
 		}

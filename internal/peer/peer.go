@@ -42,6 +42,8 @@ type Config struct {
 	SharedProcess bool
 	// SendDelay is link.Options.SendDelay for the links to gateways.
 	SendDelay time.Duration
+	// ComputerName, if not empty, replaces the host name and machine ID, so that a test can stand for several computers.
+	ComputerName string
 	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
 	IgnoresDiskSize bool
 }
@@ -56,6 +58,7 @@ type daemon struct {
 	uplink        atomic.Pointer[link.Uplink]
 	bootID        uint64
 	sendDelay     time.Duration
+	computerName  string
 	startTime     time.Time
 	releaser      releaser
 	traffic       trafficLimiter
@@ -111,6 +114,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		bootID:           rand.Uint64(),
 		startTime:        time.Now(),
 		sendDelay:        config.SendDelay,
+		computerName:     cmp.Or(config.ComputerName, getComputerName()),
 		saveWakeup:       make(chan struct{}, 1),
 		specWakeup:       make(chan struct{}, 1),
 		uplinkSaveWakeup: make(chan struct{}, 1),

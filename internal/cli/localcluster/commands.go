@@ -110,6 +110,10 @@ func BuildSpecFlags(spec *wire.PeerSpec) []string {
 
 func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 	flags := append([]string{"--invitation-file=" + c.getInvitationPath(spec.Name)}, BuildSpecFlags(spec)...)
+	if isTrial := c.layout.Settings.IsTrial; isTrial != nil && !*isTrial {
+		// Otherwise all peers would be one churn group.
+		flags = append(flags, "--computer-name="+spec.Name)
+	}
 	if c.options.IgnoresDiskSize {
 		flags = append(flags, "--ignore-disk-size")
 	}

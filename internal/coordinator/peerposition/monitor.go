@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -50,6 +51,9 @@ type Config struct {
 type Monitor struct {
 	config            Config
 	answered, checked chan struct{}
+
+	// unresolvedCount counts the authentic positions that are not known to be in the history. Both channels wait for them.
+	unresolvedCount atomic.Int32
 
 	// The goroutine of Run owns these fields.
 	peers           map[uint64]peerState
@@ -99,6 +103,9 @@ func (m *Monitor) Run(ctx context.Context) {
 			timer.Reset(syncutil.GetTimeToTick(interval))
 			candidates = m.listCandidates()
 			m.startCalls(ctx, candidates, &calls, results)
+		}
+		if m.unresolvedCount.Load() > 0 {
+			continue
 		}
 		hasMajority, hasPosition := m.countAnswers(candidates)
 		if hasMajority && hasPosition || !m.firstAnswerTime.IsZero() && time.Since(m.firstAnswerTime) >= ReconnectTimeout {
@@ -169,8 +176,8 @@ func (m *Monitor) startCalls(ctx context.Context, candidates []roster.Peer, call
 }
 
 // callPeer checks a peer's position or, once that is done, replaces it. It returns the peer's next state.
-func (m *Monitor) callPeer(ctx context.Context, state peerState, position *wire.LogPosition) peerState {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (m *Monitor) callPeer(term context.Context, state peerState, position *wire.LogPosition) peerState {
+	ctx, cancel := context.WithTimeout(term, callTimeout)
 	defer cancel()
 	route, request := m.config.Route(state.peerID), &wire.PeerPosition{RecordIndex: m.config.ShardCount}
 	if m.config.GroupID != wire.RootGroup {
@@ -185,7 +192,20 @@ func (m *Monitor) callPeer(ctx context.Context, state peerState, position *wire.
 		}
 	} else if response, err := wire.ReadPosition.Call(ctx, route, request); isAnswer(err) {
 		stored := openPosition(m.config.Key, m.config.GroupID, response.GetSealed())
-		state.isChecked, state.hadPosition = stored == nil || m.config.CheckPosition(ctx, stored) == nil, stored != nil
+		state.hadPosition = stored != nil
+		state.isChecked = stored == nil || m.checkPosition(term, stored)
 	}
 	return state
+}
+
+// checkPosition returns false only when the term ends, as it does at a halt.
+func (m *Monitor) checkPosition(term context.Context, position *wire.LogPosition) bool {
+	m.unresolvedCount.Add(1)
+	for m.config.CheckPosition(term, position) != nil {
+		if !syncutil.Sleep(term, uncheckedInterval) {
+			return false
+		}
+	}
+	m.unresolvedCount.Add(-1)
+	return true
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // computerTable makes the peers of one computer one churn group, by giving them the time zone and network that one of them
-// declares. In a cluster that would then have too few groups for any upload, such as a trial on one machine, each
+// declares. In a trial cluster that would then have too few groups for any upload, each
 // peer's own declaration applies.
 type computerTable struct {
 	// specs has each peer's declaration by its index, or nil.
@@ -19,8 +19,8 @@ type computerTable struct {
 	// boots has the entries by wire.PeerSpec.ComputerBootId.
 	boots map[uint64]computerBoot
 	// peers has the indexes by computer ID. The labels of the first apply.
-	peers     map[uint64][]policy.PeerIndex
-	isApplied bool
+	peers              map[uint64][]policy.PeerIndex
+	isTrial, isApplied bool
 }
 
 // computerBoot is the computer ID that the peerCount peers of one running kernel share.
@@ -141,7 +141,7 @@ func (r *Roster) promoteMissingGroup(computerID uint64) {
 // applyLabels passes to the population the labels of changed, and of every peer that they affect.
 func (r *Roster) applyLabels(changed []policy.PeerIndex) {
 	t := &r.computers
-	if isApplied := t.hasRequiredGroups(); isApplied != t.isApplied {
+	if isApplied := !t.isTrial || t.hasRequiredGroups(); isApplied != t.isApplied {
 		t.isApplied = isApplied
 		for other := range t.specs {
 			if len(t.peers[t.computerIDs[other]]) > 1 {

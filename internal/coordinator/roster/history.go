@@ -71,6 +71,7 @@ func (h History) replayObservations() (*Roster, error) {
 	}
 	model.population.SetRedundancy(settings.Target, settings.Spare, settings.Floor)
 	r := &Roster{table: Table{Population: model.population, Now: model.now, indexes: map[uint64]policy.PeerIndex{}}}
+	r.computers.isTrial = h.Root.Directory.Settings.GetIsTrial()
 	for _, peerID := range model.peerIDs {
 		r.addRow(peerID, policy.PeerIndex(len(r.table.Peers)))
 	}

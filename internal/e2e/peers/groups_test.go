@@ -4,15 +4,14 @@ package peers
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m, TestPeerWithNewIDReplacesItsFormerOne) }
@@ -39,6 +38,10 @@ func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	for index := range 3 {
 		startPeer(c, t.TempDir(), "--invitation", invitation, "--quota=1GB", fmt.Sprint("--time-zone=", index), fmt.Sprint("--isp=isp-", index))
 	}
+	waitForOneChurnGroup(c)
+}
+
+func waitForOneChurnGroup(c *clustertest.Cluster) {
 	c.WaitForPeersOnline(3)
 	c.WaitUntil(func() error {
 		var status struct {
@@ -54,12 +57,14 @@ func TestOneComputerIsOneChurnGroupWhateverItDeclares(t *testing.T) {
 	waitForRefusal(c, 100, "churn groups")
 }
 
-// Local clusters depend on this behavior.
 func TestClusterOnOneComputerHasOneChurnGroup(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
-	var symptom error
-	if c.WaitForAnswer(0, http.MethodPut, "/v1/files", clustertest.MakeContent(100)).StatusCode == http.StatusCreated {
-		symptom = errors.New("three processes on one computer supplied three churn groups")
-	}
-	testutil.ExpectFailure(t, "the declarations apply in a cluster whose computers span fewer than three churn groups", symptom)
+	c.UploadOnce(clustertest.MakeContent(100))
+	_, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{SetTrial: new(false)})
+	c.Require(err)
+	// A gateway identifies a peer's computer when it connects.
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RolePeer)...)
+	c.WaitForPeersOnline(0)
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RolePeer)...)
+	waitForOneChurnGroup(c)
 }

@@ -101,15 +101,15 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 	if err := p.checkName(spec.Name, getPublicKey(conn)); err != nil {
 		return nil, err
 	}
-	if err := p.addOrigin(spec, request, conn); err != nil {
-		return nil, err
-	}
 	if request.RunningMs < 0 || request.RunningMs > maxRunningTime.Milliseconds() {
 		return nil, link.Errorf(link.CodeInvalid,
 			"running_ms is %d; expected 0 to %d", request.RunningMs, maxRunningTime.Milliseconds())
 	}
 	settings, err := h.waitForSettings(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := p.addOrigin(spec, request, conn, settings.directory.GetSettings().GetIsTrial()); err != nil {
 		return nil, err
 	}
 	if err := h.checkAdmission(p.principal); err != nil {

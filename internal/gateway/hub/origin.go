@@ -15,12 +15,12 @@ import (
 var benchmarkPrefix = netip.MustParsePrefix("198.18.0.0/15")
 
 // computeComputerID returns 0 for a peer without computerDigest. Host names and machine IDs of cloned systems repeat, so they
-// identify a computer only within one network. On loopback and in test networks, each invitation stands for a computer.
-func computeComputerID(computerDigest, invitationID uint64, address net.Addr) uint64 {
+// identify a computer only within one network. At a trial's loopback and test addresses, each invitation stands for a computer.
+func computeComputerID(computerDigest, invitationID uint64, address net.Addr, isTrial bool) uint64 {
 	if computerDigest == 0 {
 		return 0
 	}
-	if !isTrialAddress(address) {
+	if !isTrial || !isTrialAddress(address) {
 		invitationID = 0
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", computerDigest, invitationID, formatPrefix(address)))
@@ -28,9 +28,9 @@ func computeComputerID(computerDigest, invitationID uint64, address net.Addr) ui
 }
 
 // computeComputerBootID returns a value that does not depend on the address at which a gateway sees the computer. It is 0
-// if either digest is, and on loopback and in test networks. Another volunteer cannot guess bootDigest.
-func computeComputerBootID(computerDigest, bootDigest uint64, address net.Addr) uint64 {
-	if computerDigest == 0 || bootDigest == 0 || isTrialAddress(address) {
+// if either digest is, and at a trial's loopback and test addresses. Another volunteer cannot guess bootDigest.
+func computeComputerBootID(computerDigest, bootDigest uint64, address net.Addr, isTrial bool) uint64 {
+	if computerDigest == 0 || bootDigest == 0 || isTrial && isTrialAddress(address) {
 		return 0
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d", computerDigest, bootDigest))
@@ -45,11 +45,11 @@ func isTrialAddress(address net.Addr) bool {
 }
 
 // addOrigin sets the fields of spec that the gateway derives from a peer's credentials and connection.
-func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, conn *link.Conn) error {
+func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, conn *link.Conn, isTrial bool) error {
 	spec.IsOutdated = hello.IsOutdated()
 	spec.InvitationTag = uint32(p.principal.InvitationID)
-	spec.ComputerId = computeComputerID(hello.ComputerDigest, p.principal.InvitationID, conn.RemoteAddr())
-	spec.ComputerBootId = computeComputerBootID(hello.ComputerDigest, hello.ComputerBootDigest, conn.RemoteAddr())
+	spec.ComputerId = computeComputerID(hello.ComputerDigest, p.principal.InvitationID, conn.RemoteAddr(), isTrial)
+	spec.ComputerBootId = computeComputerBootID(hello.ComputerDigest, hello.ComputerBootDigest, conn.RemoteAddr(), isTrial)
 	if len(hello.FormerCertificate) == 0 {
 		return nil
 	}

@@ -19,8 +19,8 @@ func TestOneComputerWithSeveralInvitationsIsOneComputer(t *testing.T) {
 		{"::1", "::1", 1, false},
 		{"198.18.0.2", "198.18.0.3", 1, false},
 	} {
-		id := computeComputerID(1, 10, &net.TCPAddr{IP: net.ParseIP(test.address), Port: 1})
-		otherID := computeComputerID(test.otherDigest, 20, &net.TCPAddr{IP: net.ParseIP(test.otherAddress), Port: 2})
+		id := computeComputerID(1, 10, &net.TCPAddr{IP: net.ParseIP(test.address), Port: 1}, true)
+		otherID := computeComputerID(test.otherDigest, 20, &net.TCPAddr{IP: net.ParseIP(test.otherAddress), Port: 2}, true)
 		if (id == otherID) != test.expectedEqual {
 			t.Errorf("%+v: the computer IDs are %d and %d", test, id, otherID)
 		}
@@ -29,18 +29,18 @@ func TestOneComputerWithSeveralInvitationsIsOneComputer(t *testing.T) {
 
 func TestComputerBootIDIsIndependentOfAddress(t *testing.T) {
 	address := &net.TCPAddr{IP: net.ParseIP("192.0.2.1")}
-	id := computeComputerBootID(1, 2, address)
-	if otherID := computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("2001:db8::1")}); id == 0 || otherID != id {
+	id := computeComputerBootID(1, 2, address, true)
+	if otherID := computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("2001:db8::1")}, true); id == 0 || otherID != id {
 		t.Errorf("one computer has the boot IDs %d and %d", id, otherID)
 	}
-	if computeComputerBootID(1, 3, address) == id || computeComputerBootID(3, 2, address) == id {
+	if computeComputerBootID(1, 3, address, true) == id || computeComputerBootID(3, 2, address, true) == id {
 		t.Error("a clone, or a container with its own host name, has the computer's boot ID")
 	}
 	for name, actual := range map[string]uint64{
-		"no computerDigest": computeComputerBootID(0, 2, address),
-		"no bootDigest":     computeComputerBootID(1, 0, address),
-		"loopback":          computeComputerBootID(1, 2, &net.TCPAddr{IP: net.IPv6loopback}),
-		"test network":      computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("198.18.0.2")}),
+		"no computerDigest": computeComputerBootID(0, 2, address, true),
+		"no bootDigest":     computeComputerBootID(1, 0, address, true),
+		"loopback":          computeComputerBootID(1, 2, &net.TCPAddr{IP: net.IPv6loopback}, true),
+		"test network":      computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("198.18.0.2")}, true),
 	} {
 		if actual != 0 {
 			t.Errorf("%s: the boot ID is %d; expected 0", name, actual)

@@ -8,7 +8,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// Prove is served by a peer. One of release 1 answers CodeInvalid, and proves a range by returning it to Read.
+// Prove is served by a peer.
 var Prove = link.Method[ProveRequest, ProveResponse]{ID: 38, Name: "Prove"}
 
 // NewProofNonce returns a random value for ProveRequest.Nonce.

@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peerposition"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// newPositionMonitor returns the monitor of a group that this replica leads.
+func (c *coordinator) newPositionMonitor(group *consensus.Group, current *loadedRoster) *peerposition.Monitor {
+	return peerposition.NewMonitor(peerposition.Config{
+		GroupID: group.ID(), ShardCount: current.settings.ShardCount, Key: &c.config.Cluster.Key, Route: c.view.Route,
+		ReadPeers: func(visit func([]roster.Peer)) { current.Read(func(table *roster.Table) { visit(table.Peers) }) },
+		GetPosition: func() *wire.LogPosition {
+			position := group.GetPosition()
+			return &wire.LogPosition{Term: position.Term, Index: position.Index, Hash: position.Hash}
+		},
+		CheckPosition: func(ctx context.Context, position *wire.LogPosition) error {
+			err := group.CheckPosition(ctx, consensus.Position{Term: position.Term, Index: position.Index, Hash: position.Hash})
+			if errors.Is(err, consensus.ErrOutsideHistory) {
+				group.Halt(fmt.Sprintf("a peer has the position of entry %d of term %d, which the history lacks", position.Index, position.Term))
+			}
+			return err
+		},
+	})
+}
+
+// waitForPeerPositions delays a shard leader's first answer until the peers could have revealed a loss. It waits only in
+// the first ReconnectTimeout after confirmationTime, so an ordinary election does not.
+func (r *loadedRoster) waitForPeerPositions(ctx context.Context, monitor *peerposition.Monitor) {
+	timeout := peerposition.ReconnectTimeout
+	if confirmationTime := r.confirmationTime.Load(); confirmationTime != nil {
+		timeout -= time.Since(*confirmationTime)
+	}
+	select {
+	case <-monitor.Answered():
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
+
+// checkedNetwork delays every order that removes bytes until checked is closed.
+type checkedNetwork struct {
+	shardleader.Network
+	checked <-chan struct{}
+}
+
+func (n checkedNetwork) Route(peerID uint64) link.Caller {
+	route := n.Network.Route(peerID)
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if request.Method == wire.Remove.ID || request.Method == wire.DropVolume.ID {
+			select {
+			case <-n.checked:
+			case <-ctx.Done():
+			}
+			// A halt ends the leader's contexts.
+			if err := ctx.Err(); err != nil {
+				return link.Response{}, err
+			}
+		}
+		return route.Call(ctx, request)
+	})
+}
+
+// newShardNetwork omits the delay for a shard without volumes, which can remove only what its current term writes.
+func (c *coordinator) newShardNetwork(group *consensus.Group, monitor *peerposition.Monitor) shardleader.Network {
+	var volumeIDs []uint64
+	err := group.View(func(reader pebble.Reader) (err error) {
+		volumeIDs, err = catalog.ListVolumeIDs(reader, 0, 1)
+		return err
+	})
+	if err == nil && len(volumeIDs) == 0 {
+		return network{c}
+	}
+	return checkedNetwork{network{c}, monitor.Checked()}
+}
