@@ -18,6 +18,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
 	"github.com/selwyn-commons/holdfast/internal/gateway/gatewayd"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -162,6 +163,11 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			config.DataDirectory, config.LinkAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			for index, text := range config.S3Domains {
+				if config.S3Domains[index], err = s3api.ParseDomain(text); err != nil {
+					return cliutil.UsageErrorf("--s3-domain: %w", err)
+				}
+			}
 			if config.CacheBytes == 0 && !command.Flags().Changed("disk-cache-bytes") {
 				config.DiskCacheBytes = 0
 			}
@@ -177,6 +183,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false,
 		"serve reads without waiting for a quorum of the catalog; can serve deleted files and accept revoked credentials")
 	flags.StringVar(&config.S3Address, "s3-address", "", "host:port of the S3 endpoint; without it, there is none")
+	flags.StringSliceVar(&config.S3Domains, "s3-domain", nil, "host name of the S3 endpoint, under which BUCKET.DOMAIN addresses a bucket; may be repeated")
 	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
 	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the cache in memory; 0 also disables the disk cache, unless its size is given")

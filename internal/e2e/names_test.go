@@ -217,7 +217,7 @@ func (c *s3Cluster) commitName(key string, object *wire.ObjectRecord) (*wire.Nam
 }
 
 func TestNamesSweepFencesStalledGatewayAndExpiresUploads(t *testing.T) {
-	c, ctx := startS3Cluster(t, nil), t.Context()
+	c, ctx := startS3Cluster(t, disableRetention), t.Context()
 	key := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(t).Key
 	store := c.openNameStore()
 	c.putObject("kept", "text/plain", []byte("kept"))

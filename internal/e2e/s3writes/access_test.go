@@ -3,13 +3,18 @@
 package s3writes
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 func TestCannedACLIsAcceptedOnlyIfTrue(t *testing.T) {
@@ -32,4 +37,49 @@ func TestCannedACLIsAcceptedOnlyIfTrue(t *testing.T) {
 			}
 		}
 	}
+}
+
+// newHostedClient returns a client that addresses host, but connects to the cluster's first gateway.
+func newHostedClient(c *clustertest.Cluster, host string, usesPathStyle bool) *s3.Client {
+	transport := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, network, strings.TrimPrefix(c.Manifest().S3.Endpoints[0], "http://"))
+	}}
+	c.T.Cleanup(transport.CloseIdleConnections)
+	return s3.New(c.NewS3Client(0).Options(), func(options *s3.Options) {
+		options.BaseEndpoint, options.UsePathStyle, options.HTTPClient = new("http://"+host), usesPathStyle, &http.Client{Transport: transport}
+	})
+}
+
+func TestVirtualHostedRequestIsServedOrRefused(t *testing.T) {
+	c, ctx := clustertest.Start(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(4), 3
+		options.EditNode = func(node *localcluster.Node) {
+			if node.Role == localcluster.RoleGateway {
+				node.Command = append(node.Command, "--s3-domain=S3.known.test")
+			}
+		}
+	}), t.Context()
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/photos", nil)
+	served, key := newHostedClient(c, "s3.known.test:8080", false), new("photos/a b.jpg")
+	_, err := served.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket})
+	c.Require(err)
+	_, err = served.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader("content")})
+	c.Require(err)
+	for _, api := range []*s3.Client{served, newHostedClient(c, "s3.known.test", true), newHostedClient(c, "files.unknown.test", true), newHostedClient(c, "family.unknown.test", true)} {
+		page, err := api.ListObjects(ctx, &s3.ListObjectsInput{Bucket: bucket})
+		if c.Require(err); len(page.Contents) != 1 || *page.Contents[0].Key != *key {
+			t.Errorf("%s lists %d keys; expected only %q", *api.Options().BaseEndpoint, len(page.Contents), *key)
+		}
+	}
+	refused := newHostedClient(c, "s3.unknown.test", false)
+	_, putErr := refused.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader("content")})
+	_, listErr := refused.ListObjects(ctx, &s3.ListObjectsInput{Bucket: bucket})
+	_, deleteErr := refused.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: new("photos")})
+	for _, err := range []error{putErr, listErr, deleteErr} {
+		if err == nil || !strings.Contains(err.Error(), "--s3-domain s3.unknown.test") {
+			t.Errorf("a request under an unknown domain returned %v; expected a refusal that names the flag", err)
+		}
+	}
+	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/photos", nil)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/photos/objects/a%20b.jpg", nil)
 }

@@ -23,7 +23,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	clustertest.Main(m, TestUndeleteThatRacesWithEndOfVersionHasItsFileOrFails, TestUndeleteBringsBackRemovedAlbumAndItsBucket)
+}
 
 // testCluster has the bucket "family". Its methods take names as BUCKET/KEY.
 type testCluster struct{ *clustertest.Cluster }

@@ -61,8 +61,9 @@ func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *da
 	})
 }
 
-func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer) http.Handler {
+func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer, tlsConfig *tls.Config) http.Handler {
 	return s3api.NewHandler(s3api.Config{
+		Domains: d.config.S3Domains, OwnHosts: listOwnHosts(d.config, tlsConfig),
 		Names: d.names, Files: files, Keyring: d.keyring, MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead,
 		Metrics: metrics, Logger: d.config.Logger,
 	})

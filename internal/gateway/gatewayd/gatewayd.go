@@ -65,6 +65,8 @@ type Config struct {
 	HTTPAddress      string
 	// S3Address, if not empty, is the listen address of the S3 endpoint.
 	S3Address string
+	// S3Domains is s3api.Config.Domains.
+	S3Domains []string
 	// TLSCertificateFile and TLSKeyFile, in PEM format, enable HTTPS. Replaced files take effect within a minute.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -215,7 +217,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 			return fmt.Errorf("S3 address: %w", err)
 		}
 		defer s3Listener.Close()
-		endpoints = append(endpoints, d.newEndpoint(readproxy.EndpointS3, d.newS3Handler(files, metrics), func(*http.Request) bool { return true }, tlsConfig, s3Listener))
+		endpoints = append(endpoints, d.newEndpoint(readproxy.EndpointS3, d.newS3Handler(files, metrics, tlsConfig), func(*http.Request) bool { return true }, tlsConfig, s3Listener))
 	}
 	config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "s3_address", config.S3Address, "link_address", config.AdvertiseAddress)
 	return d.serve(ctx, endpoints, linkListener)

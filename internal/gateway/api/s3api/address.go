@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"fmt"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -12,6 +13,17 @@ import (
 // NormalizeHost returns a host name in lower case, without a port and a final dot.
 func NormalizeHost(host string) string {
 	return strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
+}
+
+// ParseDomain returns an element of Config.Domains.
+func ParseDomain(text string) (string, error) {
+	domain := NormalizeHost(strings.TrimSpace(text))
+	for label := range strings.SplitSeq(domain, ".") {
+		if label == "" || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-_") != "" {
+			return "", fmt.Errorf("domain is %q; expected a host name such as s3.example.org", text)
+		}
+	}
+	return domain, nil
 }
 
 // findHostBucket returns what precedes the longest of domains in host, which is empty for a domain itself. isKnown is

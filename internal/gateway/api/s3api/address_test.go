@@ -21,3 +21,11 @@ func FuzzFindHostBucket(f *testing.F) {
 		}
 	})
 }
+
+func TestParseDomainRefusesWhatNoHostMatches(t *testing.T) {
+	for _, text := range []string{"", "https://s3.example.org", "*.example.org", ".example.org", "s3.example.org/"} {
+		if domain, err := ParseDomain(text); err == nil {
+			t.Errorf("%q is accepted as %q", text, domain)
+		}
+	}
+}
