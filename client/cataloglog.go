@@ -42,6 +42,8 @@ type LogGroup struct {
 	Leader       string    `json:"leader,omitempty"`
 	AppliedIndex uint64    `json:"applied_index"`
 	Copies       []LogCopy `json:"copies"`
+	// IsChanging is true during a change of stores.
+	IsChanging bool `json:"is_changing,omitempty"`
 }
 
 // LogCopy is one store's copy of a group's log.

@@ -23,6 +23,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/logstore/selection"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -57,6 +58,7 @@ type coordinator struct {
 	opened       chan struct{}
 	view         *presence.View
 	changedPeers *changeset.Set[uint64, struct{}]
+	logStores    selection.Registry
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
 	// indexBudget is the number of files that the indexes may still add.
@@ -113,10 +115,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.registerShardMethods(mux)
 	c.registerOperatorMethods(mux)
 	c.registerMonitorMethods(mux)
+	c.registerLogStoreMethods(mux)
 	wire.ForwardToLeader.HandleWithPayload(mux, c.forwardToLeader)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
 		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
+		ListPossibleStores: c.listPossibleStores,
 	}, mux)
 	if err != nil {
 		return err
@@ -150,6 +154,7 @@ func (c *coordinator) serve(ctx context.Context, authority *identity.Authority, 
 		})
 	})
 	group.Go(func() error { return c.followRoot(groupContext) })
+	group.Go(func() error { return c.selectLogStores(groupContext) })
 	group.Go(func() error { return c.saveModels(groupContext) })
 	group.Go(func() error { return c.applyMemberships(groupContext) })
 	if c.config.MetricsAddress != "" {

@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/lab/bigcatalog"
+	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -24,10 +25,11 @@ const testShardCount = 2
 
 var testSize = bigcatalog.Size{RecordCount: 20, VolumeCount: 4, PeerCount: 20}
 
-// testCluster is two coordinators in this process, each with the only replica of one shard.
+// testCluster is two coordinators in this process, each with the only replica of one shard, and a log store.
 type testCluster struct {
 	t        *testing.T
 	configs  []Config
+	logStore storehost.StandaloneConfig
 	settings *wire.Settings
 	pool     *link.Pool
 }
@@ -35,8 +37,8 @@ type testCluster struct {
 // reserveAddresses returns addresses below the ephemeral ports, which an outgoing connection could take, and above those
 // of local clusters. Listening on the port before them keeps other tests away.
 func reserveAddresses(t *testing.T, count int) (addresses []string) {
-	const firstPort, endPort = 31744, 32768
-	for port := firstPort; port+count < endPort; port += count + 1 {
+	const firstPort, endPort, blockSize = 31744, 32768, 8
+	for port := firstPort; port < endPort && count < blockSize; port += blockSize {
 		if reservation, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			t.Cleanup(func() { testutil.RequireNoError(t, reservation.Close()) })
 			for offset := range count {
@@ -50,7 +52,7 @@ func reserveAddresses(t *testing.T, count int) (addresses []string) {
 }
 
 func newTestCluster(t *testing.T, indexedFiles int64) *testCluster {
-	addresses := reserveAddresses(t, 4)
+	addresses := reserveAddresses(t, 5)
 	file := &identity.ClusterFile{Key: crypt.NewKey(), CoordinatorAddresses: addresses[:2]}
 	c := &testCluster{t: t, settings: wire.NewDefaultSettings(), pool: link.NewPool(identity.NewAuthority(file.Key).NewClientTLS())}
 	t.Cleanup(c.pool.Close)
@@ -61,10 +63,16 @@ func newTestCluster(t *testing.T, indexedFiles int64) *testCluster {
 			IndexedFiles: indexedFiles, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
+	c.logStore = storehost.StandaloneConfig{ListenAddress: addresses[4], Config: storehost.Config{
+		DataDirectory: t.TempDir(), AdvertiseAddress: addresses[4], Cluster: file, Logger: slog.New(slog.DiscardHandler),
+	}}
 	return c
 }
 
 func (c *testCluster) start() {
+	storeResult := make(chan error, 1)
+	go func() { storeResult <- storehost.Run(c.t.Context(), c.logStore) }()
+	c.t.Cleanup(func() { testutil.RequireNoError(c.t, <-storeResult) })
 	for _, config := range c.configs {
 		result := make(chan error, 1)
 		go func() { result <- Run(c.t.Context(), config) }()

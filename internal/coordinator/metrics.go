@@ -22,20 +22,39 @@ var (
 	appliedIndexMetric = prometheus.NewDesc("holdfast_raft_applied_index", "Index of the last applied entry.", groupLabels, nil)
 	termMetric         = prometheus.NewDesc("holdfast_raft_term", "The current term, which increases with each election.", groupLabels, nil)
 	votersMetric       = prometheus.NewDesc("holdfast_raft_voters", "Voting members of the group.", groupLabels, nil)
+	waitingMetric      = prometheus.NewDesc("holdfast_raft_waiting", "1 while this replica waits for log stores or for the quorums of a cold start.", groupLabels, nil)
+	haltedMetric       = prometheus.NewDesc("holdfast_raft_halted", "1 if the group has found that changes were lost.", groupLabels, nil)
+	storesMetric       = prometheus.NewDesc("holdfast_raft_log_stores", "Log stores of the group.", groupLabels, nil)
+
+	storeLabels        = []string{"group", "store"}
+	storeFailingMetric = prometheus.NewDesc("holdfast_raft_log_store_failing", "1 while this leader cannot replicate to the log store.", storeLabels, nil)
+	storeLagMetric     = prometheus.NewDesc("holdfast_raft_log_store_lag_entries", "Applied entries that the log store lacks, if this leader knows.", storeLabels, nil)
 )
+
+func newFlagMetric(description *prometheus.Desc, isSet bool, labels ...string) prometheus.Metric {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	return prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
 
 func (c *coordinator) collectGroupMetrics(metrics chan<- prometheus.Metric) {
 	for _, group := range c.host.ListGroups() {
 		status, label := group.GetStatus(), strconv.Itoa(int(group.ID()))
 		for description, isSet := range map[*prometheus.Desc]bool{
 			leaderMetric: status.IsLeader, hasLeaderMetric: status.Leader != "", recoveringMetric: status.Recovering,
+			waitingMetric: status.WaitReason != "", haltedMetric: status.HaltReason != "",
 		} {
-			value := 0.0
-			if isSet {
-				value = 1
-			}
-			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, label)
+			metrics <- newFlagMetric(description, isSet, label)
 		}
+		for address, progress := range status.StoreProgress {
+			metrics <- newFlagMetric(storeFailingMetric, progress.Err != nil, label, address)
+			if lag := status.AppliedIndex - min(status.AppliedIndex, progress.SyncedIndex); progress.SyncedIndex > 0 {
+				metrics <- prometheus.MustNewConstMetric(storeLagMetric, prometheus.GaugeValue, float64(lag), label, address)
+			}
+		}
+		metrics <- prometheus.MustNewConstMetric(storesMetric, prometheus.GaugeValue, float64(len(status.Stores)), label)
 		metrics <- prometheus.MustNewConstMetric(appliedIndexMetric, prometheus.GaugeValue, float64(status.AppliedIndex), label)
 		metrics <- prometheus.MustNewConstMetric(termMetric, prometheus.GaugeValue, float64(status.Term), label)
 		metrics <- prometheus.MustNewConstMetric(votersMetric, prometheus.GaugeValue, float64(len(status.Voters)), label)
@@ -54,6 +73,13 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 		for _, group := range groups {
 			if fault := group.GetStorageFault(); fault != nil {
 				http.Error(writer, fmt.Sprintf("the replica of group %d has a storage fault: %v", group.ID(), fault), http.StatusServiceUnavailable)
+				return
+			}
+			if status := group.GetStatus(); status.HaltReason != "" {
+				http.Error(writer, fmt.Sprintf("group %d is halted: %s", group.ID(), status.HaltReason), http.StatusServiceUnavailable)
+				return
+			} else if status.WaitReason != "" {
+				http.Error(writer, fmt.Sprintf("group %d is waiting: %s", group.ID(), status.WaitReason), http.StatusServiceUnavailable)
 				return
 			}
 		}

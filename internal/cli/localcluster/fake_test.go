@@ -22,6 +22,8 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -126,6 +128,13 @@ func runFakeCoordinator(ctx context.Context, flags map[string]string) error {
 		return readDirectory()
 	})
 	wire.UpdateDirectory.Handle(mux, func(context.Context, *wire.UpdateDirectoryRequest) (*wire.Directory, error) { return readDirectory() })
+	logstore.StatusMethod.Handle(mux, func(context.Context, *logstorepb.StatusRequest) (*logstorepb.StatusResponse, error) {
+		root := &logstorepb.ReplicaStatus{IsLeader: true}
+		for _, address := range stored.listGatewayAddresses() {
+			root.Stores = append(root.Stores, &logstorepb.StoreStatus{Address: address, SyncedIndex: 1})
+		}
+		return &logstorepb.StatusResponse{Replicas: []*logstorepb.ReplicaStatus{root}}, nil
+	})
 	return link.Serve(ctx, listener, identity.NewAuthority(clusterFile.Key).NewServerTLS(), func(tls.ConnectionState) (link.Options, error) {
 		return link.Options{Handler: mux}, nil
 	})

@@ -44,6 +44,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.waitForGateways(ctx); err != nil {
 		return err
 	}
+	if err := c.waitForLogStores(ctx); err != nil {
+		return err
+	}
 	if c.options.BeforePeers != nil {
 		if err := c.options.BeforePeers(ctx, c); err != nil {
 			return err

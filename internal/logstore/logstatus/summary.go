@@ -67,7 +67,7 @@ func (v Views) describeGroup(groupID uint32) (group client.LogGroup, best *logst
 			}
 		}
 	}
-	group.AppliedIndex = best.GetAppliedIndex()
+	group.AppliedIndex, group.IsChanging = best.GetAppliedIndex(), best.GetIsChanging()
 	for _, store := range best.GetStores() {
 		group.Copies = append(group.Copies, describeCopy(best, store))
 	}

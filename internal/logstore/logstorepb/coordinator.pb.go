@@ -349,13 +349,15 @@ type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// True for Raft's leader, even while it can apply nothing.
-	IsLeader      bool           `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	Term          uint64         `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	AppliedIndex  uint64         `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Voters        []string       `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
-	Stores        []*StoreStatus `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
-	WaitReason    string         `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
-	HaltReason    string         `protobuf:"bytes,8,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	IsLeader     bool           `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Term         uint64         `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	AppliedIndex uint64         `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Voters       []string       `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
+	Stores       []*StoreStatus `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
+	WaitReason   string         `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	HaltReason   string         `protobuf:"bytes,8,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	// A change of stores is unfinished, so the previous ones are needed too.
+	IsChanging    bool `protobuf:"varint,9,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *ReplicaStatus) GetHaltReason() string {
 		return x.HaltReason
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetIsChanging() bool {
+	if x != nil {
+		return x.IsChanging
+	}
+	return false
 }
 
 type StoreStatus struct {
@@ -548,7 +557,7 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
 	"groupCount\x123\n" +
 	"\x15coordinator_addresses\x18\x04 \x03(\tR\x14coordinatorAddresses\x12\x19\n" +
-	"\bis_trial\x18\x05 \x01(\bR\aisTrial\"\x92\x02\n" +
+	"\bis_trial\x18\x05 \x01(\bR\aisTrial\"\xb3\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -559,7 +568,9 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\vwait_reason\x18\a \x01(\tR\n" +
 	"waitReason\x12\x1f\n" +
 	"\vhalt_reason\x18\b \x01(\tR\n" +
-	"haltReason\"\x9e\x01\n" +
+	"haltReason\x12\x1f\n" +
+	"\vis_changing\x18\t \x01(\bR\n" +
+	"isChanging\"\x9e\x01\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +

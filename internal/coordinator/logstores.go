@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/selection"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+const storeSelectionInterval = 100 * time.Millisecond
+
+func (c *coordinator) registerLogStoreMethods(mux *link.Mux) {
+	logstore.AnnounceMethod.Handle(mux, c.recordAnnouncement)
+	logstore.RetireMethod.Handle(mux, c.retireStores)
+	logstore.StatusMethod.Handle(mux, c.getLogStatus)
+}
+
+func (c *coordinator) recordAnnouncement(ctx context.Context, announcement *logstorepb.Announcement) (*logstorepb.AnnouncementResponse, error) {
+	c.logStores.RecordAnnouncement(announcement, time.Now())
+	syncutil.Sleep(ctx, logstore.AnnouncementInterval)
+	_, root := c.getRoot()
+	return &logstorepb.AnnouncementResponse{CoordinatorAddresses: root.Directory.GetCoordinatorAddresses()}, ctx.Err()
+}
+
+func (c *coordinator) retireStores(_ context.Context, request *logstorepb.RetireRequest) (*logstorepb.RetireResponse, error) {
+	for _, address := range request.Addresses {
+		c.logStores.RetireStore(address, time.Now())
+	}
+	if request.AreDestroyed {
+		for _, group := range c.host.ListGroups() {
+			group.ConfirmDestroyed(request.Addresses)
+		}
+	}
+	return &logstorepb.RetireResponse{}, nil
+}
+
+// listPossibleStores implements consensus.Config.ListPossibleStores. Without a directory it names none, so a cold start waits.
+func (c *coordinator) listPossibleStores(uint32) []string {
+	select {
+	case <-c.opened:
+	default:
+		return nil
+	}
+	group, root := c.getRoot()
+	if root.Directory == nil {
+		return nil
+	}
+	addresses := slices.Concat(root.Directory.GatewayAddresses, group.GetStatus().Stores)
+	for _, announcement := range c.logStores.ListAnnouncements(time.Now()) {
+		addresses = append(addresses, announcement.Address)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
+// selectLogStores keeps each group that this coordinator leads on the best stores, until ctx ends.
+func (c *coordinator) selectLogStores(ctx context.Context) error {
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {
+		_, root := c.getRoot()
+		for _, group := range c.host.ListGroups() {
+			group.SetStores(c.chooseLogStores(group.ID(), group.GetStatus()), root.Directory.GetSettings().GetIsTrial())
+		}
+	}
+	return nil
+}
+
+// chooseLogStores returns nil on a follower, whose choice would be out of date by its election.
+func (c *coordinator) chooseLogStores(groupID uint32, status consensus.Status) []string {
+	if status.Leader != c.config.AdvertiseAddress {
+		return nil
+	}
+	now := time.Now()
+	for address, progress := range status.StoreProgress {
+		c.logStores.RecordReplication(groupID, address, progress.Err != nil, now)
+	}
+	group := selection.Group{ID: groupID, Voters: status.Voters, Stores: status.Stores}
+	return selection.ChooseStores(group, c.logStores.ListCandidates(group, now))
+}
+
+func (c *coordinator) getLogStatus(context.Context, *logstorepb.StatusRequest) (*logstorepb.StatusResponse, error) {
+	_, root := c.getRoot()
+	response := &logstorepb.StatusResponse{
+		Announcements: c.logStores.ListAnnouncements(time.Now()), GroupCount: uint32(len(root.Directory.GetGroups())),
+		CoordinatorAddresses: root.Directory.GetCoordinatorAddresses(), IsTrial: root.Directory.GetSettings().GetIsTrial(),
+	}
+	for _, group := range c.host.ListGroups() {
+		response.Replicas = append(response.Replicas, c.describeLog(group))
+	}
+	return response, nil
+}
+
+func (c *coordinator) describeLog(group *consensus.Group) *logstorepb.ReplicaStatus {
+	status := group.GetStatus()
+	replica := &logstorepb.ReplicaStatus{
+		GroupId: group.ID(), IsLeader: status.Leader == c.config.AdvertiseAddress, Term: status.Term, AppliedIndex: status.AppliedIndex,
+		Voters: status.Voters, WaitReason: status.WaitReason, HaltReason: status.HaltReason, IsChanging: len(status.OldStores) > 0,
+	}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.Stores, status.OldStores)))) {
+		progress := status.StoreProgress[address]
+		store := &logstorepb.StoreStatus{
+			Address: address, IsLeaving: !slices.Contains(status.Stores, address), SyncedIndex: progress.SyncedIndex, IsFilling: progress.SnapshotIndex > 0,
+		}
+		if progress.Err != nil {
+			store.Error = progress.Err.Error()
+		}
+		replica.Stores = append(replica.Stores, store)
+	}
+	return replica
+}
