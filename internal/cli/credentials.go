@@ -75,7 +75,8 @@ func (f *credentialFlags) createCredential(ctx context.Context, run *operatorRun
 	if pending := run.WaitForGateways(ctx, directory); len(pending) > 0 {
 		run.command.PrintErrf("the gateways %v have not confirmed the credential, and may refuse it until they reach another server\n", pending)
 	}
-	return printCredential(run, credential)
+	result, text := describeSecrets(run, credential)
+	return cliutil.PrintResult(run.command, result, text)
 }
 
 func describeCredential(credential *wire.Credential) map[string]any {
@@ -87,11 +88,11 @@ func describeCredential(credential *wire.Credential) map[string]any {
 	}
 }
 
-func printCredential(run *operatorRun, credential *wire.Credential) error {
+// describeSecrets returns a credential with its token and S3 keys, for --json and as text.
+func describeSecrets(run *operatorRun, credential *wire.Credential) (result map[string]any, text string) {
 	result, derived := describeCredential(credential), auth.DeriveCredential(run.Authority, credential)
 	result["token"], result["secret_key"] = derived.GetToken(), derived.SecretKey
-	return cliutil.PrintResult(run.command, result,
-		fmt.Sprintf("token:          %s\nS3 access key:  %s\nS3 secret key:  %s\n", result["token"], credential.AccessKey, result["secret_key"]))
+	return result, fmt.Sprintf("token:          %s\nS3 access key:  %s\nS3 secret key:  %s\n", result["token"], credential.AccessKey, result["secret_key"])
 }
 
 func listCredentials(ctx context.Context, run *operatorRun) error {

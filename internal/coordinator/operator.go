@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
@@ -22,8 +19,7 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	wire.ReadExport.HandleWithPayload(mux, c.readExport)
 	wire.RenewExport.Handle(mux, c.renewExport)
 	wire.ReleaseExport.Handle(mux, c.releaseExport)
-	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
-	wire.FinishRestore.Handle(mux, c.finishRestore)
+	c.registerRestoreMethods(mux)
 	wire.GetCoordinatorStatus.Handle(mux, c.getCoordinatorStatus)
 	wire.FindPeers.Handle(mux, c.findPeers)
 	handleOnLeader(c, mux, wire.ClassifyCopies, (*shardleader.Leader).ClassifyCopies)
@@ -51,9 +47,12 @@ func (c *coordinator) beginExport(ctx context.Context, request *wire.BeginExport
 		return nil, err
 	}
 	response := &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, WithholdsAnswers: request.WithholdsAnswers}
-	if request.WithholdsAnswers {
+	switch {
+	case request.IsLocal:
+		response.ExportId, err = group.BeginLocalExport(ctx)
+	case request.WithholdsAnswers:
 		response.ExportId, err = c.exportBarriers.beginExport(ctx, group)
-	} else {
+	default:
 		response.ExportId, err = group.BeginExport(ctx)
 	}
 	return response, err
@@ -76,63 +75,21 @@ func (c *coordinator) renewExport(_ context.Context, request *wire.ReadExportReq
 	return &wire.Empty{}, err
 }
 
-func (c *coordinator) stageRestore(_ context.Context, request *wire.StageRestoreRequest, records []byte) (*wire.Empty, []byte, error) {
-	chunk := consensus.Chunk{Sequence: request.Chunk.GetSequence(), IsLast: request.Chunk.GetLast(), Records: records}
-	return &wire.Empty{}, nil, c.host.ImportChunk(request.Chunk.GetGroupId(), uint64(request.Epoch), chunk)
-}
-
-// finishRestore creates this coordinator's replicas in a new epoch, from the staged backup or without files.
-func (c *coordinator) finishRestore(ctx context.Context, request *wire.FinishRestoreRequest) (*wire.Empty, error) {
-	directory, restoreTime := request.Directory, time.UnixMilli(request.TimeMs)
-	if _, err := c.bootstrap(ctx, &wire.BootstrapRequest{Directory: directory, DryRun: true}); err != nil {
-		return nil, err
-	}
-	if err := catalog.CheckRestoreTime(restoreTime); err != nil {
-		return nil, link.Errorf(link.CodeInvalid, "%v", err)
-	}
-	for index, members := range directory.Groups {
-		if !slices.Contains(members.ListAddresses(), c.config.AdvertiseAddress) {
-			continue
-		}
-		groupID := uint32(index)
-		// The epoch's time is above that of every known epoch, even if the operator's clock went back.
-		options := consensus.RestoreOptions{
-			Voters: members.Voters, Learners: members.Learners, Time: time.UnixMilli(max(request.TimeMs, directory.EpochTimeMs)),
-			Seed: func(batch *pebble.Batch) error { return seedRestoredGroup(batch, groupID, request) },
-		}
-		if request.HasBackup {
-			options.ImportID = uint64(directory.Epoch)
-		}
-		if err := c.host.Restore(groupID, options); err != nil {
-			return nil, err
-		}
-	}
-	return &wire.Empty{}, nil
-}
-
-func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.FinishRestoreRequest) error {
-	switch {
-	case groupID == wire.RootGroup && request.HasBackup:
-		return catalog.RestoreRoot(batch, request.Directory)
-	case groupID == wire.RootGroup:
-		return catalog.SeedRoot(batch, request.Directory)
-	case !request.HasBackup:
-		if err := catalog.SeedShard(batch, wire.GetGroupShard(groupID), request.Directory); err != nil {
-			return err
-		}
-	}
-	return catalog.RestoreShard(batch, request.Directory.Epoch, time.UnixMilli(request.TimeMs))
-}
-
 func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
-	response := &wire.CoordinatorStatus{HasRoster: c.getRoster() != nil}
+	_, root := c.getRoot()
+	response := &wire.CoordinatorStatus{
+		HasRoster: c.getRoster() != nil, GroupCount: uint32(len(root.Directory.GetGroups())), LastObservationMs: root.Meta.GetLastObservationMs(),
+		StoreAddresses: slices.Clone(root.Directory.GetGatewayAddresses()),
+	}
 	// The samples omit a pending first watch, so that a restarted coordinator can lead as soon as its gateways respond.
 	response.UnreachedGatewayCount = new(max(c.unreachedGatewayCount.Load(), c.view.CountUnreachedGateways()))
 	for _, group := range c.host.ListGroups() {
 		status := group.GetStatus()
+		response.StoreAddresses = append(response.StoreAddresses, status.Stores...)
 		response.Replicas = append(response.Replicas, &wire.ReplicaStatus{
 			GroupId: group.ID(), Epoch: getEpoch(group), IsLeader: status.IsLeader, IsCurrent: status.HasState && !status.Recovering,
 			Members: &wire.GroupMembers{Voters: status.Voters, Learners: status.Learners},
+			Term:    status.Term, AppliedIndex: status.AppliedIndex, Length: catalog.MeasureHistory(group.StateMachine()), HaltReason: status.HaltReason,
 		})
 	}
 	return response, nil

@@ -46,6 +46,10 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 			if int(group.ID()) >= len(root.Directory.GetGroups()) {
 				continue
 			}
+			// The directory names the former coordinators until holdfast restore has replaced them.
+			if group.GetStatus().IsRestored && !slices.Contains(root.Directory.ListCoordinators(), c.config.AdvertiseAddress) {
+				continue
+			}
 			members := root.Directory.Groups[group.ID()]
 			// getUnreachedCount returns math.MaxUint32 for a coordinator that cannot lead at all.
 			getUnreachedCount := func(address string) uint32 {

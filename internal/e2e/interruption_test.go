@@ -71,7 +71,6 @@ func TestRestoreDryRunVerifiesAndChangesNothing(t *testing.T) {
 	cluster.Require(os.WriteFile(path+".truncated", content[:len(content)-1], 0o600))
 	cluster.RequireOperatorCommand(cliutil.ExitCorrupt, nil, "restore", "--dry-run", path+".truncated")
 
-	// A restore is refused unless the coordinators are still empty.
 	cluster.destroyCoordinators()
 	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--dry-run", path)
 	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
@@ -103,52 +102,9 @@ func TestInterruptedBackupKeepsEarlierBackup(t *testing.T) {
 	cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "backup", path)
 }
 
-// Each case follows the advice of its error.
-func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
-	const repeatAdvice, emptyAdvice = "restore can be run again", "empty the coordinators' data directories"
-	for name, test := range map[string]struct {
-		logText, advice string
-		isCancelled     bool
-	}{
-		"cancelled while sending":  {`"group sent" group=0`, repeatAdvice, true},
-		"crash while sending":      {`"group sent" group=0`, repeatAdvice, false},
-		"crash before replicas":    {`"group sent" group=2`, emptyAdvice, false},
-		"cancelled after replicas": {"replicas created", emptyAdvice, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster, file, path := startBackedUpCluster(t, 3)
-			cluster.destroyCoordinators()
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			hook, crashed := &logHook{test.logText, cancel}, cluster.ListNodes(localcluster.RoleCoordinator)[0]
-			if !test.isCancelled {
-				hook.action = func() { cluster.ApplyToNodes(cluster.KillNode, crashed) }
-			}
-			session := cluster.openSession(hook)
-			backup := mustSucceed(operator.OpenBackup(path, session.ClusterFile.Key))(t)
-			defer backup.Close()
-			directory := mustSucceed(backup.MakeDirectory(session.ClusterFile.CoordinatorAddresses, func(*wire.Settings) error { return nil }))(t)
-			if err := session.Restore(ctx, directory, backup, time.Minute); err == nil || !strings.Contains(err.Error(), test.advice) {
-				t.Fatalf("Restore returned %v; expected the advice %q", err, test.advice)
-			}
-			if !test.isCancelled {
-				cluster.ApplyToNodes(cluster.StartNode, crashed)
-			}
-			if test.advice == emptyAdvice {
-				cluster.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", path)
-				cluster.destroyCoordinators()
-			}
-			cluster.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", path)
-			cluster.WaitForPeersOnline(3)
-			cluster.WaitForHolders(file, "online", 3)
-			cluster.waitUntilReadable(file, cluster.uploadToAll(clustertest.MakeContent(1000)))
-		})
-	}
-}
-
 func TestInterruptedChangeOfCoordinatorsFinishesWhenRepeated(t *testing.T) {
 	d, original := startDeployment(t, 1)
-	files, added := []clustertest.File{d.UploadOnce(clustertest.MakeContent(1000))}, d.startCoordinator(d.selectAddress())
+	files, added := []clustertest.File{d.UploadOnce(clustertest.MakeContent(1000))}, d.startCoordinator(d.SelectAddress())
 	d.WaitUntil(func() error {
 		// The command is refused until the new coordinator answers.
 		err := clustertest.RunOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, nil, "coordinators", "replace", original[0], added, "--wait=1ns")
@@ -163,4 +119,42 @@ func TestInterruptedChangeOfCoordinatorsFinishesWhenRepeated(t *testing.T) {
 	d.killProcess(original[0])
 	d.waitForCoordinators(d.clusterFile, 1)
 	d.requireServing(files)
+}
+
+func TestInterruptedAcceptanceOfLossCanBeRepeated(t *testing.T) {
+	for name, test := range map[string]struct {
+		logText     string
+		isCancelled bool
+	}{
+		"cancelled while sending": {`"group sent" group=0`, true},
+		"crash while sending":     {`"group sent" group=0`, false},
+		"crash before replicas":   {`"group sent" group=2`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, file, path := startBackedUpCluster(t, 3)
+			cluster.DestroyNodes(cluster.ListServers()...)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			hook, crashed := &logHook{test.logText, cancel}, cluster.ListNodes(localcluster.RoleCoordinator)[0]
+			if !test.isCancelled {
+				hook.action = func() { cluster.ApplyToNodes(cluster.KillNode, crashed) }
+			}
+			session := cluster.openSession(hook)
+			backup := mustSucceed(operator.OpenBackup(path, session.ClusterFile.Key))(t)
+			defer backup.Close()
+			options := operator.LossOptions{Credential: &wire.Credential{AccessKey: identity.NewAccessKey()}, RestoreOptions: operator.RestoreOptions{
+				Coordinators: session.ClusterFile.CoordinatorAddresses, BackupFile: backup, EditSettings: func(*wire.Settings) error { return nil }, WaitTimeout: time.Minute,
+			}}
+			if _, err := session.AcceptLoss(ctx, options); err == nil || !strings.Contains(err.Error(), "run restore again") {
+				t.Fatalf("AcceptLoss returned %v; expected the advice to run it again", err)
+			}
+			if !test.isCancelled {
+				cluster.ApplyToNodes(cluster.StartNode, crashed)
+			}
+			cluster.AcceptLoss(path)
+			cluster.WaitForPeersOnline(3)
+			cluster.WaitForHolders(file, "online", 3)
+			cluster.waitUntilReadable(file, cluster.Upload(clustertest.MakeContent(1000)))
+		})
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,26 +27,6 @@ type deployment struct {
 	directory, clusterFile      string
 	gatewayAddress, httpAddress string
 	processes                   map[string]*exec.Cmd
-}
-
-// selectAddress returns a free port below the ephemeral range, so that no connection takes it while its server restarts.
-// The port is free until its server starts, so a listener on the preceding one reserves it until the test ends.
-func (d *deployment) selectAddress() string {
-	for {
-		port := 2049 + 2*rand.IntN(2048)
-		reservation, err := new(net.ListenConfig).Listen(d.T.Context(), "tcp", fmt.Sprint("127.0.0.1:", port-1))
-		if err != nil {
-			continue
-		}
-		d.T.Cleanup(func() { _ = reservation.Close() })
-		// A child that is forked while a probe listens would keep the port busy, so the probe connects instead.
-		address := fmt.Sprint("127.0.0.1:", port)
-		connection, err := new(net.Dialer).DialContext(d.T.Context(), "tcp", address)
-		if err != nil {
-			return address
-		}
-		d.Require(connection.Close())
-	}
 }
 
 func (d *deployment) startProcess(name, role string, flags ...string) {
@@ -85,7 +64,7 @@ func (d *deployment) runCommand(expected cliutil.ExitCode, result any, arguments
 func startDeployment(t *testing.T, coordinatorCount int) (*deployment, []string) {
 	t.Parallel()
 	d := &deployment{testCluster: &testCluster{&clustertest.Cluster{T: t}}, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
-	d.clusterFile, d.gatewayAddress, d.httpAddress = filepath.Join(d.directory, "cluster-file.json"), d.selectAddress(), d.selectAddress()
+	d.clusterFile, d.gatewayAddress, d.httpAddress = filepath.Join(d.directory, "cluster-file.json"), d.SelectAddress(), d.SelectAddress()
 	t.Cleanup(func() {
 		for name := range d.processes {
 			d.killProcess(name)
@@ -96,7 +75,7 @@ func startDeployment(t *testing.T, coordinatorCount int) (*deployment, []string)
 	})
 	addresses := make([]string, coordinatorCount)
 	for index := range addresses {
-		addresses[index] = d.selectAddress()
+		addresses[index] = d.SelectAddress()
 	}
 	var credential struct{ Token string }
 	initialized := make(chan error, 1)
@@ -180,7 +159,7 @@ func TestCoordinatorsChangeUnderLoad(t *testing.T) {
 	stopLoad := d.startLoad()
 	d.runCommand(cliutil.ExitConflict, nil, "coordinators", "remove", original[0])
 	d.runCommand(cliutil.ExitNotFound, nil, "coordinators", "remove", d.gatewayAddress)
-	added := d.selectAddress()
+	added := d.SelectAddress()
 	d.runCommand(cliutil.ExitUnavailable, nil, "coordinators", "add", added)
 	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "add", d.startCoordinator(added))
 	d.waitForCoordinators(d.clusterFile, 4)
@@ -205,8 +184,8 @@ func TestCoordinatorsChangeUnderLoad(t *testing.T) {
 
 	// One coordinator is replaced while it is down, and one while it runs. None of the first three is left.
 	d.killProcess(original[2])
-	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", original[2], d.startCoordinator(d.selectAddress()))
-	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", original[1], d.startCoordinator(d.selectAddress()))
+	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", original[2], d.startCoordinator(d.SelectAddress()))
+	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", original[1], d.startCoordinator(d.SelectAddress()))
 	d.killProcess(original[1])
 	d.waitForCoordinators(d.clusterFile, 3)
 	d.requireServing(stopLoad())
@@ -215,7 +194,7 @@ func TestCoordinatorsChangeUnderLoad(t *testing.T) {
 func TestSoleCoordinatorIsReplacedThenRestoredAtNewAddresses(t *testing.T) {
 	d, original := startDeployment(t, 1)
 	stopLoad := d.startLoad()
-	replacement := d.startCoordinator(d.selectAddress())
+	replacement := d.startCoordinator(d.SelectAddress())
 	d.runCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", original[0], replacement)
 	d.killProcess(original[0])
 	path := filepath.Join(d.directory, "catalog.backup")
@@ -224,13 +203,9 @@ func TestSoleCoordinatorIsReplacedThenRestoredAtNewAddresses(t *testing.T) {
 	d.killProcess(replacement)
 	files := append(stopLoad(), later)
 
-	addresses := []string{d.startCoordinator(d.selectAddress()), d.startCoordinator(d.selectAddress()), d.startCoordinator(d.selectAddress())}
+	addresses := []string{d.startCoordinator(d.SelectAddress()), d.startCoordinator(d.SelectAddress()), d.startCoordinator(d.SelectAddress())}
 	d.runCommand(cliutil.ExitSuccess, nil, "restore", path, "--coordinators", strings.Join(addresses, ","), "--replicas=3")
-	d.killProcess("gateway")
-	d.startGateway()
 	d.WaitForPeersOnline(4)
-	// An upload that the failure interrupted can leave one copy, which recover reports as unconfirmed.
-	d.runCommand(cliutil.ExitSuccess, nil, "recover", "--min-copies=1")
 	d.requireServing(files)
 }
 

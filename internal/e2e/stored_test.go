@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -154,14 +155,16 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.waitUntilReadable(storedLateFile)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify")
 
-	// The gateway serves public reads with its cached directory and the packs alone.
-	c.ApplyToNodes(c.KillNode, "coordinator-0", "gateway-0")
+	// The gateway serves public reads from the packs alone.
+	c.ApplyToNodes(c.KillNode, "gateway-0")
 	c.ApplyToNodes(c.StartNode, "gateway-0")
+	c.waitForStatusCode(http.StatusOK, "/healthz")
+	c.ApplyToNodes(c.KillNode, "coordinator-0")
 	c.waitUntilReadable(storedFiles...)
 
 	c.ApplyToNodes(c.StartNode, "coordinator-0")
-	c.destroyCoordinators()
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", filepath.Join(directory, storedBackupName))
+	c.DestroyNodes(c.ListServers()...)
+	c.AcceptLoss(filepath.Join(directory, storedBackupName))
 	c.WaitForPeersOnline(storedPeerCount)
 	c.waitUntilReadable(append([]clustertest.File{storedPhoto, storedMultipart}, storedFiles...)...)
 	var restoredKeys []string

@@ -155,7 +155,7 @@ func (c *Cluster) openClusterFile() (err error) {
 	if entries, _ := os.ReadDir(filepath.Join(c.options.Directory, nodesDirectoryName)); len(entries) > 0 {
 		return fmt.Errorf("%s is missing, and the nodes' data is unreadable without its key; restore the file or use another directory", path)
 	}
-	c.clusterFile = &identity.ClusterFile{Key: crypt.NewKey(), CoordinatorAddresses: c.layout.listCoordinatorAddresses()}
+	c.clusterFile = &identity.ClusterFile{Key: crypt.NewKey(), CoordinatorAddresses: c.layout.listCoordinatorAddresses(), LogStoreAddresses: c.layout.listGatewayAddresses()}
 	return c.clusterFile.Save(path)
 }
 

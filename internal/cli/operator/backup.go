@@ -60,20 +60,8 @@ func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*
 	defer cancel()
 	renewals.Go(func() { s.renewExports(ctx, exports) })
 	for index, export := range exports {
-		request := &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId}
-		for sequence, isLast := uint64(0), false; !isLast; sequence++ {
-			chunk, records, err := wire.ReadExport.CallWithPayload(ctx, link.WithBackground(s.getExporter(request.GroupId, export)), request, nil)
-			// Each execution of ReadExport consumes a chunk, including one whose response was lost.
-			if err == nil && chunk.Sequence != sequence {
-				err = link.Errorf(link.CodeUnavailable, "chunk %d was lost with a connection", sequence)
-			}
-			if err != nil {
-				return fmt.Errorf("read group %d from %s: %w; run backup again", index, export.Address, err)
-			}
-			chunk.Records, isLast = records, chunk.Last
-			if err := write(chunk); err != nil {
-				return err
-			}
+		if err := readExport(ctx, s.getExporter(uint32(index), export), uint32(index), export, write); err != nil {
+			return fmt.Errorf("%w; run backup again", err)
 		}
 		s.logger.Info("group saved", "group", index, "groups", groupCount)
 	}
@@ -87,4 +75,24 @@ func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportR
 			_, _ = wire.RenewExport.Call(ctx, s.getExporter(uint32(index), export), &wire.ReadExportRequest{GroupId: uint32(index), ExportId: export.ExportId})
 		}
 	}
+}
+
+// readExport passes each chunk of an export to write.
+func readExport(ctx context.Context, exporter link.Caller, groupID uint32, export *wire.BeginExportResponse, write func(*wire.StateChunk) error) error {
+	request := &wire.ReadExportRequest{GroupId: groupID, ExportId: export.ExportId}
+	for sequence, isLast := uint64(0), false; !isLast; sequence++ {
+		chunk, records, err := wire.ReadExport.CallWithPayload(ctx, link.WithBackground(exporter), request, nil)
+		// Each execution of ReadExport consumes a chunk, including one whose response was lost.
+		if err == nil && chunk.Sequence != sequence {
+			err = link.Errorf(link.CodeUnavailable, "chunk %d was lost with a connection", sequence)
+		}
+		if err != nil {
+			return fmt.Errorf("read group %d from %s: %w", groupID, export.Address, err)
+		}
+		chunk.Records, isLast = records, chunk.Last
+		if err := write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -32,9 +32,6 @@ func (s *Session) listGatewayDirectories(
 			calls.Go(func() {
 				gateway := timeoutCaller{s.pool.Get(address), timeout}
 				directory, err := wire.GetStoredDirectory.Call(ctx, gateway, &wire.Empty{})
-				if link.GetCode(err) == link.CodeInvalid { // A gateway of an earlier release has no such method.
-					directory, err = wire.GetConfirmedDirectory.Call(ctx, gateway, &wire.Empty{})
-				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
@@ -70,15 +67,23 @@ func (s *Session) waitForLatestEpoch(ctx context.Context, addresses []string) (*
 	// The first coordinator that answered may be the only one with an old disk.
 	for deadline := time.Now().Add(statusTimeout); ; {
 		own := s.client.GetDirectory()
-		index := slices.IndexFunc(directories, func(other *wire.Directory) bool {
-			return other.Epoch != own.Epoch && other.EpochTimeMs > own.EpochTimeMs
-		})
-		if index < 0 {
+		later := findLaterEpoch(own, directories)
+		if later == nil {
 			return own, nil
 		}
-		if later := directories[index]; time.Now().After(deadline) || !syncutil.Sleep(ctx, pollInterval) {
+		if time.Now().After(deadline) || !syncutil.Sleep(ctx, pollInterval) {
 			return nil, link.Errorf(link.CodeUnavailable, "the coordinators %v have epoch %d, which a restore replaced with epoch %d on %v; "+
 				"start those on their current disks, and use that restore's cluster file", own.CoordinatorAddresses, own.Epoch, later.Epoch, later.CoordinatorAddresses)
 		}
 	}
+}
+
+// findLaterEpoch returns one of others whose epoch replaced that of directory, or nil.
+func findLaterEpoch(directory *wire.Directory, others []*wire.Directory) *wire.Directory {
+	for _, other := range others {
+		if other.Epoch != directory.Epoch && other.EpochTimeMs > directory.EpochTimeMs {
+			return other
+		}
+	}
+	return nil
 }

@@ -33,13 +33,18 @@ func (s Statuses) FindReplica(address string, groupID int) *wire.ReplicaStatus {
 	return nil
 }
 
-func (s Statuses) findLeader(groupID int) *wire.ReplicaStatus {
+// findLeaderAddress returns an empty address if no coordinator that answered leads the group.
+func (s Statuses) findLeaderAddress(groupID int) string {
 	for address := range s {
-		if replica := s.FindReplica(address, groupID); replica.GetIsLeader() {
-			return replica
+		if s.FindReplica(address, groupID).GetIsLeader() {
+			return address
 		}
 	}
-	return nil
+	return ""
+}
+
+func (s Statuses) findLeader(groupID int) *wire.ReplicaStatus {
+	return s.FindReplica(s.findLeaderAddress(groupID), groupID)
 }
 
 func (s *Session) getCoordinatorStatus(ctx context.Context, address string) (*wire.CoordinatorStatus, error) {

@@ -42,7 +42,9 @@ func (r *recovery) adoptCommonFiles(ctx context.Context, volumeID uint64) (isCom
 	if err != nil || len(filesByClass) == 0 {
 		return true, err
 	}
-	isRare := func(file *wire.FoundFile) bool { return len(file.PeerIds) < max(r.MinCopies, wire.AcknowledgementGroups) }
+	isRare := func(file *wire.FoundFile) bool {
+		return len(file.PeerIds) < max(r.MinCopies, wire.AcknowledgementGroups)
+	}
 	adoptable := filesByClass[wire.CopyClass_COPY_CLASS_ADOPTABLE]
 	common := slices.DeleteFunc(slices.Clone(adoptable), isRare)
 	r.verifyCopies(ctx, volumeID, common)

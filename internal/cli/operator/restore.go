@@ -4,165 +4,204 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+	"maps"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// restartAdvice applies once a replica may exist, because restore refuses such coordinators.
-const restartAdvice = "empty the coordinators' data directories, and run restore again"
+// RestoreOptions describe the servers of a restore.
+type RestoreOptions struct {
+	// Coordinators are the addresses of the new coordinators.
+	Coordinators []string
+	// LogStores are addresses of gateways or log stores, beside those that the cluster file and the servers know.
+	LogStores []string
+	// BackupFile may be nil. A restore without a loss takes only its gateways' addresses.
+	BackupFile *Backup
+	// EditSettings applies the operator's flags.
+	EditSettings func(*wire.Settings) error
+	// WaitTimeout bounds each wait for the coordinators.
+	WaitTimeout time.Duration
+	// IsDryRun ends the restore before its first change.
+	IsDryRun bool
+}
 
-// Backup is an open backup file whose checksum has been verified.
-type Backup struct {
-	Summary BackupSummary
-	// Directory is the cluster's directory at the time of the backup.
+// RestoreReport describes a restored cluster.
+type RestoreReport struct {
 	Directory *wire.Directory
-	// ClosedBuckets were public in the backup. Restore sets it.
+	Groups    []GroupSource
+	// LogStores are the gateways and log stores that answered.
+	LogStores []string
+	// ClosedBuckets were public before an accepted loss.
 	ClosedBuckets []string
-	file          *os.File
-	content       *io.SectionReader
 }
 
-// OpenBackup reads and verifies a whole backup file. The caller must call Close.
-func OpenBackup(path string, key crypt.Key) (*Backup, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+func (s *Session) surveyServers(ctx context.Context, options RestoreOptions) *survey {
+	stores := slices.Concat(options.LogStores, s.ClusterFile.LogStoreAddresses)
+	if options.BackupFile != nil {
+		stores = append(stores, options.BackupFile.Directory.GatewayAddresses...)
 	}
-	backup := &Backup{file: file}
-	if err := backup.verifyContent(key); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-	}
-	return backup, nil
+	return s.takeSurvey(ctx, slices.Concat(options.Coordinators, s.ClusterFile.CoordinatorAddresses), stores)
 }
 
-func (b *Backup) verifyContent(key crypt.Key) error {
-	info, err := b.file.Stat()
-	if err != nil {
+// Restore starts every group on the given coordinators, from its log stores alone. It loses nothing, changes nothing
+// without a read quorum of every group's stores, and continues an interrupted run.
+func (s *Session) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
+	var found *survey
+	var stored *wire.Directory
+	// A coordinator that has just started has not heard from the stores yet.
+	err := s.waitUntil(ctx, min(s.timeout, electionTimeout), func() (err error) {
+		found = s.surveyServers(ctx, options)
+		stored, err = s.readCompleteDirectory(ctx, found)
 		return err
-	}
-	b.content = io.NewSectionReader(b.file, 0, info.Size())
-	var recordBytes int64
-	header, err := readBackup(b.content, key, func(chunk *wire.StateChunk) error {
-		recordBytes += int64(len(chunk.Records))
-		if err := consensus.DecodeRecords(chunk.Records, func(_, _ []byte) error { return nil }); err != nil {
-			return link.Errorf(link.CodeCorrupt, "the backup is damaged: %v", err)
-		}
-		return nil
 	})
-	if err == nil {
-		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
+	if refusal := checkFormerCoordinators(found.coordinators, options.Coordinators); refusal != nil {
+		return nil, fmt.Errorf("%w; nothing was changed", refusal)
 	}
-	return err
-}
-
-// Close closes the file.
-func (b *Backup) Close() error { return b.file.Close() }
-
-// MakeDirectory returns the backup's directory in a new epoch, on the given coordinators. editSettings may change only
-// the replica count and raise the numbers of copies, because the records depend on the other settings.
-func (b *Backup) MakeDirectory(coordinatorAddresses []string, editSettings func(*wire.Settings) error) (*wire.Directory, error) {
-	directory, edited := proto.CloneOf(b.Directory), proto.CloneOf(b.Directory.Settings)
-	if err := editSettings(edited); err != nil {
+	if err != nil {
+		return nil, fmt.Errorf("%w; nothing was changed; start the gateways and log stores, and name one with --log-stores, "+
+			"or continue without the latest changes with --accept-loss", err)
+	}
+	next, err := planDirectory(stored, options)
+	if err != nil {
 		return nil, err
 	}
-	directory.Settings.RaiseCopyCounts(edited)
-	if directory.Settings.ReplicaCount = edited.ReplicaCount; !proto.Equal(directory.Settings, edited) {
-		return nil, fmt.Errorf("only the replica count can differ from the backup's settings {%v}, and target, spare and floor can be higher", b.Directory.Settings)
+	report := &RestoreReport{Directory: next, LogStores: slices.Sorted(maps.Keys(found.stores))}
+	for groupID := range uint32(len(next.Groups)) {
+		address, state := found.findLongestLog(groupID)
+		report.Groups = append(report.Groups, GroupSource{groupID, SourceLogStore, address, convertTime(state.TimeMs)})
 	}
-	for directory.Epoch == b.Directory.Epoch {
-		fresh, err := wire.NewDirectory(coordinatorAddresses, directory.Settings, nil)
-		if err != nil {
+	if options.IsDryRun {
+		return report, nil
+	}
+	if err := s.checkCoordinators(ctx, next, options.WaitTimeout, false); err != nil {
+		return nil, err
+	}
+	if report.Directory, err = s.restoreGroups(ctx, found, next, options.WaitTimeout); err != nil {
+		return nil, fmt.Errorf("%w; run restore again to continue", err)
+	}
+	return report, nil
+}
+
+// readCompleteDirectory returns the directory in the stores, if they have a read quorum of each of its groups.
+func (s *Session) readCompleteDirectory(ctx context.Context, found *survey) (*wire.Directory, error) {
+	if err := found.checkReadQuorum(wire.RootGroup); err != nil {
+		return nil, err
+	}
+	address, state := found.findLongestLog(wire.RootGroup)
+	replayed, err := replayLog(ctx, s.getServer(address), wire.RootGroup, state)
+	if err != nil {
+		return nil, fmt.Errorf("read the root group from %s: %w", address, err)
+	}
+	defer replayed.Close()
+	directory := replayed.machine.(*catalog.Root).GetState().Directory
+	if later := findLaterEpoch(directory, found.gatewayDirectories); later != nil {
+		return nil, fmt.Errorf("the log on %s is of epoch %d, which an accepted loss replaced with epoch %d", address, directory.Epoch, later.Epoch)
+	}
+	for groupID := range uint32(len(directory.Groups)) {
+		if err := found.checkReadQuorum(groupID); err != nil {
 			return nil, err
 		}
-		directory.Epoch, directory.CoordinatorAddresses, directory.Groups = fresh.Epoch, fresh.CoordinatorAddresses, fresh.Groups
-		directory.CatalogVersion = fresh.CatalogVersion
 	}
 	return directory, nil
 }
 
-// Restore creates the directory's cluster on empty coordinators, with the backup's records. With a nil backup the
-// catalog has no files. It returns once every group has a leader. waitTimeout bounds each wait for coordinators.
-func (s *Session) Restore(ctx context.Context, directory *wire.Directory, backup *Backup, waitTimeout time.Duration) error {
-	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
-	directory.Version++
-	now := time.Now()
-	directory = s.mergeGatewayDirectories(ctx, directory, backup, now)
-	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: now.UnixMilli(), HasBackup: backup != nil}
-	if err := catalog.CheckRestoreTime(time.UnixMilli(request.TimeMs)); err != nil {
-		return err
-	}
-	for _, address := range directory.CoordinatorAddresses {
-		if err := s.waitForCoordinator(ctx, address, waitTimeout); err != nil {
-			return err
-		}
-		// Each coordinator derives its replicas' first state itself, by the rules of the directory's version.
-		if err := wire.CheckProgramVersion(ctx, s.getServer(address), address, directory.CatalogVersion); err != nil {
-			return fmt.Errorf("%w, or use the restore command of its release; nothing was changed", err)
-		}
-		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), &wire.BootstrapRequest{Directory: directory, DryRun: true, DialedAddress: address}); err != nil {
-			return fmt.Errorf("%w; restore needs coordinators with empty data directories, and changed nothing", err)
-		}
-	}
-	if backup != nil {
-		_, err := readBackup(backup.content, s.ClusterFile.Key, func(chunk *wire.StateChunk) error {
-			buckets, err := closePublicBuckets(chunk)
-			if err != nil {
-				return err
+// checkFormerCoordinators refuses a halted group, and one that runs on other coordinators than the given ones.
+func checkFormerCoordinators(statuses Statuses, coordinators []string) error {
+	for address, status := range statuses {
+		for _, replica := range status.Replicas {
+			switch {
+			case replica.HaltReason != "":
+				return link.Errorf(link.CodeConflict, "group %d is halted on %s: %s; only --accept-loss continues it", replica.GroupId, address, replica.HaltReason)
+			case replica.IsLeader && !slices.Contains(coordinators, address):
+				return link.Errorf(link.CodeConflict, "%s still leads group %d; stop it, or use holdfast coordinators replace", address, replica.GroupId)
 			}
-			backup.ClosedBuckets = append(backup.ClosedBuckets, buckets...)
-			return s.stageChunk(ctx, directory, chunk)
-		})
-		if err != nil {
-			return fmt.Errorf("%w; no replica was created, so restore can be run again", err)
 		}
-	}
-	var calls errgroup.Group
-	for _, address := range directory.CoordinatorAddresses {
-		calls.Go(func() error {
-			if _, err := wire.FinishRestore.Call(ctx, timeoutCaller{s.pool.Get(address), waitTimeout}, request); err != nil {
-				return fmt.Errorf("create the replicas on %s: %w; %s", address, err, restartAdvice)
-			}
-			return nil
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return err
-	}
-	s.logger.Info("replicas created")
-	if err := s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) }); err != nil {
-		return fmt.Errorf("wait for the restored groups' leaders: %w; %s", err, restartAdvice)
 	}
 	return nil
 }
 
-// stageChunk sends a chunk to every member of its group.
-func (s *Session) stageChunk(ctx context.Context, directory *wire.Directory, chunk *wire.StateChunk) error {
-	if int(chunk.GroupId) >= len(directory.Groups) {
-		return link.Errorf(link.CodeCorrupt, "the backup has changed since it was verified")
+// planDirectory returns stored with the coordinators and settings of options. Only the replica count can change, and the
+// numbers of copies rise, because the records depend on the other settings.
+func planDirectory(stored *wire.Directory, options RestoreOptions) (*wire.Directory, error) {
+	directory, edited := proto.CloneOf(stored), proto.CloneOf(stored.Settings)
+	edited.ReplicaCount = min(edited.ReplicaCount, uint32(len(options.Coordinators)-1)|1)
+	if err := options.EditSettings(edited); err != nil {
+		return nil, err
 	}
-	request := &wire.StageRestoreRequest{Epoch: directory.Epoch, Chunk: &wire.StateChunk{GroupId: chunk.GroupId, Sequence: chunk.Sequence, Last: chunk.Last}}
-	var calls errgroup.Group
-	for _, address := range directory.Groups[chunk.GroupId].ListAddresses() {
-		calls.Go(func() error {
-			if _, _, err := wire.StageRestore.CallWithPayload(ctx, s.getServer(address), request, chunk.Records); err != nil {
-				return fmt.Errorf("send group %d to %s: %w", chunk.GroupId, address, err)
-			}
+	directory.Settings.RaiseCopyCounts(edited)
+	if err := directory.ReplaceCoordinators(options.Coordinators, edited.ReplicaCount); err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%v", err)
+	}
+	if !proto.Equal(directory.Settings, edited) {
+		return nil, link.Errorf(link.CodeInvalid, "only the replica count can differ from the stored settings {%v}, and target, spare and floor can be higher", stored.Settings)
+	}
+	return directory, nil
+}
+
+// checkCoordinators returns nil if the directory's coordinators run and can take its groups.
+func (s *Session) checkCoordinators(ctx context.Context, directory *wire.Directory, waitTimeout time.Duration, replacesReplicas bool) error {
+	for _, address := range directory.CoordinatorAddresses {
+		if err := s.waitForCoordinator(ctx, address, waitTimeout); err != nil {
+			return err
+		}
+		if err := wire.CheckProgramVersion(ctx, s.getServer(address), address, wire.CurrentCatalogVersion); err != nil {
+			return fmt.Errorf("%w; nothing was changed", err)
+		}
+		request := &wire.BootstrapRequest{Directory: directory, DryRun: true, DialedAddress: address}
+		// CodeConflict reports the replicas of another epoch.
+		if _, err := wire.Bootstrap.Call(ctx, s.getServer(address), request); err != nil && (!replacesReplicas || link.GetCode(err) != link.CodeConflict) {
+			return fmt.Errorf("%w; nothing was changed", err)
+		}
+	}
+	return nil
+}
+
+// restoreGroups restores the root group, commits the coordinators and settings of next, and then restores the shards. Each
+// group starts on one coordinator, and then grows to the members in the directory.
+func (s *Session) restoreGroups(ctx context.Context, found *survey, next *wire.Directory, waitTimeout time.Duration) (directory *wire.Directory, err error) {
+	restoreGroup := func(groupID uint32, members *wire.GroupMembers) error {
+		if found.coordinators.findLeaderAddress(int(groupID)) != "" {
 			return nil
-		})
+		}
+		request := &wire.RestoreGroupRequest{GroupId: groupID, StoreAddresses: found.listStores(groupID)}
+		if _, err := wire.RestoreGroup.Call(ctx, timeoutCaller{s.pool.Get(members.Voters[0]), waitTimeout}, request); err != nil {
+			return fmt.Errorf("restore group %d on %s: %w", groupID, members.Voters[0], err)
+		}
+		s.logger.Info("group restored", "group", groupID, "groups", len(next.Groups))
+		return nil
 	}
-	err := calls.Wait()
-	if err == nil && chunk.Last {
-		s.logger.Info("group sent", "group", chunk.GroupId, "groups", len(directory.Groups))
+	if err := restoreGroup(wire.RootGroup, next.Groups[wire.RootGroup]); err != nil {
+		return nil, err
 	}
-	return err
+	change := &wire.UpdateDirectoryRequest{
+		ReplaceCoordinators: &wire.CoordinatorSet{Addresses: next.CoordinatorAddresses, ReplicaCount: next.Settings.ReplicaCount},
+		RaiseRedundancy:     &wire.Redundancy{Target: &next.Settings.Target, Spare: &next.Settings.Spare, Floor: &next.Settings.Floor},
+	}
+	err = s.waitUntil(ctx, s.timeout, func() (err error) {
+		leader := s.GetCoordinatorStatuses(ctx, next).findLeaderAddress(wire.RootGroup)
+		if leader == "" {
+			return errors.New("the root group has no leader")
+		}
+		directory, err = wire.UpdateDirectory.Call(ctx, s.getServer(leader), change)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = callEachGroup(len(directory.Groups), func(groupID uint32) error {
+		if groupID == wire.RootGroup {
+			return nil
+		}
+		return restoreGroup(groupID, directory.Groups[groupID])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return directory, s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) })
 }

@@ -67,6 +67,11 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 			return reject(link.CodeInvalid, "%v", err)
 		}
 	}
+	if set := request.ReplaceCoordinators; set != nil {
+		if err := next.ReplaceCoordinators(set.Addresses, set.ReplicaCount); err != nil {
+			return reject(link.CodeInvalid, "%v", err)
+		}
+	}
 	if address := request.ReleaseCoordinator; address != "" && !slices.Contains(next.CoordinatorAddresses, address) {
 		root := next.Groups[wire.RootGroup]
 		root.Learners = editList(root.Learners, "", address)

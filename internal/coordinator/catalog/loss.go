@@ -13,9 +13,15 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// RestoreRoot gives the root state in batch, from a backup or from SeedRoot, the restored cluster's directory.
+// RestoreRoot gives the root state in an indexed batch, which may be empty, the directory of a new epoch.
 func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
-	t := transaction{batch: batch}
+	t, meta := transaction{batch: batch}, &catalogpb.RootMeta{}
+	if t.read(makeKey(prefixMeta), meta); meta.FormatVersion > wire.CurrentCatalogVersion {
+		return newCatalogVersionError(meta.FormatVersion)
+	}
+	// A version that no history has used makes the coordinators discard the forecasts of the lost one.
+	meta.FormatVersion, meta.HistoryVersion = max(meta.FormatVersion, directory.CatalogVersion), uint64(directory.EpochTimeMs)
+	t.write(makeKey(prefixMeta), meta)
 	t.write(makeKey(prefixDirectory), directory)
 	return t.err
 }

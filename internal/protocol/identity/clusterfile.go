@@ -16,6 +16,8 @@ type ClusterFile struct {
 	Version              int       `json:"version"`
 	Key                  crypt.Key `json:"key"`
 	CoordinatorAddresses []string  `json:"coordinator_addresses"`
+	// LogStoreAddresses are gateways or log stores at which holdfast restore starts its search. They may be out of date.
+	LogStoreAddresses []string `json:"log_store_addresses,omitempty"`
 	// Initialized is true once the coordinators have been bootstrapped.
 	Initialized bool `json:"initialized"`
 }

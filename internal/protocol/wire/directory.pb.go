@@ -911,10 +911,12 @@ type UpdateDirectoryRequest struct {
 	// Has no effect unless the address has this incarnation.
 	StopGateway *IncarnationChange `protobuf:"bytes,141,opt,name=stop_gateway,json=stopGateway,proto3" json:"stop_gateway,omitempty"`
 	// Makes suspended credentials valid again.
-	ResumeAccessKeys []string         `protobuf:"bytes,130,rep,name=resume_access_keys,json=resumeAccessKeys,proto3" json:"resume_access_keys,omitempty"`
-	SetRetention     *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	ResumeAccessKeys []string `protobuf:"bytes,130,rep,name=resume_access_keys,json=resumeAccessKeys,proto3" json:"resume_access_keys,omitempty"`
+	// The coordinators after a restore. The former ones are forgotten without a move of their replicas.
+	ReplaceCoordinators *CoordinatorSet  `protobuf:"bytes,131,opt,name=replace_coordinators,json=replaceCoordinators,proto3" json:"replace_coordinators,omitempty"`
+	SetRetention        *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -1101,6 +1103,13 @@ func (x *UpdateDirectoryRequest) GetResumeAccessKeys() []string {
 	return nil
 }
 
+func (x *UpdateDirectoryRequest) GetReplaceCoordinators() *CoordinatorSet {
+	if x != nil {
+		return x.ReplaceCoordinators
+	}
+	return nil
+}
+
 func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
 	if x != nil {
 		return x.SetRetention
@@ -1163,6 +1172,58 @@ func (x *RetentionChange) GetRetentionMs() int64 {
 	return 0
 }
 
+type CoordinatorSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	ReplicaCount  uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoordinatorSet) Reset() {
+	*x = CoordinatorSet{}
+	mi := &file_wire_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoordinatorSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoordinatorSet) ProtoMessage() {}
+
+func (x *CoordinatorSet) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoordinatorSet.ProtoReflect.Descriptor instead.
+func (*CoordinatorSet) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CoordinatorSet) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *CoordinatorSet) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 // Redundancy has new values for these fields of Settings. An absent field keeps its value, and a lower one is refused.
 type Redundancy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1175,7 +1236,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1248,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1261,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Redundancy) GetTarget() uint32 {
@@ -1234,7 +1295,7 @@ type ProgramVersion struct {
 
 func (x *ProgramVersion) Reset() {
 	*x = ProgramVersion{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1307,7 @@ func (x *ProgramVersion) String() string {
 func (*ProgramVersion) ProtoMessage() {}
 
 func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1320,7 @@ func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
 func (*ProgramVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProgramVersion) GetCatalogVersion() uint32 {
@@ -1287,7 +1348,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1360,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1373,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -1377,7 +1438,7 @@ type LearnedLabel struct {
 
 func (x *LearnedLabel) Reset() {
 	*x = LearnedLabel{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1450,7 @@ func (x *LearnedLabel) String() string {
 func (*LearnedLabel) ProtoMessage() {}
 
 func (x *LearnedLabel) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1463,7 @@ func (x *LearnedLabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnedLabel.ProtoReflect.Descriptor instead.
 func (*LearnedLabel) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LearnedLabel) GetKind() uint32 {
@@ -1443,7 +1504,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1516,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1529,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -1497,7 +1558,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1570,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1583,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{16}
+	return file_wire_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -1634,7 +1695,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa6\t\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf9\t\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1659,14 +1720,18 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tset_trial\x18n \x01(\bH\x00R\bsetTrial\x88\x01\x01\x12L\n" +
 	"\x10register_gateway\x18\x8c\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\x0fregisterGateway\x12D\n" +
 	"\fstop_gateway\x18\x8d\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\vstopGateway\x12-\n" +
-	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12D\n" +
+	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12Q\n" +
+	"\x14replace_coordinators\x18\x83\x01 \x01(\v2\x1d.holdfast.wire.CoordinatorSetR\x13replaceCoordinators\x12D\n" +
 	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetentionB\f\n" +
 	"\n" +
 	"_set_trial\"b\n" +
 	"\x0fRetentionChange\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12&\n" +
 	"\fretention_ms\x18\x02 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
-	"\r_retention_ms\"~\n" +
+	"\r_retention_ms\"S\n" +
+	"\x0eCoordinatorSet\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
@@ -1711,7 +1776,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1725,53 +1790,55 @@ var file_wire_directory_proto_goTypes = []any{
 	(*WatchDirectoryRequest)(nil),  // 9: holdfast.wire.WatchDirectoryRequest
 	(*UpdateDirectoryRequest)(nil), // 10: holdfast.wire.UpdateDirectoryRequest
 	(*RetentionChange)(nil),        // 11: holdfast.wire.RetentionChange
-	(*Redundancy)(nil),             // 12: holdfast.wire.Redundancy
-	(*ProgramVersion)(nil),         // 13: holdfast.wire.ProgramVersion
-	(*Observation)(nil),            // 14: holdfast.wire.Observation
-	(*LearnedLabel)(nil),           // 15: holdfast.wire.LearnedLabel
-	(*PeerRecord)(nil),             // 16: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 17: holdfast.wire.ImportHistoryRequest
-	nil,                            // 18: holdfast.wire.Directory.PeerReadmissionCountsEntry
-	nil,                            // 19: holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	nil,                            // 20: holdfast.wire.Directory.RegistrationIdsEntry
-	nil,                            // 21: holdfast.wire.Directory.GatewayIncarnationsEntry
-	nil,                            // 22: holdfast.wire.Directory.BucketRetentionMsEntry
-	(*IncarnationChange)(nil),      // 23: holdfast.wire.IncarnationChange
-	(*PeerSpec)(nil),               // 24: holdfast.wire.PeerSpec
-	(*GatewayIncarnation)(nil),     // 25: holdfast.wire.GatewayIncarnation
+	(*CoordinatorSet)(nil),         // 12: holdfast.wire.CoordinatorSet
+	(*Redundancy)(nil),             // 13: holdfast.wire.Redundancy
+	(*ProgramVersion)(nil),         // 14: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 15: holdfast.wire.Observation
+	(*LearnedLabel)(nil),           // 16: holdfast.wire.LearnedLabel
+	(*PeerRecord)(nil),             // 17: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 18: holdfast.wire.ImportHistoryRequest
+	nil,                            // 19: holdfast.wire.Directory.PeerReadmissionCountsEntry
+	nil,                            // 20: holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	nil,                            // 21: holdfast.wire.Directory.RegistrationIdsEntry
+	nil,                            // 22: holdfast.wire.Directory.GatewayIncarnationsEntry
+	nil,                            // 23: holdfast.wire.Directory.BucketRetentionMsEntry
+	(*IncarnationChange)(nil),      // 24: holdfast.wire.IncarnationChange
+	(*PeerSpec)(nil),               // 25: holdfast.wire.PeerSpec
+	(*GatewayIncarnation)(nil),     // 26: holdfast.wire.GatewayIncarnation
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
 	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
 	5,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
 	6,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	18, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
-	19, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	19, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
+	20, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
-	20, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
-	21, // 8: holdfast.wire.Directory.gateway_incarnations:type_name -> holdfast.wire.Directory.GatewayIncarnationsEntry
+	21, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
+	22, // 8: holdfast.wire.Directory.gateway_incarnations:type_name -> holdfast.wire.Directory.GatewayIncarnationsEntry
 	6,  // 9: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
-	22, // 10: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	23, // 10: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
 	7,  // 11: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
 	0,  // 12: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
 	3,  // 13: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
 	6,  // 14: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
 	2,  // 15: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	12, // 16: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	13, // 16: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
 	3,  // 17: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	23, // 18: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
-	23, // 19: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
-	11, // 20: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
-	16, // 21: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	15, // 22: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
-	24, // 23: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	14, // 24: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	25, // 25: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	24, // 18: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
+	24, // 19: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
+	12, // 20: holdfast.wire.UpdateDirectoryRequest.replace_coordinators:type_name -> holdfast.wire.CoordinatorSet
+	11, // 21: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
+	17, // 22: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	16, // 23: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
+	25, // 24: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	15, // 25: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	26, // 26: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1785,14 +1852,14 @@ func file_wire_directory_proto_init() {
 	file_wire_directory_proto_msgTypes[5].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[9].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[10].OneofWrappers = []any{}
-	file_wire_directory_proto_msgTypes[11].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,11 @@
 package wire
 
-import "github.com/selwyn-commons/holdfast/internal/protocol/link"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
 
 // Methods that a shard's leader serves to holdfast recover.
 var (
@@ -12,3 +17,33 @@ var (
 
 // UploadFoundFile is served by gateways.
 var UploadFoundFile = link.Method[UploadFoundFileRequest, UploadFoundFileResponse]{ID: 363, Name: "UploadFoundFile"}
+
+// Methods that a coordinator serves to holdfast restore.
+var (
+	RestoreGroup = link.Method[RestoreGroupRequest, Empty]{ID: 364, Name: "RestoreGroup"}
+	// HaltGroups halts every group of which the coordinator has a replica.
+	HaltGroups = link.Method[Empty, Empty]{ID: 365, Name: "HaltGroups"}
+)
+
+// ReplaceCoordinators assigns the groups to addresses, and forgets every other coordinator.
+func (d *Directory) ReplaceCoordinators(addresses []string, replicaCount uint32) error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(addresses)))
+	if len(distinct) != len(addresses) {
+		return fmt.Errorf("coordinator addresses %v contain a duplicate", addresses)
+	}
+	if replicaCount == d.Settings.ReplicaCount && len(addresses) == len(d.CoordinatorAddresses) && slices.Equal(distinct, slices.Sorted(slices.Values(d.ListCoordinators()))) {
+		return nil
+	}
+	d.CoordinatorAddresses, d.Groups, d.Settings.ReplicaCount = addresses, nil, replicaCount
+	if err := d.Settings.Validate(); err != nil {
+		return err
+	}
+	return d.AssignGroups()
+}
+
+// BeginEpoch makes the directory that of an accepted loss, which may include revocations and the restarts of gateways.
+func (d *Directory) BeginEpoch(epoch uint32, timeMs int64) {
+	d.Epoch, d.EpochTimeMs = epoch, max(timeMs, d.EpochTimeMs+1)
+	d.SuspendedCredentials, d.Credentials = append(d.SuspendedCredentials, d.Credentials...), nil
+	d.GatewayIncarnations, d.RestoreSource, d.IsShardCountUnverified = nil, nil, false
+}

@@ -25,13 +25,11 @@ const (
 
 // BackupHeader is the first frame of a backup file.
 type BackupHeader struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	CreatedMs int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	Directory *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	// The GatewayIdentity.instance_id of the gateways that had this directory, if it expels a peer.
-	WitnessInstanceIds []uint64 `protobuf:"fixed64,3,rep,packed,name=witness_instance_ids,json=witnessInstanceIds,proto3" json:"witness_instance_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CreatedMs     int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Directory     *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupHeader) Reset() {
@@ -74,13 +72,6 @@ func (x *BackupHeader) GetCreatedMs() int64 {
 func (x *BackupHeader) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
-	}
-	return nil
-}
-
-func (x *BackupHeader) GetWitnessInstanceIds() []uint64 {
-	if x != nil {
-		return x.WitnessInstanceIds
 	}
 	return nil
 }
@@ -163,8 +154,10 @@ type BeginExportRequest struct {
 	// True withholds the shard's answers about names until ReleaseExport, so that no view has the effect of a change that
 	// another view lacks.
 	WithholdsAnswers bool `protobuf:"varint,2,opt,name=withholds_answers,json=withholdsAnswers,proto3" json:"withholds_answers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True exports the state of the coordinator's own replica, which needs no quorum and may be old.
+	IsLocal       bool `protobuf:"varint,130,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginExportRequest) Reset() {
@@ -207,6 +200,13 @@ func (x *BeginExportRequest) GetGroupId() uint32 {
 func (x *BeginExportRequest) GetWithholdsAnswers() bool {
 	if x != nil {
 		return x.WithholdsAnswers
+	}
+	return false
+}
+
+func (x *BeginExportRequest) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
 	}
 	return false
 }
@@ -386,8 +386,11 @@ type FinishRestoreRequest struct {
 	Directory *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Unix time of the restore, from which new generations and placement numbers start.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// False creates an empty catalog.
-	HasBackup     bool `protobuf:"varint,3,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	// The other groups start without records.
+	StagedGroupIds []uint32 `protobuf:"varint,130,rep,packed,name=staged_group_ids,json=stagedGroupIds,proto3" json:"staged_group_ids,omitempty"`
+	// The highest known Raft term and index of the lost history.
+	LostTerm      uint64 `protobuf:"varint,131,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
+	LostIndex     uint64 `protobuf:"varint,132,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,11 +439,25 @@ func (x *FinishRestoreRequest) GetTimeMs() int64 {
 	return 0
 }
 
-func (x *FinishRestoreRequest) GetHasBackup() bool {
+func (x *FinishRestoreRequest) GetStagedGroupIds() []uint32 {
 	if x != nil {
-		return x.HasBackup
+		return x.StagedGroupIds
 	}
-	return false
+	return nil
+}
+
+func (x *FinishRestoreRequest) GetLostTerm() uint64 {
+	if x != nil {
+		return x.LostTerm
+	}
+	return 0
+}
+
+func (x *FinishRestoreRequest) GetLostIndex() uint64 {
+	if x != nil {
+		return x.LostIndex
+	}
+	return 0
 }
 
 // ListVolumesResponse names every volume of which a peer has a copy or a tombstone.
@@ -1548,8 +1565,13 @@ type CoordinatorStatus struct {
 	// The most registered gateways that the coordinator did not reach at any time in the last seconds. Earlier releases omit it.
 	UnreachedGatewayCount *uint32          `protobuf:"varint,4,opt,name=unreached_gateway_count,json=unreachedGatewayCount,proto3,oneof" json:"unreached_gateway_count,omitempty"`
 	Replicas              []*ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The gateways and log stores that the coordinator knows of.
+	StoreAddresses []string `protobuf:"bytes,130,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
+	// The number of groups in its directory, and the time of its latest uptime history. Both are zero without a root replica.
+	GroupCount        uint32 `protobuf:"varint,131,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	LastObservationMs int64  `protobuf:"varint,132,opt,name=last_observation_ms,json=lastObservationMs,proto3" json:"last_observation_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -1603,6 +1625,27 @@ func (x *CoordinatorStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *CoordinatorStatus) GetStoreAddresses() []string {
+	if x != nil {
+		return x.StoreAddresses
+	}
+	return nil
+}
+
+func (x *CoordinatorStatus) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *CoordinatorStatus) GetLastObservationMs() int64 {
+	if x != nil {
+		return x.LastObservationMs
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1610,8 +1653,13 @@ type ReplicaStatus struct {
 	Epoch    uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	IsLeader bool   `protobuf:"varint,3,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// False while the replica is empty or may lack entries that it acknowledged.
-	IsCurrent     bool          `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	Members       *GroupMembers `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
+	IsCurrent    bool           `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	Members      *GroupMembers  `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
+	Term         uint64         `protobuf:"varint,130,opt,name=term,proto3" json:"term,omitempty"`
+	AppliedIndex uint64         `protobuf:"varint,131,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Length       *HistoryLength `protobuf:"bytes,132,opt,name=length,proto3" json:"length,omitempty"`
+	// Empty unless the group is halted.
+	HaltReason    string `protobuf:"bytes,133,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1727,34 @@ func (x *ReplicaStatus) GetMembers() *GroupMembers {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLength() *HistoryLength {
+	if x != nil {
+		return x.Length
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
 }
 
 // FindPeersRequest finds the peers that have a name, or an ID of 16 hexadecimal digits, in any letter case.
@@ -1774,21 +1850,21 @@ var File_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"\x97\x01\n" +
+	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"k\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x126\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x120\n" +
-	"\x14witness_instance_ids\x18\x03 \x03(\x06R\x12witnessInstanceIds\"q\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectoryJ\x04\b\x03\x10\x04\"q\n" +
 	"\n" +
 	"StateChunk\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\fR\arecords\"\\\n" +
+	"\arecords\x18\x04 \x01(\fR\arecords\"x\n" +
 	"\x12BeginExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12+\n" +
-	"\x11withholds_answers\x18\x02 \x01(\bR\x10withholdsAnswers\"y\n" +
+	"\x11withholds_answers\x18\x02 \x01(\bR\x10withholdsAnswers\x12\x1a\n" +
+	"\bis_local\x18\x82\x01 \x01(\bR\aisLocal\"y\n" +
 	"\x13BeginExportResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12+\n" +
@@ -1798,12 +1874,14 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x8c\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xdc\x01\n" +
 	"\x14FinishRestoreRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12)\n" +
+	"\x10staged_group_ids\x18\x82\x01 \x03(\rR\x0estagedGroupIds\x12\x1c\n" +
+	"\tlost_term\x18\x83\x01 \x01(\x04R\blostTerm\x12\x1e\n" +
 	"\n" +
-	"has_backup\x18\x03 \x01(\bR\thasBackupJ\x04\b\x04\x10\x05\"4\n" +
+	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"4\n" +
 	"\x13ListVolumesResponse\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\x06R\tvolumeIds\"\xe4\t\n" +
@@ -1900,20 +1978,29 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xc5\x01\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xc2\x02\n" +
 	"\x11CoordinatorStatus\x12\x1d\n" +
 	"\n" +
 	"has_roster\x18\x03 \x01(\bR\thasRoster\x12;\n" +
 	"\x17unreached_gateway_count\x18\x04 \x01(\rH\x00R\x15unreachedGatewayCount\x88\x01\x01\x128\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicasB\x1a\n" +
-	"\x18_unreached_gateway_count\"\xb3\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicas\x12(\n" +
+	"\x0fstore_addresses\x18\x82\x01 \x03(\tR\x0estoreAddresses\x12 \n" +
+	"\vgroup_count\x18\x83\x01 \x01(\rR\n" +
+	"groupCount\x12/\n" +
+	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMsB\x1a\n" +
+	"\x18_unreached_gateway_count\"\xc7\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x04 \x01(\bR\tisCurrent\x125\n" +
-	"\amembers\x18\x05 \x01(\v2\x1b.holdfast.wire.GroupMembersR\amembers\"0\n" +
+	"\amembers\x18\x05 \x01(\v2\x1b.holdfast.wire.GroupMembersR\amembers\x12\x13\n" +
+	"\x04term\x18\x82\x01 \x01(\x04R\x04term\x12$\n" +
+	"\rapplied_index\x18\x83\x01 \x01(\x04R\fappliedIndex\x125\n" +
+	"\x06length\x18\x84\x01 \x01(\v2\x1c.holdfast.wire.HistoryLengthR\x06length\x12 \n" +
+	"\vhalt_reason\x18\x85\x01 \x01(\tR\n" +
+	"haltReason\"0\n" +
 	"\x10FindPeersRequest\x12\x1c\n" +
 	"\n" +
 	"name_or_id\x18\x01 \x01(\tR\bnameOrId\"D\n" +
@@ -1970,7 +2057,8 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*Copy)(nil),                       // 33: holdfast.wire.Copy
 	(*FileReference)(nil),              // 34: holdfast.wire.FileReference
 	(*GroupMembers)(nil),               // 35: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),                 // 36: holdfast.wire.PeerRecord
+	(*HistoryLength)(nil),              // 36: holdfast.wire.HistoryLength
+	(*PeerRecord)(nil),                 // 37: holdfast.wire.PeerRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
 	31, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
@@ -1997,14 +2085,15 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	22, // 21: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
 	24, // 22: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
 	35, // 23: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	36, // 24: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	10, // 25: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	9,  // 26: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	36, // 24: holdfast.wire.ReplicaStatus.length:type_name -> holdfast.wire.HistoryLength
+	37, // 25: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	10, // 26: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	9,  // 27: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -2013,6 +2102,7 @@ func file_wire_recovery_proto_init() {
 		return
 	}
 	file_wire_directory_proto_init()
+	file_wire_loss_proto_init()
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_shard_proto_init()

@@ -1,0 +1,232 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// LossOptions configure AcceptLoss.
+type LossOptions struct {
+	RestoreOptions
+	// OnlySource, unless it is empty, is SourceBackup or a server's address. Other servers' histories are then discarded.
+	OnlySource string
+	// Settings are those of the lost cluster, or nil. They are required if nothing remains of the root group.
+	Settings *wire.Settings
+	// Credential is the only one that is valid afterwards.
+	Credential *wire.Credential
+}
+
+// lossAcceptance is one run of AcceptLoss.
+type lossAcceptance struct {
+	*Session
+	LossOptions
+	survey *survey
+	report RestoreReport
+}
+
+// AcceptLoss starts a new epoch from the most complete history of each group that it can reach, which may be none. It
+// replaces the coordinators' replicas, and can be repeated after an interruption.
+func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*RestoreReport, error) {
+	if err := catalog.CheckRestoreTime(time.Now()); err != nil {
+		return nil, err
+	}
+	a := &lossAcceptance{Session: s, LossOptions: options}
+	if err := a.planEpoch(ctx); err != nil {
+		return nil, fmt.Errorf("%w; nothing was changed", err)
+	}
+	if a.IsDryRun {
+		return &a.report, a.stageGroups(ctx, nil)
+	}
+	if err := s.checkCoordinators(ctx, a.report.Directory, a.WaitTimeout, true); err != nil {
+		return nil, err
+	}
+	if err := a.startEpoch(ctx); err != nil {
+		return nil, fmt.Errorf("%w; run restore again to continue", err)
+	}
+	return &a.report, nil
+}
+
+// planEpoch sets the survey and the report's directory.
+func (a *lossAcceptance) planEpoch(ctx context.Context) error {
+	// A coordinator that has just started has not heard from the stores yet. Without any, the loss is only greater.
+	_ = a.waitUntil(ctx, min(a.timeout, electionTimeout), func() error {
+		if a.survey = a.surveyServers(ctx, a.RestoreOptions); len(a.survey.stores) == 0 {
+			return fmt.Errorf("no gateway or log store answers at %v", a.survey.addresses)
+		}
+		return nil
+	})
+	if _, isStore := a.survey.stores[a.OnlySource]; a.OnlySource != "" && a.OnlySource != SourceBackup && !isStore && a.survey.coordinators[a.OnlySource] == nil {
+		return link.Errorf(link.CodeUnavailable, "no log store or coordinator answers at %s", a.OnlySource)
+	}
+	root, err := a.openHistory(ctx, wire.RootGroup)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if a.survey.coordinators.isServing() {
+		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept; if an earlier restore was interrupted, "+
+			"continue with holdfast credentials create and holdfast recover")
+	}
+	if root.directory == nil {
+		if root.directory, err = a.makeEmptyDirectory(ctx); err != nil {
+			return err
+		}
+	}
+	a.report.LogStores = slices.Sorted(maps.Keys(a.survey.stores))
+	a.report.Directory, err = a.makeEpochDirectory(root.directory)
+	return err
+}
+
+// isServing reports whether every group of the coordinators' directory has a leader.
+func (s Statuses) isServing() bool {
+	groupCount := s[s.findLeaderAddress(wire.RootGroup)].GetGroupCount()
+	for groupID := range int(groupCount) {
+		if s.findLeaderAddress(groupID) == "" {
+			return false
+		}
+	}
+	return groupCount > 0
+}
+
+func (a *lossAcceptance) startEpoch(ctx context.Context) error {
+	if err := a.haltGroups(ctx); err != nil {
+		return err
+	}
+	if err := a.stageGroups(ctx, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) }); err != nil {
+		return err
+	}
+	directory := a.report.Directory
+	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli()}
+	request.LostTerm, request.LostIndex = a.survey.findHighestPosition()
+	for _, source := range a.report.Groups {
+		if source.Source != SourceNothing {
+			request.StagedGroupIds = append(request.StagedGroupIds, source.GroupID)
+		}
+	}
+	var calls errgroup.Group
+	for _, address := range directory.CoordinatorAddresses {
+		calls.Go(func() error {
+			if _, err := wire.FinishRestore.Call(ctx, timeoutCaller{a.pool.Get(address), a.WaitTimeout}, request); err != nil {
+				return fmt.Errorf("create the replicas on %s: %w", address, err)
+			}
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	a.logger.Info("replicas created")
+	return a.waitUntil(ctx, a.WaitTimeout, func() error { return checkPlacement(directory, a.GetCoordinatorStatuses(ctx, directory)) })
+}
+
+// haltGroups stops the groups that still run, so that none acknowledges a change after its history was read.
+func (a *lossAcceptance) haltGroups(ctx context.Context) error {
+	hasReplicas := false
+	for address, status := range a.survey.coordinators {
+		if len(status.Replicas) == 0 {
+			continue
+		}
+		hasReplicas = true
+		if _, err := wire.HaltGroups.Call(ctx, a.getServer(address), &wire.Empty{}); err != nil {
+			return fmt.Errorf("halt the groups on %s: %w", address, err)
+		}
+	}
+	if !hasReplicas {
+		return nil
+	}
+	return a.planEpoch(ctx)
+}
+
+// findHighestPosition returns bounds on the terms and indexes of every history that the servers have.
+func (v *survey) findHighestPosition() (term, index uint64) {
+	for _, states := range v.stores {
+		for _, state := range states {
+			term, index = max(term, state.Ballot, state.Last.GetTerm()), max(index, state.Last.GetIndex())
+		}
+	}
+	for _, status := range v.coordinators {
+		for _, replica := range status.Replicas {
+			term, index = max(term, replica.Term), max(index, replica.AppliedIndex)
+		}
+	}
+	return term, index
+}
+
+// stageGroups adds each group's source to the report, and passes its records to write, unless that is nil.
+func (a *lossAcceptance) stageGroups(ctx context.Context, write func(*wire.StateChunk) error) error {
+	for groupID := range uint32(len(a.report.Directory.Groups)) {
+		found, err := a.openHistory(ctx, groupID)
+		if err != nil {
+			return err
+		}
+		a.report.Groups = append(a.report.Groups, found.GroupSource)
+		if longest := a.survey.findLongestSource(groupID); longest.Source != SourceNothing && a.OnlySource != "" && longest.Address != found.Address {
+			a.logger.Warn("--only-from discards a history", "group", groupID, "address", longest.Address, "last_known_time", longest.LastKnownTime)
+		}
+		if write != nil {
+			err = a.exportHistory(ctx, found, write)
+		}
+		if err := errors.Join(err, found.Close()); err != nil {
+			return err
+		}
+	}
+	if a.BackupFile == nil || write == nil {
+		return nil
+	}
+	_, err := readBackup(a.BackupFile.content, a.ClusterFile.Key, func(chunk *wire.StateChunk) error {
+		if a.report.Groups[chunk.GroupId].Source != SourceBackup {
+			return nil
+		}
+		return write(chunk)
+	})
+	return err
+}
+
+// exportHistory omits the backup, which is read once for all its groups.
+func (a *lossAcceptance) exportHistory(ctx context.Context, found *history, write func(*wire.StateChunk) error) error {
+	switch server := a.getServer(found.Address); found.Source {
+	case SourceLogStore:
+		return found.replayed.exportChunks(found.GroupID, write)
+	case SourceCoordinator:
+		export, err := wire.BeginExport.Call(ctx, server, &wire.BeginExportRequest{GroupId: found.GroupID, IsLocal: true})
+		if err != nil {
+			return fmt.Errorf("read group %d from %s: %w", found.GroupID, found.Address, err)
+		}
+		return readExport(ctx, server, found.GroupID, export, write)
+	}
+	return nil
+}
+
+// stageChunk closes the public buckets in a chunk, and sends it to its group's members.
+func (a *lossAcceptance) stageChunk(ctx context.Context, chunk *wire.StateChunk) error {
+	buckets, err := closePublicBuckets(chunk)
+	if err != nil {
+		return err
+	}
+	a.report.ClosedBuckets = append(a.report.ClosedBuckets, buckets...)
+	directory := a.report.Directory
+	request := &wire.StageRestoreRequest{Epoch: directory.Epoch, Chunk: &wire.StateChunk{GroupId: chunk.GroupId, Sequence: chunk.Sequence, Last: chunk.Last}}
+	var calls errgroup.Group
+	for _, address := range directory.Groups[chunk.GroupId].ListAddresses() {
+		calls.Go(func() error {
+			if _, _, err := wire.StageRestore.CallWithPayload(ctx, a.getServer(address), request, chunk.Records); err != nil {
+				return fmt.Errorf("send group %d to %s: %w", chunk.GroupId, address, err)
+			}
+			return nil
+		})
+	}
+	if err = calls.Wait(); err == nil && chunk.Last {
+		a.logger.Info("group sent", "group", chunk.GroupId, "groups", len(directory.Groups))
+	}
+	return err
+}

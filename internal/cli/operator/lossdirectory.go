@@ -1,0 +1,93 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// makeEmptyDirectory returns the directory of a cluster whose root group is lost, with the operator's settings.
+func (a *lossAcceptance) makeEmptyDirectory(ctx context.Context) (*wire.Directory, error) {
+	if a.Settings == nil {
+		return nil, link.Errorf(link.CodeInvalid, "none of the servers %v has the cluster's settings; name a backup, a server with --log-stores, "+
+			"or the lost cluster's --shards and other settings", a.survey.addresses)
+	}
+	return &wire.Directory{Version: 1, Settings: a.Settings}, a.checkShardCount(ctx, a.Settings)
+}
+
+// makeEpochDirectory returns the directory of the epoch that follows stored. The gateways' directories may be old, which
+// harms nothing that only rises: the epoch's time, the numbers of copies, and the gateways that a delete awaits.
+func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Directory, error) {
+	directory, err := planDirectory(stored, a.RestoreOptions)
+	if err != nil {
+		return nil, err
+	}
+	timeMs, usedEpochs := time.Now().UnixMilli(), []uint32{stored.Epoch}
+	for _, answer := range a.survey.gatewayDirectories {
+		if isLaterDirectory(answer, stored) {
+			addGateways(directory, answer.GatewayAddresses)
+		}
+		directory.Settings.RaiseCopyCounts(answer.Settings)
+		timeMs, usedEpochs = max(timeMs, answer.EpochTimeMs+1), append(usedEpochs, answer.Epoch)
+	}
+	epoch := stored.Epoch
+	for slices.Contains(usedEpochs, epoch) {
+		epoch = 1 + rand.Uint32N(wire.MaxEpoch)
+	}
+	directory.BeginEpoch(epoch, timeMs)
+	directory.CatalogVersion, directory.Credentials = wire.CurrentCatalogVersion, []*wire.Credential{a.Credential}
+	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
+	directory.Version++
+	return directory, nil
+}
+
+// isLaterDirectory reports whether answer may have changes that saved lacks. Only versions of one epoch are comparable.
+func isLaterDirectory(answer, saved *wire.Directory) bool {
+	if answer.GetEpoch() == saved.Epoch {
+		return answer.GetVersion() > saved.Version
+	}
+	return answer.GetEpochTimeMs() >= saved.EpochTimeMs
+}
+
+// addGateways registers addresses, because deletes and revocations await only the registered gateways.
+func addGateways(directory *wire.Directory, addresses []string) {
+	for _, address := range addresses {
+		if !slices.Contains(directory.GatewayAddresses, address) {
+			directory.GatewayAddresses = append(directory.GatewayAddresses, address)
+		}
+	}
+}
+
+// closePublicBuckets ends anonymous reads in a chunk of a backup, because they may have been ended since. It returns the
+// buckets that were public.
+func closePublicBuckets(chunk *wire.StateChunk) (buckets []string, err error) {
+	if chunk.GroupId != wire.GetShardGroup(0) {
+		return nil, nil
+	}
+	records := make([]byte, 0, len(chunk.Records))
+	err = consensus.DecodeRecords(chunk.Records, func(key, value []byte) (err error) {
+		if key[0] == byte(wire.NameTable_NAME_TABLE_BUCKETS) {
+			record := &wire.BucketRecord{}
+			if err := proto.Unmarshal(value, record); err != nil {
+				return fmt.Errorf("decode the record of bucket %q: %w", key[1:], err)
+			}
+			if record.ClosePublicRead() {
+				buckets = append(buckets, string(key[1:]))
+			}
+			value, err = proto.Marshal(record)
+		}
+		records = protowire.AppendBytes(protowire.AppendBytes(records, key), value)
+		return err
+	})
+	chunk.Records = records
+	return buckets, err
+}

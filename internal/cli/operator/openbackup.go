@@ -1,0 +1,69 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// Backup is an open backup file whose checksum has been verified.
+type Backup struct {
+	Summary BackupSummary
+	// Directory is the cluster's directory at the time of the backup.
+	Directory *wire.Directory
+	// lengths has an entry for each group.
+	lengths map[uint32]*wire.HistoryLength
+	file    *os.File
+	content *io.SectionReader
+}
+
+// OpenBackup reads and verifies a whole backup file. The caller must call Close.
+func OpenBackup(path string, key crypt.Key) (*Backup, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	backup := &Backup{file: file}
+	if err := backup.verifyContent(key); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return backup, nil
+}
+
+func (b *Backup) verifyContent(key crypt.Key) error {
+	info, err := b.file.Stat()
+	if err != nil {
+		return err
+	}
+	b.content = io.NewSectionReader(b.file, 0, info.Size())
+	b.lengths = map[uint32]*wire.HistoryLength{}
+	var recordBytes int64
+	header, err := readBackup(b.content, key, func(chunk *wire.StateChunk) error {
+		recordBytes += int64(len(chunk.Records))
+		err := consensus.DecodeRecords(chunk.Records, func(key, value []byte) error {
+			length, err := catalog.MeasureRecord(chunk.GroupId, key, value)
+			if length != nil {
+				b.lengths[chunk.GroupId] = length
+			}
+			return err
+		})
+		if err != nil {
+			return link.Errorf(link.CodeCorrupt, "the backup is damaged: %v", err)
+		}
+		return nil
+	})
+	if err == nil {
+		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
+	}
+	return err
+}
+
+// Close closes the file.
+func (b *Backup) Close() error { return b.file.Close() }

@@ -1,0 +1,116 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// replayChunkBytes is the size at which a replayed state's chunk takes no more records.
+const replayChunkBytes = 1 << 20
+
+// replayedLog is a group's state at the end of one store's log, in a temporary directory.
+type replayedLog struct {
+	machine   consensus.StateMachine
+	db        *pebble.DB
+	directory string
+}
+
+// replayLog applies a store's entries to its newest snapshot. The caller must call Close.
+func replayLog(ctx context.Context, store link.Caller, groupID uint32, state *logstorepb.State) (*replayedLog, error) {
+	directory, err := os.MkdirTemp("", "holdfast-restore-")
+	if err != nil {
+		return nil, err
+	}
+	db, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	replayed := &replayedLog{catalog.NewShard(), db, directory}
+	if groupID == wire.RootGroup {
+		replayed.machine = catalog.NewRoot()
+	}
+	start := logstore.GetNewestSnapshot(state).Position
+	err = logstore.ReadSnapshot(ctx, store, groupID, start, func(records []byte, _ bool) error {
+		return replayed.writeBatch(func(batch *pebble.Batch) error {
+			return consensus.DecodeRecords(records, func(key, value []byte) error { return batch.Set(key, value, nil) })
+		})
+	})
+	if err == nil {
+		err = replayed.machine.Load(db)
+	}
+	if err == nil {
+		err = logstore.ReadEntries(ctx, store, groupID, start, state.Last, replayed.applyEntries)
+	}
+	if err != nil {
+		return nil, errors.Join(err, replayed.Close())
+	}
+	return replayed, nil
+}
+
+// quietLogger omits Pebble's informational messages.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func (r *replayedLog) writeBatch(fill func(*pebble.Batch) error) error {
+	batch := r.db.NewIndexedBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func (r *replayedLog) applyEntries(entries []logstore.StoredEntry) error {
+	defer r.machine.Publish()
+	return r.writeBatch(func(batch *pebble.Batch) error {
+		for _, stored := range entries {
+			err := consensus.DecodeCommands(stored.Entry, func(command []byte) error {
+				_, err := r.machine.Apply(batch, command)
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("apply entry %d: %w", stored.Entry.Index, err)
+			}
+		}
+		return nil
+	})
+}
+
+// exportChunks passes every record to write, in key order.
+func (r *replayedLog) exportChunks(groupID uint32, write func(*wire.StateChunk) error) (err error) {
+	iterator, err := r.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	iterator.First()
+	for chunk := (&wire.StateChunk{GroupId: groupID}); !chunk.Last; chunk.Sequence++ {
+		for chunk.Records = nil; iterator.Valid() && len(chunk.Records) < replayChunkBytes; iterator.Next() {
+			chunk.Records = protowire.AppendBytes(protowire.AppendBytes(chunk.Records, iterator.Key()), iterator.Value())
+		}
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+		chunk.Last = !iterator.Valid()
+		if err := write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close removes the state.
+func (r *replayedLog) Close() error { return errors.Join(r.db.Close(), os.RemoveAll(r.directory)) }

@@ -1,0 +1,129 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// What remains of a cluster whose catalog has no leader.
+
+// survey has the answers of the servers that a restore reached.
+type survey struct {
+	coordinators Statuses
+	// stores has each log store's states, by group ID.
+	stores map[string]map[uint32]*logstorepb.State
+	// gatewayDirectories may be old.
+	gatewayDirectories []*wire.Directory
+	// addresses are those of all known gateways and log stores, in order.
+	addresses []string
+}
+
+// takeSurvey asks the given servers, and those that an answer names.
+func (s *Session) takeSurvey(ctx context.Context, coordinatorAddresses, storeAddresses []string) *survey {
+	found := &survey{coordinators: Statuses{}, stores: map[string]map[uint32]*logstorepb.State{}}
+	askedCoordinators, askedStores := map[string]bool{}, map[string]bool{}
+	for len(coordinatorAddresses)+len(storeAddresses) > 0 {
+		var mutex sync.Mutex
+		var calls sync.WaitGroup
+		coordinators, stores := selectUnasked(coordinatorAddresses, askedCoordinators), selectUnasked(storeAddresses, askedStores)
+		coordinatorAddresses, storeAddresses = nil, nil
+		for _, address := range coordinators {
+			calls.Go(func() {
+				status, err := s.getCoordinatorStatus(ctx, address)
+				if err != nil {
+					return
+				}
+				// A failure here omits only the stores that nothing else names.
+				logStatus, _ := logstore.StatusMethod.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, &logstorepb.StatusRequest{})
+				mutex.Lock()
+				defer mutex.Unlock()
+				found.coordinators[address], storeAddresses = status, append(storeAddresses, status.StoreAddresses...)
+				for _, announcement := range logStatus.GetAnnouncements() {
+					storeAddresses = append(storeAddresses, announcement.Address)
+				}
+			})
+		}
+		for _, address := range stores {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+				defer cancel()
+				report, reportErr := logstore.ReportMethod.Call(ctx, s.pool.Get(address), &logstorepb.ReportRequest{})
+				directory, directoryErr := wire.GetStoredDirectory.Call(ctx, s.pool.Get(address), &wire.Empty{})
+				mutex.Lock()
+				defer mutex.Unlock()
+				if reportErr == nil {
+					found.stores[address] = report.States
+				}
+				for _, state := range report.GetStates() {
+					members := logstore.GetNewestConfiguration(state)
+					coordinatorAddresses = append(coordinatorAddresses, members.GetVoters()...)
+					storeAddresses = slices.Concat(storeAddresses, members.GetStores(), members.GetOldStores())
+				}
+				if directoryErr == nil {
+					found.gatewayDirectories, storeAddresses = append(found.gatewayDirectories, directory), append(storeAddresses, directory.GatewayAddresses...)
+				}
+			})
+		}
+		calls.Wait()
+	}
+	found.addresses = slices.Sorted(maps.Keys(askedStores))
+	return found
+}
+
+// selectUnasked returns the distinct addresses that isAsked lacks, and adds them to it.
+func selectUnasked(addresses []string, isAsked map[string]bool) (unasked []string) {
+	for _, address := range addresses {
+		if !isAsked[address] {
+			isAsked[address], unasked = true, append(unasked, address)
+		}
+	}
+	return unasked
+}
+
+// findLongestLog returns the store that has the most entries of a group, or a nil state. Stores have only committed
+// entries. The index decides, because servers that went back in time continue a shorter history in a higher term.
+func (v *survey) findLongestLog(groupID uint32) (address string, state *logstorepb.State) {
+	for _, candidate := range v.addresses {
+		if other := v.stores[candidate][groupID]; logstore.IsFilled(other) && (state == nil || other.Last.GetIndex() > state.Last.GetIndex()) {
+			address, state = candidate, other
+		}
+	}
+	return address, state
+}
+
+// listStores returns the stores that have a log of a group.
+func (v *survey) listStores(groupID uint32) []string {
+	return slices.DeleteFunc(slices.Clone(v.addresses), func(address string) bool { return !logstore.IsFilled(v.stores[address][groupID]) })
+}
+
+// checkReadQuorum returns nil if the stores that answered have every applied entry of a group. An empty store does not
+// count, because the voters that would make up for its loss are gone too.
+func (v *survey) checkReadQuorum(groupID uint32) error {
+	address, state := v.findLongestLog(groupID)
+	if state == nil {
+		return fmt.Errorf("none of the servers %v has a log of group %d", v.addresses, groupID)
+	}
+	members := logstore.GetNewestConfiguration(state)
+	if len(members.Stores) == 0 {
+		return fmt.Errorf("the log of group %d on %s ends before the group had log stores", groupID, address)
+	}
+	for _, stores := range [][]string{members.Stores, members.OldStores} {
+		missing := slices.DeleteFunc(slices.Clone(stores), func(address string) bool {
+			other := logstore.GetNewestConfiguration(v.stores[address][groupID])
+			return other != nil && other.LossBallot == members.LossBallot
+		})
+		if quorum := logstore.GetReadQuorum(len(stores)); len(stores) > 0 && len(stores)-len(missing) < quorum {
+			return fmt.Errorf("group %d needs %d of the log stores %v, but %v do not answer or are empty; %s has its history until %s",
+				groupID, quorum, stores, missing, address, time.UnixMilli(state.TimeMs).UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
+}

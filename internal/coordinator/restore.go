@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// The coordinator's side of holdfast restore.
+
+func (c *coordinator) registerRestoreMethods(mux *link.Mux) {
+	wire.RestoreGroup.Handle(mux, func(ctx context.Context, request *wire.RestoreGroupRequest) (*wire.Empty, error) {
+		return &wire.Empty{}, c.host.RestoreFromStores(ctx, request.GroupId, request.StoreAddresses)
+	})
+	wire.HaltGroups.Handle(mux, c.haltGroups)
+	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
+	wire.FinishRestore.Handle(mux, c.finishRestore)
+}
+
+func (c *coordinator) haltGroups(context.Context, *wire.Empty) (*wire.Empty, error) {
+	for _, group := range c.host.ListGroups() {
+		group.Halt("holdfast restore --accept-loss has begun; run it again if it was interrupted")
+	}
+	return &wire.Empty{}, nil
+}
+
+func (c *coordinator) stageRestore(_ context.Context, request *wire.StageRestoreRequest, records []byte) (*wire.Empty, []byte, error) {
+	chunk := consensus.Chunk{Sequence: request.Chunk.GetSequence(), IsLast: request.Chunk.GetLast(), Records: records}
+	return &wire.Empty{}, nil, c.host.ImportChunk(request.Chunk.GetGroupId(), uint64(request.Epoch), chunk)
+}
+
+// finishRestore replaces this coordinator's replicas with those of a new epoch, from the staged records or without any.
+func (c *coordinator) finishRestore(_ context.Context, request *wire.FinishRestoreRequest) (*wire.Empty, error) {
+	c.bootstrapMutex.Lock()
+	defer c.bootstrapMutex.Unlock()
+	directory := request.Directory
+	if err := errors.Join(directory.GetSettings().Validate(), catalog.CheckRestoreTime(time.UnixMilli(request.TimeMs))); err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%v", err)
+	}
+	for index, members := range directory.Groups {
+		if !slices.Contains(members.ListAddresses(), c.config.AdvertiseAddress) {
+			continue
+		}
+		groupID := uint32(index)
+		options := consensus.RestoreOptions{
+			Voters: members.Voters, Learners: members.Learners, After: consensus.Position{Term: request.LostTerm, Index: request.LostIndex},
+			Time: getLossTime(request), Seed: func(batch *pebble.Batch) error { return seedRestoredGroup(batch, groupID, request) },
+		}
+		if slices.Contains(request.StagedGroupIds, groupID) {
+			options.ImportID = uint64(directory.Epoch)
+		}
+		if err := c.discardReplacedReplica(c.host.GetGroup(groupID), directory.Epoch); err != nil {
+			return nil, err
+		}
+		if err := c.host.Restore(groupID, options); err != nil {
+			return nil, err
+		}
+	}
+	for _, group := range c.host.ListGroups() {
+		if err := c.discardReplacedReplica(group, directory.Epoch); err != nil {
+			return nil, err
+		}
+	}
+	return &wire.Empty{}, nil
+}
+
+// discardReplacedReplica keeps a replica that the new epoch's leader has created. group may be nil.
+func (c *coordinator) discardReplacedReplica(group *consensus.Group, epoch uint32) error {
+	if group == nil || group.GetStatus().HaltReason == "" && (getEpoch(group) == 0 || getEpoch(group) == epoch) {
+		return nil
+	}
+	return c.host.DiscardGroup(group.ID())
+}
+
+// getLossTime returns a time above that of every known epoch, even if the operator's clock went back.
+func getLossTime(request *wire.FinishRestoreRequest) time.Time {
+	return time.UnixMilli(max(request.TimeMs, request.Directory.EpochTimeMs))
+}
+
+func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.FinishRestoreRequest) error {
+	switch isStaged := slices.Contains(request.StagedGroupIds, groupID); {
+	case groupID == wire.RootGroup:
+		return catalog.RestoreRoot(batch, request.Directory)
+	case !isStaged:
+		if err := catalog.SeedShard(batch, wire.GetGroupShard(groupID), request.Directory); err != nil {
+			return err
+		}
+	}
+	return catalog.RestoreShard(batch, request.Directory.Epoch, getLossTime(request))
+}
