@@ -15,6 +15,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
@@ -168,6 +169,7 @@ func writeSeed(db *pebble.DB, entry entryID, membership *logstorepb.Configuratio
 	}
 	hardState := &raftpb.HardState{Term: new(entry.Term), Commit: new(entry.Index)}
 	state := &consensuspb.AppliedState{Entry: entry.Encode(), Membership: membership, BallotStarts: recordBallot(nil, entry)}
+	state.Entry.Hash = make([]byte, logstore.HashSize)
 	if err := writeBaseKeys(func(key, value []byte) error { return batch.Set(key, value, nil) }, hardState, state); err != nil {
 		return err
 	}

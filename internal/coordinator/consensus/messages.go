@@ -73,6 +73,11 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	if !r.member.AllowsInbound(message) {
 		return nil
 	}
+	// Such a leader continues from a loss that was accepted with a clock that was behind. Its indexes may be below this replica's.
+	if isFromLeader := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat; isFromLeader && envelope.LossBallot < r.log.membership.GetLossBallot() {
+		r.recovery.waitReason = fmt.Sprintf("an accepted loss separates this replica from its leader %s; empty the data directories from before it", sender.address)
+		return nil
+	}
 	if ballot == r.member.Ballot {
 		r.durableIndex = max(r.durableIndex, envelope.DurableIndex)
 	}

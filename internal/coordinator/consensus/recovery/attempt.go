@@ -169,7 +169,7 @@ func (a *Attempt) continueSurvey() []Call {
 		}
 	}
 	stores := ListStores(winner, o.RestoreStores...)
-	if len(winner.GetStores()) == 0 {
+	if winner != nil && len(winner.Stores) == 0 {
 		stores = append(stores, o.PossibleStores...)
 	}
 	calls := a.makeSurveyCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.SurveyRequest{FenceTerm: a.fenceTerm})

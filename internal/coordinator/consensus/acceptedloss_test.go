@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
 // restoreEpoch replaces the group with an empty one, and returns the replaced disks.
@@ -39,6 +42,7 @@ func TestDiskOfReplacedEpochOverwritesNothing(t *testing.T) {
 	}{
 		"earlier clock":                     {-time.Hour, 1, 1},
 		"earlier clock and a full restart":  {-time.Hour, 3, 1},
+		"earlier clock and a fenced store":  {-time.Hour, 3, 1},
 		"later clock":                       {time.Hour, 1, 1},
 		"later clock and a full restart":    {time.Hour, 3, 1},
 		"later clock and a majority of old": {time.Hour, 2, 2},
@@ -49,7 +53,13 @@ func TestDiskOfReplacedEpochOverwritesNothing(t *testing.T) {
 			startStores(c.stores...)
 			c.restoreEpoch(now)
 			if test.clockChange < 0 { // A store that survived would have told the operator its ballot.
+				ballot := c.nodes[0].getStatus().Ballot
+				stopNodes(c.nodes...)
 				wipeStores(c.stores...)
+				if strings.Contains(name, "fenced") {
+					_, err := logstore.FenceMethod.Call(t.Context(), c.stores[0], &logstorepb.FenceRequest{GroupId: testGroupID, Ballot: ballot})
+					testutil.RequireNoError(t, err)
+				}
 			}
 			replaced := c.restoreEpoch(now.Add(test.clockChange))
 			stopNodes(c.nodes[:test.restartCount]...)

@@ -1,0 +1,104 @@
+package recovery
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+)
+
+// makeConfiguration returns a configuration with one member for each letter.
+func makeConfiguration(index uint64, voters, stores, oldStores string) *Configuration {
+	return &Configuration{Index: index, Voters: strings.Split(voters, ""), Stores: strings.Split(stores, ""), OldStores: strings.Split(oldStores, "")}
+}
+
+func TestSurveyEvaluation(t *testing.T) {
+	const term = FirstBallot + 5
+	last, later := &logstorepb.Position{Term: term, Index: 9}, []*Configuration{makeConfiguration(9, "abc", "", "")}
+	recovered, leader := &Answer{Recovered: true, Term: term, LastEntry: last}, &Answer{Recovered: true, Term: term, LastEntry: last, IsLeader: true}
+	unelected := &Answer{Recovered: true, Term: MakeBallotAbove(term, 0), LastEntry: last}
+	for _, test := range []struct {
+		name, voters string
+		answers      map[string]*Answer
+		isSufficient bool
+		fenceTerm    uint64
+	}{
+		{"both others", "abc", map[string]*Answer{"b": recovered, "c": recovered}, true, 0},
+		{"one of two others", "abc", map[string]*Answer{"b": leader}, false, 0},
+		{"all others, none recovered", "abc", map[string]*Answer{"b": {}, "c": {}}, false, 0},
+		{"no entry of the ballot", "abc", map[string]*Answer{"b": unelected, "c": unelected}, false, 0},
+		{"a higher ballot", "abcde", map[string]*Answer{"b": leader, "c": recovered, "d": recovered, "e": {Term: unelected.Term}}, false, 0},
+		{"three of four with the leader", "abcde", map[string]*Answer{"b": leader, "c": recovered, "d": recovered}, true, 0},
+		{"three of four without the leader", "abcde", map[string]*Answer{"b": recovered, "c": recovered, "d": recovered}, true, term + 1},
+		{"three of four, one recovering", "abcde", map[string]*Answer{"b": leader, "c": recovered, "d": {}}, false, 0},
+		{"a later campaign was allowed", "abcde", map[string]*Answer{"b": leader, "c": recovered, "d": {Recovered: true, LastEntry: last, CampaignTerm: term + 2}}, true, term + 3},
+		{"a newer membership", "abc", map[string]*Answer{"b": leader, "c": recovered, "d": {Membership: makeConfiguration(9, "ade", "", "")}}, false, 0},
+		{"an unapplied membership", "ab", map[string]*Answer{"b": {Recovered: true, Term: term, LastEntry: last, PendingMemberships: later}}, false, 0},
+		{"the asker is not a voter", "bcd", map[string]*Answer{"b": recovered, "c": recovered}, true, 0},
+	} {
+		test.answers["a"] = &Answer{Membership: makeConfiguration(1, test.voters, "", "")}
+		if survey := evaluateSurvey("a", test.answers); survey.IsSufficient != test.isSufficient || survey.IsSufficient && survey.fenceTerm != test.fenceTerm {
+			t.Errorf("%s: IsSufficient is %t and fenceTerm %d; expected %t and %d", test.name, survey.IsSufficient, survey.fenceTerm, test.isSufficient, test.fenceTerm)
+		}
+	}
+}
+
+func TestRecoveringReplicaLimitsVotes(t *testing.T) {
+	member := Member{IsSurveyed: true, termFloor: 5, logFloor: EntryID{4, 10}}
+	for _, test := range []struct {
+		term      uint64
+		last      EntryID
+		isAllowed bool
+	}{{5, EntryID{4, 10}, false}, {6, EntryID{4, 9}, false}, {6, EntryID{3, 99}, false}, {6, EntryID{4, 10}, true}, {6, EntryID{5, 2}, true}} {
+		vote := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &test.term, LogTerm: &test.last.Term, Index: &test.last.Index}
+		if member.AllowsInbound(vote) != test.isAllowed {
+			t.Errorf("vote in term %d for a log that ends at %v: expected allowed to be %t", test.term, test.last, test.isAllowed)
+		}
+	}
+}
+
+func TestColdStartQuorums(t *testing.T) {
+	// In answers, an upper-case letter is an empty member. Voters are a to e.
+	for _, test := range []struct {
+		voters, stores, oldStores, answers string
+		isAllowed                          bool
+	}{
+		{"a", "x", "", "ax", true}, {"a", "x", "", "aX", true}, {"a", "x", "", "Ax", true}, {"a", "x", "", "AX", false}, {"a", "x", "", "a", false},
+		{"abc", "xy", "", "abxy", true}, {"abc", "xy", "", "abcx", false},
+		{"abc", "xyz", "", "abxy", true}, {"abc", "xyz", "", "axyz", false}, {"abc", "xyz", "", "abcx", false},
+		{"abc", "xyz", "", "aBxyz", false}, {"abc", "xyz", "", "aBCxy", true}, {"abc", "xyz", "", "abxY", false}, {"abc", "xyz", "", "abxYZ", true},
+		{"abcde", "xyz", "", "abcxy", true}, {"abcde", "xyz", "", "abCDxy", false},
+		{"abc", "xyz", "w", "abxyz", false}, {"abc", "xyz", "w", "abwx", false}, {"abc", "xyz", "w", "abwxy", true},
+	} {
+		answered, configuration, last := newReports(), makeConfiguration(1, test.voters, test.stores, test.oldStores), &logstorepb.Position{Term: 1, Index: 1}
+		for letter := range strings.SplitSeq(test.answers, "") {
+			address, answer, state := strings.ToLower(letter), &Answer{}, &logstorepb.State{}
+			if address == letter {
+				answer = &Answer{LastEntry: last, AppliedEntry: last, Membership: configuration}
+				state = &logstorepb.State{Last: last, Snapshots: []*logstorepb.Snapshot{{}}, Configurations: []*Configuration{configuration}}
+			}
+			if address <= "e" {
+				answered.replicas[address] = answer
+			} else {
+				answered.stores[address] = state
+			}
+		}
+		options := Options{Address: "a"}
+		if err := options.checkWinner(answered, options.selectWinner(answered)); (err == nil) != test.isAllowed {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+func TestBallotsExceedEarlierTerms(t *testing.T) {
+	for _, term := range []uint64{0, 1, uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()), FirstBallot, FirstBallot + math.MaxUint32} {
+		low, high := MakeBallotAbove(term, 0), MakeBallotAbove(term, math.MaxUint16)
+		if low <= term || low < FirstBallot || high <= low || GetBallot(high+math.MaxUint16) != high || MakeLossBallot(1, high) <= high {
+			t.Errorf("the ballots above term %x are %x to %x", term, low, high)
+		}
+	}
+}
