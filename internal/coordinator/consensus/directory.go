@@ -83,23 +83,31 @@ func (h *Host) deleteDatabase(groupID uint32) error {
 func (h *Host) DiscardGroup(groupID uint32) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
-	filesystem, discardedPath := h.config.filesystem, h.getPath(groupID, discardedSuffix)
+	filesystem := h.config.filesystem
 	if group := h.GetGroup(groupID); group != nil {
 		group.cancel()
 		<-group.closed
-		if err := filesystem.RemoveAll(discardedPath); err != nil {
+		if err := h.discardDatabase(group); err != nil {
 			return err
 		}
-		if err := filesystem.Rename(h.getPath(groupID, databaseSuffix), discardedPath); err != nil {
-			return err
-		}
-		h.config.Logger.Warn("replica discarded", "group", groupID, "path", discardedPath)
 	}
 	h.mutex.Lock()
 	delete(h.groups, groupID)
 	delete(h.tombstones, groupID)
 	h.mutex.Unlock()
 	return errors.Join(filesystem.RemoveAll(h.getPath(groupID, tombstoneSuffix)), syncDirectory(filesystem, h.config.Directory))
+}
+
+func (h *Host) discardDatabase(group *Group) error {
+	if !group.GetStatus().HasState {
+		return h.deleteDatabase(group.id)
+	}
+	path := h.getPath(group.id, discardedSuffix)
+	if err := h.config.filesystem.RemoveAll(path); err != nil {
+		return err
+	}
+	group.logger.Warn("replica discarded", "path", path)
+	return h.config.filesystem.Rename(h.getPath(group.id, databaseSuffix), path)
 }
 
 func (h *Host) writeTombstone(groupID uint32, membership *logstorepb.Configuration) error {

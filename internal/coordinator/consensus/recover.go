@@ -16,7 +16,9 @@ import (
 )
 
 const (
+	// The interval between a recovering replica's attempts grows with the time that it has waited.
 	firstSurveyInterval = 100 * time.Millisecond
+	maxSurveyInterval   = time.Second
 	// leaderlessSurveyInterval is how long a surveyed replica goes without a leader before it asks again. The owner of
 	// its log floor may be gone, or the group may have removed it.
 	leaderlessSurveyInterval = 2 * time.Second
@@ -239,7 +241,8 @@ func (r *replica) finishAttempt(attempt *recovery.Attempt, incarnation uint64) e
 	}
 	schedule.nextAttemptTime = now.Add(leaderlessSurveyInterval)
 	if !r.member.IsSurveyed {
-		schedule.nextAttemptTime = now.Add(firstSurveyInterval/2 + rand.N(firstSurveyInterval))
+		interval := min(max(now.Sub(schedule.preemptionTime)/10, firstSurveyInterval), maxSurveyInterval)
+		schedule.nextAttemptTime = now.Add(interval/2 + rand.N(interval))
 	}
 	if attempt.Err == nil || r.member.IsComplete {
 		schedule.nextWarningTime = time.Time{}

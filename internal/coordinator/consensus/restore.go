@@ -48,7 +48,8 @@ func (h *Host) RestoreFromStores(ctx context.Context, groupID uint32, stores []s
 		select {
 		case err := <-request.result:
 			if errors.Is(err, recovery.ErrNoLog) {
-				return link.Errorf(link.CodeNotFound, "none of the log stores %v has group %d", stores, groupID)
+				// The replica is empty, and would keep Bootstrap from seeding one.
+				return errors.Join(link.Errorf(link.CodeNotFound, "none of the log stores %v has group %d", stores, groupID), h.DiscardGroup(groupID))
 			} else if err != nil {
 				return link.Errorf(link.CodeUnavailable, "group %d: %v", groupID, err)
 			}

@@ -168,8 +168,9 @@ func (a *Attempt) continueSurvey() []Call {
 			replicas = append(replicas, membership.Voters...)
 		}
 	}
-	stores := ListStores(winner, o.RestoreStores...)
-	if winner != nil && len(winner.Stores) == 0 {
+	known := cmp.Or(winner, a.Survey.Applied)
+	stores := ListStores(known, o.RestoreStores...)
+	if known != nil && len(known.Stores) == 0 {
 		stores = append(stores, o.PossibleStores...)
 	}
 	calls := a.makeSurveyCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.SurveyRequest{FenceTerm: a.fenceTerm})

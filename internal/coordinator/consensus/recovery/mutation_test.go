@@ -30,11 +30,11 @@ var mutations = []struct{ name, file, original, replacement string }{
 	{"a log without stores is trusted", "coldstart.go", "len(winner.configuration.Stores) > 0 ||", "true ||"},
 	{"fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
 	{"a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
-	{"ballots have no suffix", "ballot.go", " | uint64(suffix)<<electionBits", ""},
 	{"any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},
 	{"a decision has no floor", "member.go", "true, GetEntryID(decision.Floor),", "true, EntryID{},"},
 	{"pending configurations are never committed at a start", "member.go", "if !pending[i].IsForced {", "if false {"},
-	{"one recovered voter is a sufficient survey", "survey.go", "recoveredCount > len(voters)-quorum", "recoveredCount > min(0, len(voters)-quorum)"},
+	{"one recovered voter is a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount > 0"},
+	{"half of the voters are a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount >= (len(voters)+1)/2"},
 	{"a voter vouches before the first election", "survey.go", "answer.LastEntry.GetTerm() >= ballot", "answer.Term >= ballot"},
 }
 

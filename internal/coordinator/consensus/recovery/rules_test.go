@@ -18,7 +18,7 @@ func makeConfiguration(index uint64, voters, stores, oldStores string) *Configur
 
 func TestSurveyEvaluation(t *testing.T) {
 	const term = FirstBallot + 5
-	last, later := &logstorepb.Position{Term: term, Index: 9}, []*Configuration{makeConfiguration(9, "abc", "", "")}
+	last, later := &logstorepb.Position{Term: term, Index: 9}, []*Configuration{makeConfiguration(9, "abcd", "", "")}
 	recovered, leader := &Answer{Recovered: true, Term: term, LastEntry: last}, &Answer{Recovered: true, Term: term, LastEntry: last, IsLeader: true}
 	unelected := &Answer{Recovered: true, Term: MakeBallotAbove(term, 0), LastEntry: last}
 	for _, test := range []struct {
@@ -37,7 +37,8 @@ func TestSurveyEvaluation(t *testing.T) {
 		{"three of four, one recovering", "abcde", map[string]*Answer{"b": leader, "c": recovered, "d": {}}, false, 0},
 		{"a later campaign was allowed", "abcde", map[string]*Answer{"b": leader, "c": recovered, "d": {Recovered: true, LastEntry: last, CampaignTerm: term + 2}}, true, term + 3},
 		{"a newer membership", "abc", map[string]*Answer{"b": leader, "c": recovered, "d": {Membership: makeConfiguration(9, "ade", "", "")}}, false, 0},
-		{"an unapplied membership", "ab", map[string]*Answer{"b": {Recovered: true, Term: term, LastEntry: last, PendingMemberships: later}}, false, 0},
+		{"an unapplied membership", "abc", map[string]*Answer{"b": {Recovered: true, Term: term, LastEntry: last, PendingMemberships: later}, "c": recovered}, false, 0},
+		{"one of two after a removal", "abc", map[string]*Answer{"b": recovered, "c": {Membership: makeConfiguration(10, "ab", "", "")}}, false, 0},
 		{"the asker is not a voter", "bcd", map[string]*Answer{"b": recovered, "c": recovered}, true, 0},
 	} {
 		test.answers["a"] = &Answer{Membership: makeConfiguration(1, test.voters, "", "")}

@@ -16,6 +16,7 @@ func (w *world) injectFault() {
 		for _, address := range w.drawSubset(listDistinct(configuration.Voters, w.drawAddresses(w.replicaAddresses, 1))) {
 			w.restartReplica(w.getReplica(address), kind, mayFailVoters)
 		}
+		w.interruptAtRandom()
 	case "old store":
 		for _, address := range w.drawSubset(ListStores(configuration, w.intendedStores...)) {
 			if store := w.stores[address]; mayFailStores {
@@ -25,9 +26,7 @@ func (w *world) injectFault() {
 			}
 		}
 	case "partition":
-		for _, address := range slices.Concat(w.replicaAddresses, w.storeAddresses) {
-			w.sides[address] = w.random.IntN(3)
-		}
+		w.drawPartition()
 	case "isolate leader":
 		clear(w.sides)
 		for _, r := range w.replicas {
@@ -54,6 +53,20 @@ func (w *world) injectFault() {
 			}
 			w.drawIntendedStores()
 		}
+	}
+}
+
+func (w *world) drawPartition() {
+	for _, address := range slices.Concat(w.replicaAddresses, w.storeAddresses) {
+		w.sides[address] = w.random.IntN(3)
+	}
+}
+
+// interruptAtRandom makes it likely that a short-lived state lasts, and later returns on an old disk.
+func (w *world) interruptAtRandom() {
+	if slices.Contains(w.faultKinds, "partition") && w.drawFault(2) {
+		w.saveDisks()
+		w.drawPartition()
 	}
 }
 

@@ -149,6 +149,7 @@ func (l *simulatedLeader) changeConfiguration() {
 	}
 	if next != nil {
 		r.propose(next)
+		w.interruptAtRandom()
 	}
 }
 

@@ -484,6 +484,7 @@ func (r *simulatedReplica) finishAttempt(attempt *Attempt) {
 	r.world.trace("%s finishes an attempt: sufficient %t, ballot %x, winner %s, error %v", r.address, survey.IsSufficient, attempt.ballot, attempt.winner.address, attempt.Err)
 	if attempt.IsColdStarting() && attempt.Err == nil {
 		r.world.counts["cold starts"]++
+		r.world.interruptAtRandom()
 	}
 	r.deleteIfRemoved(survey.Applied, survey.Pending)
 	if !survey.IsSufficient || attempt.options.Own.Incarnation != r.member.Incarnation || r.member.IsComplete {

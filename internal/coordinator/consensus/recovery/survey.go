@@ -70,8 +70,8 @@ func evaluateSurvey(asker string, answers map[string]*Answer) Survey {
 			}
 			survey.logFloor = selectLater(survey.logFloor, GetEntryID(answer.GetLastEntry()))
 		}
-		quorum := len(voters)/2 + 1
-		survey.IsSufficient = survey.IsSufficient && recoveredCount > len(voters)-quorum
+		// Half of an even number is not enough: a voter that has since been removed may have completed the asker's quorum.
+		survey.IsSufficient = survey.IsSufficient && recoveredCount > len(voters)/2
 	}
 	return survey
 }
