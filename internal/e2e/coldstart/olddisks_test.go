@@ -151,7 +151,7 @@ func TestCatalogWaitsForStoresThatHaveTheTail(t *testing.T) {
 		var requests sync.WaitGroup
 		statuses := make([]int, 5)
 		for offset, request := range [][3]string{
-			{http.MethodGet, overwrittenPath}, {http.MethodGet, addedPath}, {http.MethodGet, bucketPath + "/objects"},
+			{http.MethodGet, overwrittenPath}, {http.MethodGet, addedPath}, {http.MethodGet, bucketPath},
 			{http.MethodPut, bucketPath + "/objects/refused", "refused"}, {http.MethodPut, "/v1/files", "refused"},
 		} {
 			requests.Go(func() {

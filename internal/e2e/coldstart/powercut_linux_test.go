@@ -57,7 +57,7 @@ func testPowerCut(t *testing.T, coordinatorCount int) {
 			t.Errorf("%s has wrong bytes", path)
 		}
 	}
-	if listing := c.RequireStatus(http.StatusOK, http.MethodGet, bucketPath+"/objects?prefix=la", nil).Body; !bytes.Contains(listing, []byte(`"last"`)) {
+	if listing := c.RequireStatus(http.StatusOK, http.MethodGet, bucketPath+"?prefix=la", nil).Body; !bytes.Contains(listing, []byte(`"last"`)) {
 		t.Errorf("the listing lacks the last object: %s", listing)
 	}
 	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/next", clustertest.MakeContent(1000))
