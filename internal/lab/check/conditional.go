@@ -42,12 +42,10 @@ func (w *Workload) createKeyTwice(random *rand.Rand, gatewayIndex int) int {
 	group.Wait()
 	if isSuccess(statuses[0]) && isSuccess(statuses[1]) || statuses == [2]int{http.StatusPreconditionFailed, http.StatusPreconditionFailed} {
 		probe.Mismatch = fmt.Sprintf("two puts of the new key %s/key with If-None-Match have statuses %v", prefix, statuses)
-		probe.MayBeLostPut = isSuccess(statuses[0])
 	} else if isSuccess(statuses[0]) || isSuccess(statuses[1]) {
 		page, err := w.selectS3Client(random).ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: new(w.getBucketName()), Prefix: &prefix, Delimiter: new("/")})
 		if err == nil && (len(page.Contents) > 0 || len(page.CommonPrefixes) != 1 || aws.ToString(page.CommonPrefixes[0].Prefix) != prefix+"/") {
 			probe.Mismatch = fmt.Sprintf("the listing of %s has %d keys and %d common prefixes; expected only %[1]s/", prefix, len(page.Contents), len(page.CommonPrefixes))
-			probe.MayBeLostPut = len(page.Contents)+len(page.CommonPrefixes) == 0
 		}
 	}
 	return statuses[0]

@@ -87,17 +87,9 @@ func (m *conditionalModel) checkStep(requests []conditionalRequest) bool {
 	next, isLinearizable := linearizeConditionalRequests(m.current, requests)
 	if !isLinearizable {
 		m.probe.Mismatch = fmt.Sprintf("no order of %v is correct for a key with the value %q", requests, m.current)
-		m.probe.MayBeLostPut = !slices.ContainsFunc(requests, m.contradictsEveryVersion)
 	}
 	m.current = next
 	return isLinearizable
-}
-
-func (m *conditionalModel) contradictsEveryVersion(r conditionalRequest) bool {
-	return !slices.ContainsFunc(append([]string{""}, m.writtenValues...), func(value string) bool {
-		_, isCorrect := r.applyToValue(value)
-		return isCorrect
-	})
 }
 
 // runConditionalSequence sends conditional requests for a new key to random gateways, up to three at once. It ends at

@@ -52,30 +52,22 @@ func (q listQuery) computeEntries(objects []listEntry) (entries []listEntry) {
 
 // listingModel is the state of the keys under a prefix that only one client changes.
 type listingModel struct {
-	probe Probe
-	// versions also has the objects that were replaced or deleted.
-	objects, versions []listEntry
+	probe   Probe
+	objects []listEntry
 }
 
 // applyChange applies an acknowledged put, or a delete if entityTag is empty.
 func (m *listingModel) applyChange(key, entityTag string) {
 	m.objects = slices.DeleteFunc(m.objects, func(e listEntry) bool { return e.key == key })
 	if entityTag != "" {
-		m.objects, m.versions = append(m.objects, listEntry{key, entityTag}), append(m.versions, listEntry{key, entityTag})
+		m.objects = append(m.objects, listEntry{key, entityTag})
 	}
 }
 
 // checkEntries judges the concatenated pages of a listing that overlapped no change.
 func (m *listingModel) checkEntries(query listQuery, actual []listEntry) {
-	expected, possible := query.computeEntries(m.objects), query.computeEntries(m.versions)
-	if slices.Equal(actual, expected) {
-		return
-	}
-	m.probe.Mismatch, m.probe.MayBeLostPut = fmt.Sprintf("the listing %+v has %v; expected %v", query, actual, expected), true
-	for index, entry := range actual {
-		if !slices.Contains(possible, entry) || index > 0 && entry.key <= actual[index-1].key {
-			m.probe.MayBeLostPut = false
-		}
+	if expected := query.computeEntries(m.objects); !slices.Equal(actual, expected) {
+		m.probe.Mismatch = fmt.Sprintf("the listing %+v has %v; expected %v", query, actual, expected)
 	}
 }
 

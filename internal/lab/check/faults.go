@@ -112,11 +112,7 @@ func (t *testbed) injectFault(planned injection, snapshots map[string]string) (h
 	}
 	if planned.Kind == faultPowerLoss {
 		// All nodes lose power at once.
-		var group sync.WaitGroup
-		for _, name := range planned.Nodes {
-			group.Go(func() { _ = t.PauseNode(name) }) // A crashed node still loses power.
-		}
-		group.Wait()
+		t.pauseNodes(planned.Nodes)
 	}
 	for _, name := range planned.Nodes {
 		if !t.IsNodeRunning(name) {
@@ -132,6 +128,14 @@ func (t *testbed) injectFault(planned injection, snapshots map[string]string) (h
 		heals = append(heals, healNode)
 	}
 	return heals, nil
+}
+
+func (t *testbed) pauseNodes(nodes []string) {
+	var group sync.WaitGroup
+	for _, name := range nodes {
+		group.Go(func() { _ = t.PauseNode(name) }) // injectFault reports a node that has crashed.
+	}
+	group.Wait()
 }
 
 func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, error) {

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	historyVersion = 2
+	historyVersion = 3
 	historySuffix  = ".history"
 	faultsFileName = "faults.jsonl"
 
@@ -77,6 +77,8 @@ type Operation struct {
 	Method     Method
 	IsCacheHit bool
 	IsAudit    bool
+	// IsPurged marks a delete that stands for the acknowledged purge of the file's last version. The file ends later, so Status is unknown.
+	IsPurged bool
 	// BodyBytes is the length of a successful answer.
 	BodyBytes int
 	// TransferTime is how long the slowest uplink needs for the bytes that a read asked for. It is zero without a limit.
@@ -121,15 +123,6 @@ type Fault struct {
 	isRecognized bool
 }
 
-// Rollback is a restore, or a return of old disks, after which the catalog may lack the changes since Snapshot.
-type Rollback struct {
-	Snapshot Time
-	// The older state replaced the newer one between Start and End.
-	Start, End Time
-	// RecoverStart precedes the first recover, and RecoverEnd follows one with every peer online.
-	RecoverStart, RecoverEnd Time
-}
-
 // Probe is a series of requests that its sender judges: a listing, a multipart upload, conditional or anonymous requests, a
 // use of a credential or a command.
 type Probe struct {
@@ -137,10 +130,6 @@ type Probe struct {
 	Start, End Time
 	// Mismatch says how an answer broke the rule.
 	Mismatch string
-	// MayBeLostPut is set if the loss of a change that was acknowledged since Start would explain Mismatch.
-	MayBeLostPut bool
-	// MayBeClosedBucket is set if Mismatch is the refusal of a read of a public bucket.
-	MayBeClosedBucket bool
 }
 
 // Peer holds the labels that a peer declares, which define its churn group.
@@ -171,7 +160,6 @@ type History struct {
 	Samples        []Sample
 	Listings       []Listing
 	Faults         []Fault
-	Rollbacks      []Rollback
 }
 
 func (h *History) merge(part *History) {
@@ -188,7 +176,6 @@ func (h *History) merge(part *History) {
 	h.Samples = append(h.Samples, part.Samples...)
 	h.Listings = append(h.Listings, part.Listings...)
 	h.Faults = append(h.Faults, part.Faults...)
-	h.Rollbacks = append(h.Rollbacks, part.Rollbacks...)
 }
 
 // LoadHistory merges every *.history and faults.jsonl file below the directories.

@@ -46,5 +46,5 @@ func (t *testbed) changeCoordinators(ctx context.Context, random *rand.Rand, sel
 func (t *testbed) replaceGateway(ctx context.Context, random *rand.Rand, _ scenario) error {
 	gateways := t.selectNodes(random, targetGateway)
 	return t.runDuringFault(ctx, Fault{Kind: faultMembership, Nodes: gateways},
-		t.newCommandStep(ctx, "gateways", "remove", t.getAddress(gateways[0])), newSleepStep(ctx, drawDuration(random, time.Second, maxFaultDuration)))
+		t.newCommandStep(ctx, "gateways", "remove", "--confirm-stopped", t.getAddress(gateways[0])), newSleepStep(ctx, drawDuration(random, time.Second, maxFaultDuration)))
 }

@@ -24,7 +24,9 @@ const longLivedKeyCount = 4
 
 // NameOperation is one request for a named object, and its answer.
 type NameOperation struct {
-	Key        string
+	Key string
+	// Gateway is empty for requests that may go to several.
+	Gateway    string
 	Method     Method
 	Start, End Time
 	Status     int
@@ -150,7 +152,7 @@ func (w *Workload) sendNameOperation(operation NameOperation, keyIndex int64, ga
 	if operation.Method == MethodPut {
 		w.valuesByEntityTag.Store(computeEntityTag([]byte(operation.Value)), operation.Value)
 	}
-	operation.Key, operation.Start = w.formatKey(keyIndex), getTime()
+	operation.Key, operation.Gateway, operation.Start = w.formatKey(keyIndex), w.gatewayNames[gatewayIndex], getTime()
 	response, answer, err := w.sendHTTPRequest(method, w.getBucketURL(gatewayIndex)+resource+operation.Key, "", []byte(operation.Value)) //nolint:bodyclose // sendHTTPRequest closes it.
 	if operation.End = getTime(); response == nil && isDialError(err) {
 		return statusNotSent

@@ -95,7 +95,11 @@ var raisedLimitEdits = []SourceEdit{
 	{"internal/coordinator/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 }
 
-var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/gateway/changeguard/changeguard.go", "actor == nil ||", "actor == nil || actor.IdempotencyKey != \"\" ||"}}
+var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/gateway/changeguard/changeguard.go", "actor.AccessKey, actor.IdempotencyKey}", "actor.AccessKey, time.Now()}"}}
+
+var trustedGatewayDiskEdits = []SourceEdit{{"internal/gateway/gatewayd/registration.go", "trustsDisk: config.TrustDisk", "trustsDisk: true"}}
+
+const recoveryDirectory = "internal/coordinator/consensus/recovery/"
 
 var readErrorAsDamageEdit = SourceEdit{"internal/peer/pack/extent.go", "errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"}
 
@@ -125,19 +129,17 @@ var plantedBugs = []struct {
 		{"internal/gateway/read/player.go", "c.Length = min(c.Length, forwarded.Offset+int64(len(buffer.Data))-c.Offset)", ""},
 	}},
 	{"NotFoundWithoutCatalog", RuleNotFound, smallCluster, readWithoutCoordinators, []SourceEdit{
-		{"internal/gateway/lookup.go", "g.metrics.unconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
-	}},
-	{"ForgottenFileIsAbsent", RuleNotFound, smallCluster, readForgottenFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/recover.go", "l.Shard.GetMeta().History.GetMayLackFiles()", "false"},
+		{"internal/gateway/locate/lookup.go", "r.config.Metrics.UnconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
-		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true, AcceptsUnconfirmed: true})", "current := &wire.LookupResponse{}"},
-		{"internal/gateway/delete.go", "directory.HasCatalogVersion(wire.CatalogVersion3) {", "false {"},
+		{"internal/gateway/delete.go", "answer, err := wire.DeleteFile.Call(", "request.Deadline, request.RequestKey = nil, nil\nanswer, err := wire.DeleteFile.Call("},
+		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
+		{"internal/gateway/delete.go", "wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})", "&wire.GetNamesResponse{LeaderTime: &wire.LeaderTime{}}, error(nil)"},
 		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
 		{"internal/coordinator/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
-		{"internal/gateway/names/commit.go", "if !s.hasCatalogVersion3() {\n\t\tif err", "if true {\nif err"},
+		{"internal/gateway/names/commit.go", "attempt, &sequence, deadline, 0", "attempt, nil, nil, 0"},
 		{"internal/gateway/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
 	}},
 	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
@@ -153,7 +155,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/cache.go", "!entry.lease.IsValid() ||", ""},
 	}},
 	{"PageRepeatsKey", RuleListing, smallCluster, listPages, []SourceEdit{
-		{"internal/gateway/names/list.go", `options.After+"\x00", func`, "options.After, func"},
+		{"internal/gateway/names/list.go", `options.After+"\x00", attachObject`, "options.After, attachObject"},
 	}},
 	{"CreateReplacesObject", RuleConditional, smallCluster, sendConditionalRequests, []SourceEdit{
 		{"internal/coordinator/catalog/names.go", "condition.GetIsAbsent() && current != nil:", "false:"},
@@ -177,7 +179,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/list.go", `ok && options.Delimiter != "" {`, "ok && false {"},
 	}},
 	{"PrivateBucketIsPublic", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
-		{"internal/gateway/names/public.go", "if bucket.Settings.GetPublicRead() {", "if true {"},
+		{"internal/gateway/names/public.go", "; bucket.Settings.GetPublicRead() {", "; true {"},
 		{"internal/gateway/names/public.go", "bucket.Settings.MaxAgeS", "bucket.Settings.GetMaxAgeS()"},
 	}},
 	{"CloseDoesNotAwaitGateways", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
@@ -190,20 +192,39 @@ var plantedBugs = []struct {
 		{"internal/coordinator/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
 	{"CacheIgnoresDeletes", RuleDeleteVisible, smallCluster, readAfterDelete, []SourceEdit{
-		{"internal/gateway/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
+		{"internal/gateway/locate/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
 	{"UnconfirmedDeleteIsFinal", RuleDeleteVisible, smallCluster, readAfterDeleteAtCutOffGateway, []SourceEdit{
-		{"internal/gateway/delete.go", "len(failures) > 0 {", "false {"},
+		{"internal/gateway/delete.go", "return describeUnconfirmed(failures, len(directory.GatewayAddresses))", "return nil"},
 	}},
-	{"CachedDirectoryIsTrusted", RuleCredential, smallCluster, restoreGatewayDisk, []SourceEdit{
-		{"internal/cluster/clusterclient/confirm.go", "newest != own && !c.awaitsPeers() && ", ""},
-		{"internal/gateway/gatewayd/revocations.go", "e.adoptRevocations(stored.Directory)", ""},
+	{"UnconfirmedGatewayAcceptsTokens", RuleCredential, smallCluster, restoreGatewayDisk, trustedGatewayDiskEdits},
+	{"UnconfirmedGatewayServesFiles", RuleDeleteVisible, smallCluster, readDeletedFileAtOldGateway, trustedGatewayDiskEdits},
+	{"ApplyPrecedesStores", RuleNameOrder, smallCluster, deleteNamesWithoutStores, []SourceEdit{
+		{recoveryDirectory + "gate.go", "len(values) > 0 {", "false {"},
+	}},
+	{"ColdStartIgnoresStores", RuleNameOrder, smallCluster, deleteNamesBeforeOldDisks, []SourceEdit{
+		{recoveryDirectory + "coldstart.go", "; logstore.IsFilled(state) {", "; false {"},
+	}},
+	{"OneStoreIsReadQuorum", RuleNameOrder, smallCluster, readNamesBesideLaggingStore, []SourceEdit{
+		{recoveryDirectory + "coldstart.go", "len(filled) < logstore.GetReadQuorum(len(stores))", "len(filled) < 1"},
+	}},
+	{"ApplyNeedsEveryStore", RuleAvailability, defaultCluster, deleteNamesWithoutOneStore, []SourceEdit{
+		{recoveryDirectory + "gate.go", "logstore.GetWriteQuorum(len(values))]", "max(len(values), logstore.GetWriteQuorum(0))]"},
+	}},
+	{"ColdStartNeedsEveryVoter", RuleAvailability, defaultCluster, readNamesAfterPowerCut, []SourceEdit{
+		{recoveryDirectory + "coldstart.go", "len(silent) > 0 && len(counted) <= len(voters)/2", "len(silent) > 0"},
+	}},
+	{"NothingIsRetained", RuleVersions, smallCluster, changeVersions, []SourceEdit{
+		{"internal/gateway/names/commit.go", "s.getDirectory().GetRetention(change.Bucket).Milliseconds()", "int64(0)"},
+	}},
+	{"UndeleteIgnoresVersionID", RuleVersions, smallCluster, changeVersions, []SourceEdit{
+		{"internal/gateway/names/undelete.go", "version.VersionId == *o.VersionID", "version.Retention != nil"},
+	}},
+	{"PurgeKeepsFile", RuleConvergence, smallCluster, changeVersions, []SourceEdit{
+		{"internal/gateway/names/sweep.go", "releaseReferences(ctx context.Context, shard *shard) error {", "releaseReferences(ctx context.Context, shard *shard) error {\nreturn nil"},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},
-	}},
-	{"PeersConfirmNoGateway", RuleReadability, smallCluster, readAtGatewayRestartedAlone, []SourceEdit{
-		{"internal/gateway/gatewayd/credentials.go", "d.keyring.SetUnconfirmedDirectory(directory)", ""},
 	}},
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/cluster/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},

@@ -14,15 +14,10 @@ const anonymousRequestTimeout = time.Second
 
 // publicModel is the state of a bucket with one key, which only one client changes.
 type publicModel struct {
-	bucket string
-	// start precedes the creation of the bucket.
-	start    Time
+	bucket   string
 	isPublic bool
-	// wasPublic is set once isPublic has been.
-	wasPublic bool
 	// value is empty while the key is absent.
-	value         string
-	writtenValues map[string]bool
+	value string
 }
 
 // anonymousRequest is a request without a credential, and its answer.
@@ -38,7 +33,7 @@ type anonymousRequest struct {
 
 // checkAnswer judges a request that overlapped no change. isDecided is false after a 503 or without an answer.
 func (m *publicModel) checkAnswer(r anonymousRequest) (probe Probe, isDecided bool) {
-	probe = Probe{Rule: RulePublicRead, Start: m.start}
+	probe = Probe{Rule: RulePublicRead, Start: getTime()}
 	if r.status == statusNoAnswer || r.status == http.StatusServiceUnavailable {
 		return probe, false
 	}
@@ -51,8 +46,6 @@ func (m *publicModel) checkAnswer(r anonymousRequest) (probe Probe, isDecided bo
 	if r.status != expected || r.status == http.StatusOK && r.body != m.value {
 		probe.Mismatch = fmt.Sprintf("anonymous %s %s has status %d and body %.200q; expected %d, as public_read is %t and the value is %q",
 			r.method, r.url, r.status, r.body, expected, m.isPublic, m.value)
-		probe.MayBeLostPut = r.isObjectRead && m.wasPublic && (r.status == http.StatusNotFound || r.status == http.StatusOK && m.writtenValues[r.body])
-		probe.MayBeClosedBucket = r.status == r.refusalStatus
 	}
 	return probe, true
 }
@@ -60,15 +53,15 @@ func (m *publicModel) checkAnswer(r anonymousRequest) (probe Probe, isDecided bo
 // runPublicSequence creates a bucket, opens it, changes its key and closes it. Anonymous requests to every gateway follow
 // each change. It ends at the first change with an unknown outcome.
 func (w *Workload) runPublicSequence(random *rand.Rand, gatewayIndex int) int {
-	model := publicModel{bucket: "public-" + w.drawUniqueValue(random), start: getTime(), writtenValues: map[string]bool{}}
+	model := publicModel{bucket: "public-" + w.drawUniqueValue(random)}
 	bucketURL := w.options.Gateways[gatewayIndex] + "/v1/buckets/" + model.bucket
 	changeKey := func(method, value string) bool {
-		model.value, model.writtenValues[value] = value, method == http.MethodPut
+		model.value = value
 		return w.sendChange(method, bucketURL+"/objects/key", value) && w.probeAnonymousAccess(&model)
 	}
 	putKey := func() bool { return changeKey(http.MethodPut, w.drawUniqueValue(random)) }
 	setPublicRead := func(isPublic bool) bool {
-		model.isPublic, model.wasPublic = isPublic, true
+		model.isPublic = isPublic
 		return w.sendChange(http.MethodPut, fmt.Sprint(bucketURL, "/settings?public_read=", isPublic), "") && w.probeAnonymousAccess(&model)
 	}
 	if w.sendChange(http.MethodPut, bucketURL, "") && putKey() && setPublicRead(true) && putKey() && changeKey(http.MethodDelete, "") && putKey() && setPublicRead(false) {

@@ -146,10 +146,9 @@ func (w *Workload) retryAnyChange(random *rand.Rand, gatewayIndex int) int {
 }
 
 // removeSettledAttempts removes the attempts that must have no effect, because another with their idempotency key succeeded.
-// A rollback may forget that success, and then the attempt stays as a write with an unknown outcome.
 func (v *verifier) removeSettledAttempts(history *History) {
-	isSettled := func(start, end, settledAt Time) bool {
-		if settledAt == 0 || slices.ContainsFunc(v.rollbacks, func(r Rollback) bool { return r.mayForget(interval{start, settledAt}) && r.Start <= end }) {
+	isSettled := func(end, settledAt Time) bool {
+		if settledAt == 0 {
 			return false
 		}
 		if end > settledAt {
@@ -157,6 +156,6 @@ func (v *verifier) removeSettledAttempts(history *History) {
 		}
 		return true
 	}
-	history.Operations = slices.DeleteFunc(history.Operations, func(o Operation) bool { return isSettled(o.Start, o.End, o.SettledAt) })
-	history.NameOperations = slices.DeleteFunc(history.NameOperations, func(o NameOperation) bool { return isSettled(o.Start, o.End, o.SettledAt) })
+	history.Operations = slices.DeleteFunc(history.Operations, func(o Operation) bool { return isSettled(o.End, o.SettledAt) })
+	history.NameOperations = slices.DeleteFunc(history.NameOperations, func(o NameOperation) bool { return isSettled(o.End, o.SettledAt) })
 }

@@ -198,7 +198,7 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 		observers.Go(func() { _ = sampler.Run(observerContext) }) // The audit's samples report errors.
 	}
 	scenarios, err := t.runLoadAndFaults(ctx, seed)
-	if err != nil && !errors.Is(err, errCommandFailed) {
+	if err != nil && !errors.Is(err, errProcedureFailed) {
 		return nil, err
 	}
 	// A read reports a missing copy, so it would hide what the peers' inventories failed to report.
@@ -231,7 +231,6 @@ func (t *testbed) runLoadAndFaults(ctx context.Context, seed uint64) (scenarios 
 		defer clients.Wait()
 		defer stopClients()
 		clients.Go(func() { t.workload.Run(clientContext) })
-		// Every backup must have the bucket.
 		waitUntil(ctx, readinessTimeout, func() bool { return t.workload.keyCount.Load() > 0 })
 		scenarios, err = t.runFaults(ctx, seed, func(elapsed time.Duration) bool {
 			return elapsed >= t.options.Duration && t.workload.operationCount.Load() >= t.options.MinOperations

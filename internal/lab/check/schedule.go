@@ -60,7 +60,9 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	add(faultPartition, targetPeerLink, targetGatewayLink)
 	add(faultKill, targetRejoin, targetRejoin, targetLateRejoin, targetSoleRejoin)
 	add(faultRestore, targetAllCoordinators, targetOfflineHolders)
-	add(faultOldDisk, targetQuorum, targetAllCoordinators, targetLaggingMinority, targetAllServers, targetRevokedCredential)
+	add(faultOldDisk, targetQuorum, targetAllCoordinators, targetLaggingMinority, targetAllGateways, targetAllServers, targetAbsentStores, targetRevokedCredential)
+	add(faultEmptyDisk, targetQuorum, targetAllGateways, targetAllServers)
+	add(faultKill, targetLostMinority)
 	add(faultMembership, targetAddedCoordinator, targetReplacedCoordinator, targetGateway)
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
@@ -72,7 +74,7 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	}
 	add(faultCacheDamage, targetAllGateways, targetAllGateways, targetAllGateways)
 	if options.UsesLoopDisks {
-		add(faultPowerLoss, targetPeers, targetAllPeers, targetGateway, targetLeader, targetAllCoordinators, targetEverything)
+		add(faultPowerLoss, targetPeers, targetAllPeers, targetGateway, targetLeader, targetAllCoordinators, targetEverything, targetLostMinority)
 		add(faultFullDisk, targetPeers, targetGateway, targetCoordinator)
 		add(faultStalledDisk, targetPeers, targetGateway, targetLeader)
 	}
@@ -147,8 +149,9 @@ func (t *testbed) planInjection(random *rand.Rand, selected scenario, busyNodes 
 	if slices.ContainsFunc(planned.Nodes, func(name string) bool { return busyNodes[name] }) {
 		return planned, false
 	}
-	if faultEffects[selected.kind]&altersDisk != 0 && slices.Contains(t.coordinators, planned.Nodes[0]) {
-		if len(t.coordinators) == 1 || t.isCoordinatorDiskSuspect.Swap(true) {
+	if faultEffects[selected.kind]&altersDisk != 0 && !t.isPeer(planned.Nodes[0]) {
+		// The loss of the only coordinator needs a restore.
+		if slices.Equal(planned.Nodes, t.coordinators) || t.isServerDiskSuspect.Swap(true) {
 			return planned, false
 		}
 	}
@@ -166,8 +169,8 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 	undrawn := slices.DeleteFunc(slices.Clone(t.firstScenarios), func(s scenario) bool { return !slices.Contains(listScenarios(t.options), s) })
 	start, episodeCount := getTime(), 0
 	for syncutil.Sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
-		if t.isCoordinatorDiskSuspect.Load() && t.areReplicasRecovered() {
-			t.isCoordinatorDiskSuspect.Store(false)
+		if t.isServerDiskSuspect.Load() && t.areLogsRefilled(ctx) {
+			t.isServerDiskSuspect.Store(false)
 		}
 		episodeStart, busyNodes := getTime(), map[string]bool{}
 		var episode []injection
@@ -185,9 +188,10 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 					counts[selected.String()]++
 					source := rand.NewPCG(random.Uint64(), 0)
 					group.Go(func() error {
-						// A snapshot of a replica that is still recovering would be older than the rollback's record says.
-						waitUntil(ctx, readinessTimeout, t.areReplicasRecovered)
-						t.isCoordinatorDiskSuspect.Store(true)
+						if err := t.waitForRefill(ctx); err != nil {
+							return err
+						}
+						t.isServerDiskSuspect.Store(true)
 						return procedure(ctx, rand.New(source), selected)
 					})
 				}

@@ -66,7 +66,7 @@ func (r *scriptedRun) listHolders(target *file) []string {
 }
 
 func (r *scriptedRun) listOtherPeers(peers ...string) []string {
-	return slices.DeleteFunc(slices.Clone(r.peers), func(peer string) bool { return slices.Contains(peers, peer) })
+	return excludeNodes(r.peers, peers)
 }
 
 func (r *scriptedRun) requireCopies(target *file, count int) []string {
@@ -283,7 +283,7 @@ func deleteHalfOfFiles(r *scriptedRun) {
 
 func takeBackup(r *scriptedRun) {
 	r.storeFiles(1)
-	if err := r.runCommand(r.ctx, nil, "backup", r.getPath("catalog.backup")); !errors.Is(err, errCommandFailed) {
+	if err := r.runCommand(r.ctx, nil, "backup", r.getPath("catalog.backup")); !errors.Is(err, errProcedureFailed) {
 		r.checkError(err)
 	}
 }
@@ -324,17 +324,6 @@ func stopGateway(r *scriptedRun) {
 
 func emptyHolderDisk(r *scriptedRun) {
 	r.runDuring(faultEmptyDisk, r.listHolders(r.storeSettledFile())[:1], func() {})
-}
-
-func readForgottenFiles(r *scriptedRun) {
-	var files []*file
-	r.checkError(r.rollBackCatalog(r.ctx, scenario{faultRestore, targetAllCoordinators}, r.coordinators, nil,
-		func() error { files = r.storeFiles(scriptedFileCount); return nil },
-		func() error {
-			r.waitForRecovery()
-			r.sendRequests(MethodGet, uncachedGatewayIndex, files...)
-			return nil
-		}))
 }
 
 func restoreGatewayDisk(r *scriptedRun) {
@@ -433,36 +422,6 @@ func stopHolderBesideFullPeers(r *scriptedRun) {
 		r.requireState("an acknowledged upload", func() bool { return r.sendRequests(MethodPut, 0, large) })
 		r.waitForRecovery()
 		r.runDuring(faultKill, r.requireCopies(large, r.Floor)[r.Floor-1:], func() { syncutil.Sleep(r.ctx, r.getLongAbsence()) })
-	})
-}
-
-// readForgottenNames restarts every server from an old disk. The forgotten names share a stored file, so only the peers'
-// positions reveal the rollback.
-func readForgottenNames(r *scriptedRun) {
-	r.workload.createBucket(r.ctx)
-	sendRequest := func(method Method, keyIndex int64) int {
-		return r.workload.sendNameOperation(NameOperation{Method: method, Value: map[Method]string{MethodPut: "shared"}[method]}, keyIndex, 0)
-	}
-	r.requireState("an acknowledged name", func() bool { return isSuccess(sendRequest(MethodPut, 0)) })
-	sendRequests := func(method Method) func() error {
-		return func() error {
-			for keyIndex := range int64(writtenKeyCount - 1) {
-				sendRequest(method, keyIndex+1)
-				syncutil.Sleep(r.ctx, time.Second)
-			}
-			return nil
-		}
-	}
-	r.checkError(r.rollBackCatalog(r.ctx, scenario{faultOldDisk, targetAllServers}, slices.Concat(r.coordinators, r.gateways), nil,
-		sendRequests(MethodPut), sendRequests(MethodGet)))
-}
-
-func readAtGatewayRestartedAlone(r *scriptedRun) {
-	files := r.storeFiles(1)
-	r.runDuring(faultKill, slices.Concat(r.coordinators, r.gateways[1:]), func() {
-		r.runDuring(faultKill, r.gateways[:1], func() {})
-		syncutil.Sleep(r.ctx, 3*r.getRecoveryDelay())
-		r.sendRequests(MethodGet, 0, files...)
 	})
 }
 

@@ -71,7 +71,7 @@ func (t *testbed) planLinkFault(random *rand.Rand, selected scenario) (sequence 
 // selectExpiringPeers returns the peers of all but two churn groups, and the other peers.
 func (t *testbed) selectExpiringPeers(random *rand.Rand) (expiring, remaining []string) {
 	expiring = t.selectNodes(random, targetMostGroups)
-	return expiring, slices.DeleteFunc(slices.Clone(t.peers), func(peer string) bool { return slices.Contains(expiring, peer) })
+	return expiring, excludeNodes(t.peers, expiring)
 }
 
 // getExpiryDelay returns a time after which a stopped peer is expired, unless the departure timeout exceeds maxFaultDuration.

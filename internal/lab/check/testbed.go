@@ -3,8 +3,10 @@ package check
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -45,7 +48,7 @@ type configuration struct {
 // configurations mix the defaults with small limits and short departure timeouts, so that limit, expiry and rejoining occur.
 var configurations = []configuration{
 	{Settings{Target: 4, Spare: 1, Floor: 3, DepartureTimeout: 3 * time.Second}, 12, 2, 3, shortHeartbeatInterval, nil},
-	{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3, shortHeartbeatInterval, nil},
+	{Settings{Target: 8, Spare: 4, Floor: 6, DepartureTimeout: 72 * time.Hour}, 18, 3, 3, shortHeartbeatInterval, nil},
 	{Settings{Target: 3, Spare: 2, Floor: 3, DepartureTimeout: 2 * time.Second}, 12, 3, 3, shortHeartbeatInterval, nil},
 	{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 12, 2, 5, shortHeartbeatInterval, nil},
 	{Settings{Target: 4, Spare: 2, Floor: 2, DepartureTimeout: 4 * time.Second}, 12, 2, 1, shortHeartbeatInterval, nil},
@@ -56,6 +59,7 @@ var configurations = []configuration{
 		{faultKill, targetPeers}, {faultKill, targetLateRejoin}, {faultKill, targetRejoin}, {faultKill, targetRejoin},
 	}},
 	{Settings{Target: 3, Spare: 0, Floor: 3, DepartureTimeout: observableDepartureTimeout}, 12, 2, 3, shortHeartbeatInterval, []scenario{{faultKill, targetSoleRejoin}}},
+	{Settings{Target: 6, Spare: 2, Floor: 4, DepartureTimeout: 2 * time.Second}, 12, 3, 5, shortHeartbeatInterval, nil},
 }
 
 // testbed is a local cluster with proxies in front of its servers and samplers on its peers' disks.
@@ -78,10 +82,10 @@ type testbed struct {
 	// spareCoordinator is stopped, has an empty disk, and is no member.
 	spareCoordinator string
 
-	// isCoordinatorDiskSuspect is set from a fault of a coordinator's disk until every replica has recovered. Commits are
-	// lost if every disk that had them is replaced, so such faults happen one at a time.
-	isCoordinatorDiskSuspect atomic.Bool
-	peersWithReadErrors      sync.Map
+	// isServerDiskSuspect is set from a fault of a server's disk until every log is refilled. The catalog does not survive
+	// such faults among both coordinators and log stores, so they happen one at a time.
+	isServerDiskSuspect atomic.Bool
+	peersWithReadErrors sync.Map
 }
 
 func startTestbed(ctx context.Context, options *Options, selected configuration, directory string, basePort int, recorder *Recorder) (*testbed, error) {
@@ -265,7 +269,15 @@ func (t *testbed) areReplicasRecovered() bool {
 	})
 }
 
-// ensureRunning starts a node that has no process, and waits for a gateway's readiness.
+// areLogsRefilled reports whether every replica may vote, and every group has a current log at each gateway.
+func (t *testbed) areLogsRefilled(ctx context.Context) bool {
+	var log client.CatalogLog
+	output, err := t.newCommand(ctx, []string{"log-stores", "list"}).Output()
+	return err == nil && json.Unmarshal(output, &log) == nil && log.State == client.LogHealthy && t.areReplicasRecovered() &&
+		!slices.ContainsFunc(log.Groups, func(group client.LogGroup) bool { return len(group.Copies) != len(t.gateways) })
+}
+
+// ensureRunning starts a node that has no process, and waits until a gateway answers, even if it is not ready.
 func (t *testbed) ensureRunning(ctx context.Context, name string) error {
 	if !t.IsNodeRunning(name) {
 		if err := t.StartNode(name); err != nil {
@@ -273,8 +285,10 @@ func (t *testbed) ensureRunning(ctx context.Context, name string) error {
 		}
 	}
 	if address := getFlag(t.nodes[name], "--http-address="); address != "" {
-		// A gateway that stays unready is no longer excused, so the rules report it.
-		waitUntil(ctx, readinessTimeout, func() bool { _, ok := fetchText("http://" + address + "/healthz"); return ok })
+		waitUntil(ctx, readinessTimeout, func() bool {
+			_, _, err := t.workload.sendHTTPRequest(http.MethodGet, "http://"+address+"/healthz", "", nil) //nolint:bodyclose // sendHTTPRequest closes it.
+			return err == nil
+		})
 	}
 	return nil
 }

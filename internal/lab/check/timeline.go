@@ -50,7 +50,7 @@ const (
 )
 
 var faultEffects = map[string]effect{
-	faultKill: endsProcess, faultCrash: endsProcess, faultMembership: endsProcess, faultPause: stopsService, faultMachineStall: stopsService,
+	faultKill: endsProcess, faultCrash: endsProcess, faultMembership: endsProcess | altersDisk, faultPause: stopsService, faultMachineStall: stopsService,
 	faultPartition: cutsLinks, faultOneWay: cutsLinks, faultLinkStall: cutsLinks,
 	faultFullDisk: endsProcess, faultWriteErrors: endsProcess, faultStalledDisk: stopsService,
 	faultFullPeer: refusesWrites, faultReadErrors: endsProcess,
@@ -118,7 +118,7 @@ func (t *timeline) isPeer(node string) bool {
 func (t *timeline) isServer(node string) bool { return !t.isPeer(node) }
 
 func (t *timeline) isCoordinator(node string) bool {
-	return !t.isPeer(node) && !slices.Contains(t.gateways, node)
+	return !t.isPeer(node) && !t.isGateway(node)
 }
 
 // mayLookOffline reports whether a fault can make the peer offline for a shard's leader that can commit. A partition does

@@ -26,6 +26,8 @@ const (
 	RuleRepairProgress  = "repair-progress"
 	RulePhantomCopy     = "phantom-copy"
 	RuleConvergence     = "convergence"
+	RuleAvailability    = "availability"
+	RuleVersions        = "versions"
 	RuleNameOrder       = "name-order"
 	RuleNameDecided     = "name-decided"
 	RuleListing         = "listing"
@@ -60,10 +62,10 @@ type verifier struct {
 	// During its absences a peer may be expired. During its expiries it may also be rejoining, which needs the other
 	// holders and a leader, and so lasts until the whole cluster has recovered.
 	absences, expiries map[string][]interval
-	restarts           restarts
-	rollbacks          []Rollback
-	origin             Time
-	report             *Report
+	// catalogPeriods has the result of listCatalogPeriods for each gateway.
+	catalogPeriods map[string][]interval
+	origin         Time
+	report         *Report
 }
 
 // fileHistory is everything recorded about one file.
@@ -80,7 +82,6 @@ type fileHistory struct {
 	finalDeletes []interval
 	// putRequests are the periods in which a gateway may have worked on an upload.
 	putRequests []interval
-	rollbacks   []Rollback
 	spans       []*span
 	listing     *Listing
 }
@@ -105,10 +106,10 @@ func (f *fileHistory) mustBeAbsent(start, end Time) bool {
 	return f.hasLastingDelete(f.confirmedDeletes, start, end)
 }
 
-// hasLastingDelete reports whether one of the deletes ended before start, and no upload or rollback can have undone it up to end.
+// hasLastingDelete reports whether one of the deletes ended before start, and no upload can have undone it up to end.
 func (f *fileHistory) hasLastingDelete(deletes []interval, start, end Time) bool {
-	last, ok := findCertainWrite(deletes, f.puts, start, end)
-	return ok && !slices.ContainsFunc(f.rollbacks, func(r Rollback) bool { return r.Start <= end && r.mayForget(last) })
+	_, ok := findCertainWrite(deletes, f.puts, start, end)
+	return ok
 }
 
 func (f *fileHistory) mayBeDeleted(start, end Time) bool {
@@ -147,7 +148,10 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 		v.absences[peer] = v.listExpiries(peer, settings.DepartureTimeout, v.isServer)
 		v.expiries[peer] = v.listExpiries(peer, settings.DepartureTimeout, isAnyNode)
 	}
-	v.restarts, v.rollbacks = v.listRestarts(), history.Rollbacks
+	v.catalogPeriods = map[string][]interval{}
+	for _, gateway := range v.gateways {
+		v.catalogPeriods[gateway] = v.listCatalogPeriods(gateway)
+	}
 	v.checkFaults()
 	v.removeSettledAttempts(history)
 	files := groupByFile(history, options.ClockError)
@@ -182,7 +186,7 @@ func groupByFile(history *History, clockError time.Duration) map[FileKey]*fileHi
 		operation.Start, operation.End = operation.Start-clockError, operation.End+clockError
 		f := files[operation.File]
 		if f == nil {
-			f = &fileHistory{key: operation.File, rollbacks: history.Rollbacks, confirmedDeletes: []interval{{minTime, minTime}}, finalDeletes: []interval{{minTime, minTime}}}
+			f = &fileHistory{key: operation.File, confirmedDeletes: []interval{{minTime, minTime}}, finalDeletes: []interval{{minTime, minTime}}}
 			files[f.key] = f
 		}
 		f.operations = append(f.operations, operation)
@@ -315,11 +319,6 @@ func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 		v.report.Paths["reads after a 202 at a gateway that may have been cut off"]++
 		return
 	}
-	if _, isDeleted := findCertainWrite(f.confirmedDeletes, f.puts, o.Start, o.End); isDeleted && !isStale {
-		if isStale = !v.mayHaveMissedDelete(f, o); !isStale {
-			v.report.Paths["reads of files whose delete a rollback may have undone"]++
-		}
-	}
 	v.require(RuleDeleteVisible, !isStale, f.key, o.Start, func() string { return v.describeOperation(o) })
 }
 
@@ -328,8 +327,8 @@ func (v *verifier) checkDeleteVisibility(f *fileHistory, o *Operation) {
 func (v *verifier) checkReadability(f *fileHistory, o *Operation) {
 	end := min(o.End, o.Start+2*max(v.recoveryTime, o.TransferTime))
 	holder, exemption := v.findReachableHolder(f, o, end), "failed reads without a provably reachable holder"
-	if holder != nil && o.Status == http.StatusServiceUnavailable && v.restarts.mayRefuseReads(o.Gateway, o.Start, end) {
-		holder, exemption = nil, "reads refused by a gateway whose disk may be unconfirmed"
+	if holder != nil && o.Status == http.StatusServiceUnavailable && v.mayAwaitConfirmation(o.Gateway, holder.peer, o.Start, end) {
+		holder, exemption = nil, "reads refused by a restarted gateway that may be unconfirmed"
 	}
 	if holder != nil {
 		v.require(RuleReadability, isSuccess(o.Status) && o.End == end, f.key, o.Start, func() string {

@@ -173,15 +173,12 @@ func (v *verifier) findReplacementReason(f *fileHistory, s *span) string {
 		return "copies evicted from peers that failed to read"
 	case f.mayBeUploadedAgain(start, end):
 		return "copies replaced by an upload of known content"
-	case (len(f.spans) > v.getCopyLimit() || len(f.puts) > 1) &&
-		slices.ContainsFunc(v.rollbacks, func(r Rollback) bool { return r.RecoverStart <= end && start <= r.RecoverEnd }):
-		return "copies trimmed by recover"
 	}
 	return ""
 }
 
 // mayBeEvictedAsUnreadable reports whether the copy's peer had read errors since start, and a repair can have needed its
-// slot: the file was below the floor, and had no free slot but the one that the policy keeps in reserve.
+// slot: the file was below the urgent floor, and had no free slot but the one that the policy keeps in reserve.
 func (v *verifier) mayBeEvictedAsUnreadable(f *fileHistory, s *span, start Time) bool {
 	if !v.hadReadErrors(s.peer, start, s.notAfter) {
 		return false
@@ -195,7 +192,7 @@ func (v *verifier) mayBeEvictedAsUnreadable(f *fileHistory, s *span, start Time)
 			others[other.peer] = true
 		}
 		// A copy stays marked for a while after its peer's read errors have ended.
-		if other.isCertain(start, s.notAfter) && v.wasServing(other, start, s.notAfter) && !v.mayBeForgotten(f, other, start, s.notAfter) &&
+		if other.isCertain(start, s.notAfter) && v.wasServing(other, start, s.notAfter) &&
 			!v.hadReadErrors(other.peer, other.notBefore, s.notAfter) {
 			reachable[other.peer] = true
 		}
@@ -207,7 +204,7 @@ func (v *verifier) mayBeEvictedAsUnreadable(f *fileHistory, s *span, start Time)
 			slotCount++
 		}
 	}
-	return len(reachable) < v.settings.Floor && slotCount >= v.getCopyLimit()-1 && len(others) >= min(v.settings.Target, v.getCopyLimit()-1)
+	return len(reachable) < v.getUrgentFloor() && slotCount >= v.getCopyLimit()-1 && len(others) >= min(v.settings.Target, v.getCopyLimit()-1)
 }
 
 func (v *verifier) hadReadErrors(peer string, start, end Time) bool {
@@ -225,8 +222,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 	copyCount := 0
 	for _, s := range f.spans {
 		laterPuts := f.putRequests[1:max(1, f.countPuts(max(s.from, put.end)))]
-		mayRestart := func(r Rollback) bool { return r.Start <= s.from }
-		if f.mayBeDeleted(put.start, s.from) || len(laterPuts) > 0 && (laterPuts[0].start <= put.end || slices.ContainsFunc(v.rollbacks, mayRestart)) {
+		if f.mayBeDeleted(put.start, s.from) || len(laterPuts) > 0 && laterPuts[0].start <= put.end {
 			return
 		}
 		if v.wasRestored(s) || v.wasDestroyed(s, dropsUnsynced) {
@@ -257,7 +253,7 @@ func (v *verifier) checkFloor(f *fileHistory) {
 		var reachable []string
 		for _, other := range f.spans {
 			// The write can be as late as s.from, so it may have followed a drop before then.
-			if other != s && other.isCertain(start, s.from) && v.wasServing(other, start, s.from) && !v.mayBeForgotten(f, other, start, s.from) {
+			if other != s && other.isCertain(start, s.from) && v.wasServing(other, start, s.from) {
 				reachable = append(reachable, other.peer)
 			}
 		}
@@ -355,7 +351,10 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 			})
 		}
 	}
-	if f.mustBeAbsent(last.Start, maxTime) {
+	if f.isPurged() && last.Method == MethodGet {
+		v.require(RuleConvergence, last.Status == http.StatusNotFound, f.key, last.Start, func() string { return "the file was purged, but " + v.describeOperation(last) })
+	}
+	if f.mustBeAbsent(last.Start, maxTime) || f.isPurged() {
 		v.require(RuleConvergence, len(holders) == 0, f.key, last.Start, func() string { return fmt.Sprint(holders, " still have copies of the deleted file") })
 	}
 	for _, o := range slices.Backward(f.operations) {
@@ -369,6 +368,11 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	if f.listing == nil || f.listing.Start < last.Start {
 		v.require(RuleConvergence, !mustExist, f.key, last.Start, func() string { return "the catalog did not list the stored file's holders" })
 	}
+}
+
+// isPurged reports whether the file's last write is an acknowledged purge.
+func (f *fileHistory) isPurged() bool {
+	return slices.ContainsFunc(f.operations, func(o *Operation) bool { return o.IsPurged && f.countPuts(o.Start) == len(f.puts) })
 }
 
 // listFinalHolders returns the peers whose last sample follows start and has the file.

@@ -13,7 +13,7 @@ func (v *verifier) getCopyLimit() int { return v.settings.Target + v.settings.Sp
 
 // isCountable reports whether the copy was certainly on its disk, and the catalog has had the time to learn of it.
 func (v *verifier) isCountable(f *fileHistory, s *span, start, end Time) bool {
-	return s.isCertain(start, end) && (!v.wasRestored(s) || start > v.findRecoveryEnd(s.from, isAnyNode)) && !v.mayBeForgotten(f, s, start, end)
+	return s.isCertain(start, end) && (!v.wasRestored(s) || start > v.findRecoveryEnd(s.from, isAnyNode))
 }
 
 // listCountTimes returns each time when the count of a file's copies can rise: a copy appears, or stops being exempt.
@@ -26,9 +26,6 @@ func (v *verifier) listCountTimes(f *fileHistory) (times []Time) {
 	}
 	for _, fault := range v.faults {
 		times = append(times, fault.End+v.recoveryTime+1)
-	}
-	for _, rollback := range v.rollbacks {
-		times = append(times, v.findRollbackEnd(rollback)+1)
 	}
 	slices.Sort(times)
 	return times
@@ -116,7 +113,7 @@ func (v *verifier) checkNewCopies(f *fileHistory) {
 		var counted []string
 		for _, other := range f.spans {
 			if other != s && other.isCertain(s.notBefore, s.from+2*sampleInterval) && !v.wasRestored(other) &&
-				!v.mayBeAbsent(other.peer, decisionTime, s.from) && !v.mayBeForgotten(f, other, s.notBefore, s.from) {
+				!v.mayBeAbsent(other.peer, decisionTime, s.from) {
 				counted = append(counted, other.peer)
 			}
 		}

@@ -19,6 +19,7 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 	for _, operation := range operations {
 		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
 		v.report.Answers["named "+operation.describeMethod()+" "+describeStatus(operation.Status)]++
+		v.checkAvailability(operation)
 		if !operation.isAnswered() {
 			v.require(RuleExactRead, operation.Status == statusNoAnswer || operation.Status == http.StatusServiceUnavailable, 0, operation.Start, func() string {
 				return "key " + operation.Key + ":" + v.describeNameOperations([]NameOperation{operation})
@@ -31,19 +32,12 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 		describe := func() string { return "key " + key + ":" + v.describeNameOperations(history) }
 		switch isRefused := last.Status == http.StatusServiceUnavailable; {
 		case !last.IsAudit:
-		case isRefused && v.mayBeDangling(history):
-			v.report.Paths["unreadable names that a rollback may have left dangling"]++
 		case isRefused && v.mayNameDestroyedFile(history):
 			v.report.Paths["unreadable names whose file faults may have destroyed"]++
 		default:
 			v.require(RuleConvergence, last.isAnswered(), 0, last.Start, describe)
 		}
-		accesses := convertNameOperations(history, v.rollbacks, clockError)
-		for _, rollback := range v.rollbacks {
-			v.checkForgottenName(history, rollback)
-			accesses = append(accesses, listRevertingWrites(accesses, rollback)...)
-		}
-		result := checkLinearizability(accesses, linearizationTimeout)
+		result := checkLinearizability(convertNameOperations(history, clockError), linearizationTimeout)
 		v.require(RuleNameDecided, result != porcupine.Unknown, 0, history[0].Start, describe)
 		// The bucket exists throughout, so a change is never answered with 404.
 		isDenied := slices.ContainsFunc(history, func(o NameOperation) bool { return !o.isRead() && o.Status == http.StatusNotFound })
@@ -52,7 +46,7 @@ func (v *verifier) checkNames(operations []NameOperation, clockError time.Durati
 }
 
 // convertNameOperations numbers the values, and omits failed reads, and failed writes whose value no read returned before their fence.
-func convertNameOperations(history []NameOperation, rollbacks []Rollback, clockError time.Duration) (accesses []access) {
+func convertNameOperations(history []NameOperation, clockError time.Duration) (accesses []access) {
 	numbers := map[string]int{"": initialValue}
 	for _, operation := range history {
 		period := interval{operation.Start - clockError, operation.End + clockError}
@@ -60,7 +54,7 @@ func convertNameOperations(history []NameOperation, rollbacks []Rollback, clockE
 			if period.end = maxTime; operation.isRead() {
 				continue
 			}
-			if end, isFenced := findFenceTime(history, rollbacks, operation, clockError); isFenced && !slices.ContainsFunc(history, func(o NameOperation) bool {
+			if end, isFenced := findFenceTime(history, operation, clockError); isFenced && !slices.ContainsFunc(history, func(o NameOperation) bool {
 				return o.isRead() && o.isAnswered() && o.Value == operation.Value && o.Start-clockError <= end && o.End+clockError >= period.start
 			}) {
 				continue
@@ -75,16 +69,15 @@ func convertNameOperations(history []NameOperation, rollbacks []Rollback, clockE
 }
 
 // findFenceTime returns the end of the first acknowledged write that started after the failed write's 503. The failed
-// write takes effect before that one or never. A rollback between them may forget the later write.
-func findFenceTime(history []NameOperation, rollbacks []Rollback, failed NameOperation, clockError time.Duration) (end Time, isFenced bool) {
+// write takes effect before that one or never.
+func findFenceTime(history []NameOperation, failed NameOperation, clockError time.Duration) (end Time, isFenced bool) {
 	index := slices.IndexFunc(history, func(o NameOperation) bool {
 		return !o.isRead() && isSuccess(o.Status) && o.Start-clockError > failed.End+clockError
 	})
 	if failed.Status != http.StatusServiceUnavailable || index < 0 {
 		return 0, false
 	}
-	end = history[index].End + clockError
-	return end, !slices.ContainsFunc(rollbacks, func(r Rollback) bool { return r.mayForget(interval{failed.Start, end}) })
+	return history[index].End + clockError, true
 }
 
 func (v *verifier) describeNameOperations(history []NameOperation) (text string) {
@@ -97,9 +90,14 @@ func (v *verifier) describeNameOperations(history []NameOperation) (text string)
 // mayNameDestroyedFile reports whether a put that can be the key's last write stored a file that no disk has any more, after
 // disk faults destroyed as many copies as an acknowledgement needs.
 func (v *verifier) mayNameDestroyedFile(history []NameOperation) bool {
-	answered := listNameWrites(history, NameOperation.isAnswered)
+	lastWriteStart := minTime
+	for _, o := range history {
+		if !o.isRead() && o.isAnswered() {
+			lastWriteStart = o.Start
+		}
+	}
 	return slices.ContainsFunc(history, func(put NameOperation) bool {
-		if put.Method != MethodPut || put.isAnswered() && answered[len(answered)-1].start > put.End {
+		if put.Method != MethodPut || put.isAnswered() && lastWriteStart > put.End {
 			return false
 		}
 		destroyedCount := 0
@@ -116,20 +114,6 @@ func (v *verifier) mayNameDestroyedFile(history []NameOperation) bool {
 
 func (v *verifier) checkProbes(probes []Probe) {
 	for _, probe := range probes {
-		isInterrupted := func(r Rollback) bool { return r.Start <= probe.End && probe.Start <= r.End }
-		if probe.Rule == RuleMultipart && probe.Mismatch != "" && slices.ContainsFunc(v.rollbacks, isInterrupted) {
-			v.report.Paths["incomplete multipart uploads that a rollback may have undone"]++
-			continue
-		}
-		if probe.MayBeLostPut && slices.ContainsFunc(v.rollbacks, isInterrupted) {
-			v.report.Paths["answers under "+probe.Rule+" after changes that a rollback may have undone"]++
-			continue
-		}
-		// A leader on an old disk closes the public buckets when it detects the rollback, which can be as late as recover.
-		if probe.MayBeClosedBucket && slices.ContainsFunc(v.rollbacks, func(r Rollback) bool { return r.Start <= probe.End && probe.Start <= r.RecoverEnd }) {
-			v.report.Paths["refusals of public buckets that a rollback may have closed"]++
-			continue
-		}
 		v.require(probe.Rule, probe.Mismatch == "", 0, probe.Start, func() string { return probe.Mismatch })
 	}
 }

@@ -9,6 +9,9 @@ import (
 // getRepairTime returns how long a file may stay below the floor in an unchanged cluster.
 func getRepairTime(recoveryTime time.Duration) time.Duration { return 5 * recoveryTime }
 
+// getUrgentFloor returns the number of reachable copies below which a repair does not wait for absent holders.
+func (v *verifier) getUrgentFloor() int { return min(v.settings.Floor, requiredGroupCount) }
+
 // checkRepairProgress requires that the file reaches the floor during each fault of peers that lasts long enough.
 func (v *verifier) checkRepairProgress(f *fileHistory) {
 	for _, fault := range v.faults {
@@ -17,11 +20,11 @@ func (v *verifier) checkRepairProgress(f *fileHistory) {
 			continue
 		}
 		put, mustExist := findCertainWrite(f.storedPuts, f.deletes, start, end)
-		if !mustExist || slices.ContainsFunc(v.rollbacks, func(r Rollback) bool { return r.Start <= end && start <= v.findRollbackEnd(r) }) {
+		if !mustExist {
 			continue
 		}
 		var counted, departed, suitable []string
-		hasSource := false
+		hasSource, expiredCount := false, 0
 		for _, peer := range listSortedKeys(v.peers) {
 			// The catalog need not know yet of a copy that rotted.
 			hasCopy := slices.ContainsFunc(f.spans, func(s *span) bool {
@@ -29,6 +32,7 @@ func (v *verifier) checkRepairProgress(f *fileHistory) {
 			})
 			switch {
 			case v.wasExpired(peer, start, end):
+				expiredCount++
 			case v.wasDown(peer, start, end):
 				// It may have a slot without a copy, if a write to it failed.
 				departed = append(departed, peer)
@@ -42,15 +46,20 @@ func (v *verifier) checkRepairProgress(f *fileHistory) {
 			hasSource = hasSource || s.isCertain(start, end) && v.wasOnline(s.peer, start, end) && !v.hasFault(s.peer, altersDisk, s.notBefore, end) &&
 				!v.mayBeDeadGeneration(f, s, put.end)
 		}
+		floor := v.settings.Floor
+		if len(counted)+len(departed)+expiredCount >= v.settings.Target {
+			// The absent holders may bring the file back to its target.
+			floor = v.getUrgentFloor()
+		}
 		usableSlotCount := v.getCopyLimit()
 		if len(counted) > 1 && len(departed) > 0 && v.settings.Spare > 0 {
 			// The policy keeps the last slot for a file with one reachable copy.
 			usableSlotCount--
 		}
-		if hasSource && len(suitable) > 0 && (len(counted) >= v.settings.Floor || len(counted)+len(departed) < usableSlotCount) {
-			v.require(RuleRepairProgress, len(counted) >= v.settings.Floor, f.key, end, func() string {
+		if hasSource && len(suitable) > 0 && (len(counted) >= floor || len(counted)+len(departed) < usableSlotCount) {
+			v.require(RuleRepairProgress, len(counted) >= floor, f.key, end, func() string {
 				return fmt.Sprintf("at most %v had reachable copies for %v, while %v were departed and %v could take one; the floor is %d",
-					counted, end-start, departed, suitable, v.settings.Floor)
+					counted, end-start, departed, suitable, floor)
 			})
 		}
 	}

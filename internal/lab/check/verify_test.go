@@ -38,11 +38,8 @@ func (s *script) addFault(kind string, start, end float64, nodes ...string) {
 	s.Faults = append(s.Faults, Fault{Kind: kind, Nodes: nodes, Start: convertSeconds(start), End: convertSeconds(end), Injected: convertSeconds(start + 0.1), Healing: convertSeconds(end - 0.1)})
 }
 
-// addRollback restores a backup from 30 to 32 s, and runs recover from 50 to 52 s.
-func (s *script) addRollback(backupTime float64) {
-	s.addFault(faultRestore, 30, 32, "c0", "c1", "c2")
-	s.Rollbacks = []Rollback{{convertSeconds(backupTime), convertSeconds(30), convertSeconds(32), convertSeconds(50), convertSeconds(52)}}
-}
+// addRestore destroys the coordinators at 30 s, and restores them by 32 s.
+func (s *script) addRestore() { s.addFault(faultRestore, 30, 32, "c0", "c1", "c2") }
 
 func (s *script) setCopies(start, end float64, peers ...string) {
 	for _, peer := range peers {
@@ -188,35 +185,6 @@ func TestRules(t *testing.T) {
 		s.addFault(faultKill, 19, 50, stoppedServers...)
 		s.addOperation(MethodGet, 35, status)
 	}
-	readLongAfterRestart := func(s *script, kind string) {
-		s.addFault(kind, 20, 22, "g0")
-		s.addFault(faultKill, 19, 50, "g1", "c0", "c1", "c2")
-		s.addOperation(MethodGet, 40, 503)
-	}
-	// The forgotten file is uploaded again, to three other peers.
-	duplicateFile := func(s *script, trimTime float64) {
-		s.addRollback(5)
-		s.addOperation(MethodPut, 40, 201)
-		s.setCopies(40, 999, "p3", "p4", "p5")
-		s.setCopies(10, trimTime, "p0", "p1")
-	}
-	denyAfterRecover := func(s *script, backupTime float64, expiredPeers ...string) {
-		s.addRollback(backupTime)
-		s.addFault(faultKill, 25, 60, expiredPeers...)
-		s.addOperation(MethodGet, 51, 404)
-	}
-	readNameAfterRollback := func(s *script, backupTime, at float64, value string) {
-		s.addRollback(backupTime)
-		for index, written := range []string{"first", "second", "third"} {
-			start := convertSeconds(float64(10 + 5*index))
-			s.NameOperations = append(s.NameOperations, NameOperation{Key: "key", Method: MethodPut, Value: written, Start: start, End: start + 1, Status: 200})
-		}
-		read := NameOperation{Key: "key", Method: MethodGet, Value: value, Start: convertSeconds(at), End: convertSeconds(at + 1), Status: 200}
-		if value == "" {
-			read.Status = 404
-		}
-		s.NameOperations = append(s.NameOperations, read)
-	}
 	denyAfterLaterUpload := func(s *script, deleteStatus int) {
 		s.addOperation(MethodDelete, 20, deleteStatus)
 		s.addOperation(MethodPut, 30, 200)
@@ -277,24 +245,11 @@ func TestRules(t *testing.T) {
 		s.Settings.Spare, s.Settings.DepartureTimeout = spare, time.Hour
 		s.addFault(faultKill, 20, 60, peers...)
 	}
-	readAfterForgottenDelete := func(s *script) {
-		s.addRollback(18)
-		deleteFile(s, 204)
-		s.addOperation(MethodGet, 40, 200)
-	}
 	refuseSignature := func(s *script, skewedGateway string) {
 		s.Gateways = []string{"gateway-0", "gateway-1"}
 		s.addFault(faultClockSkew, 15, 25, skewedGateway)
 		put := s.addOperation(MethodPut, 20, 403)
 		put.Gateway, put.Message = s3EndpointPrefix+"0", "RequestTimeTooSkewed"
-	}
-	failConditionalPut := func(s *script, at float64, mayBeLostPut bool) {
-		s.addRollback(18)
-		s.Probes = []Probe{{Rule: RuleConditional, Start: convertSeconds(at), End: convertSeconds(at + 4), Mismatch: "mismatch", MayBeLostPut: mayBeLostPut}}
-	}
-	refusePublicRead := func(s *script, at float64) {
-		s.addRollback(18)
-		s.Probes = []Probe{{Rule: RulePublicRead, Start: convertSeconds(at), End: convertSeconds(at + 4), Mismatch: "mismatch", MayBeClosedBucket: true}}
 	}
 	readFromSlowUplink := func(s *script, seconds float64) {
 		read := s.addOperation(MethodGet, 20, 200)
@@ -305,72 +260,112 @@ func TestRules(t *testing.T) {
 		s.addFault(kind, start, at-1, peer)
 		s.setCopies(at, 999, "p3")
 	}
+	readNameAfterRestore := func(s *script, value string) {
+		s.addRestore()
+		s.NameOperations = []NameOperation{
+			{Key: "key", Method: MethodPut, Value: "first", Start: convertSeconds(27), End: convertSeconds(28), Status: 200},
+			{Key: "key", Method: MethodPut, Value: "second", Start: convertSeconds(29), End: convertSeconds(30), Status: 200},
+			{Key: "key", Method: MethodGet, Value: value, Start: convertSeconds(33), End: convertSeconds(34), Status: 200},
+		}
+	}
+	// g0 refuses a read of metadata while the stopped servers are down, from 19 to 60 s.
+	refuseMetadata := func(s *script, at float64, stoppedServers ...string) {
+		s.addFault(faultKill, 19, 60, stoppedServers...)
+		s.NameOperations = []NameOperation{{Key: "key", Gateway: "g0", Method: MethodHead, Start: convertSeconds(at), End: convertSeconds(at + 0.5), Status: 503}}
+	}
+	refuseAfterPowerCut := func(s *script, at float64, stoppedServers ...string) {
+		s.Gateways = []string{"g0", "g1", "g2"}
+		s.addFault(faultPowerLoss, 19, 22, "g0", "g1", "c0", "c1")
+		refuseMetadata(s, at, stoppedServers...)
+	}
+	auditAfterPurge := func(s *script, status int, removalTime float64) {
+		s.addOperation(MethodDelete, 20, statusNoAnswer).IsPurged = true
+		s.setCopies(10, removalTime, "p0", "p1", "p2")
+		audit(s, status)
+	}
+	// The file has three reachable copies, and the floor is 4.
+	stopBelowHighFloor := func(s *script, target int) {
+		s.Settings.Target, s.Settings.Floor = target, 4
+		s.setCopies(10, 999, "p3")
+		stopForLong(s, 2, "p3")
+	}
 	for name, test := range map[string]struct {
 		rule string
 		edit func(*script)
 	}{
-		"NoFault":                             {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
-		"TwoGroups":                           {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
-		"ThirdCopyIsLate":                     {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
-		"ThirdCopyIsUnsynced":                 {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
-		"ThirdCopyIsWiped":                    {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
-		"WrongBytes":                          {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
-		"InternalError":                       {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
-		"NotFoundAfterPut":                    {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
-		"NotFoundDuringPut":                   {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
-		"UnknownDeleteApplied":                {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
-		"UnknownDeleteIgnored":                {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
-		"UnsentDelete":                        {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
-		"ReadAfterDelete":                     {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
-		"ReadBeforeUpload":                    {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
-		"CutOffGatewayReadsAfter204":          {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 204, "g0") }},
-		"CutOffGatewayReadsAfter202":          {"", func(s *script) { readAfterDelete(s, 202, "g0") }},
-		"OtherGatewayReadsAfter202":           {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 202, "g1") }},
-		"DeleteIsUnconfirmedWithoutFault":     {RuleDeleteVisible, func(s *script) { deleteFile(s, 202) }},
-		"DeleteDeniesStoredFile":              {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, 404) }},
-		"GatewayRestartsAlone":                {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1", "c2") }},
-		"GatewayRestartsAloneAndHangs":        {RuleExactRead + "," + RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
-		"GatewayRestartsBesideGateway":        {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0", "c1", "c2") }},
-		"GatewayRestartsBesideCoordinator":    {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
-		"GatewayRestartsWithMinority":         {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
-		"GatewayRestartsWithQuorum":           {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0"); s.addFault(faultKill, 20, 22, "c1", "c2") }},
-		"ForgottenFileIsRefused":              {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 503) }},
-		"ForgottenFileIsDenied":               {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 40, 404) }},
-		"ForgottenFileOnExpiredPeersIsDenied": {RuleNotFound, func(s *script) { denyAfterRecover(s, 5, "p0", "p1", "p2") }},
-		"ForgottenFileOnOnePeerIsDenied":      {RuleNotFound + "," + RuleReadability, func(s *script) { denyAfterRecover(s, 5, "p0", "p1") }},
-		"SavedFileOnExpiredPeersIsDenied":     {RuleNotFound, func(s *script) { denyAfterRecover(s, 18, "p0", "p1", "p2") }},
-		"ForgottenFileIsRemoved":              {RuleNoDeletion, func(s *script) { s.addRollback(5); s.setCopies(10, 51, "p0", "p1", "p2") }},
-		"RecoveredFileIsRefused":              {RuleReadability, func(s *script) { s.addRollback(5); s.addOperation(MethodGet, 60, 503) }},
-		"FileInBackupIsRefused":               {RuleReadability, func(s *script) { s.addRollback(18); s.addOperation(MethodGet, 40, 503) }},
-		"ForgottenDeleteIsUndone":             {"", func(s *script) { readAfterForgottenDelete(s); s.setCopies(10, 45, "p0") }},
-		"DeleteIsUndoneBeforeRollback":        {RuleDeleteVisible, func(s *script) { s.addRollback(18); deleteFile(s, 204); s.addOperation(MethodGet, 25, 200) }},
-		"DeleteInBackupIsUndone":              {RuleDeleteVisible, func(s *script) { s.addRollback(25); deleteFile(s, 204); s.addOperation(MethodGet, 40, 200) }},
-		"DuplicatesAreTrimmed":                {"", func(s *script) { duplicateFile(s, 51) }},
-		"DuplicatesStay":                      {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { duplicateFile(s, 999) }},
-		"AllDuplicatesAreRemoved": {RuleNoDeletion, func(s *script) {
-			duplicateFile(s, 51)
-			s.setCopies(10, 51, "p2")
-			s.setCopies(40, 51, "p3", "p4", "p5")
+		"NoFault":                          {"", func(s *script) { audit(s, 200, "p0", "p1", "p2") }},
+		"TwoGroups":                        {RuleAcknowledgement, func(s *script) { s.setCopies(0, 0, "p2"); s.setCopies(10, 999, "p6") }},
+		"ThirdCopyIsLate":                  {RuleAcknowledgement, func(s *script) { s.setCopies(11, 999, "p2") }},
+		"ThirdCopyIsUnsynced":              {RuleAcknowledgement, func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultPowerLoss, 12, 14, "p2") }},
+		"ThirdCopyIsWiped":                 {"", func(s *script) { s.setCopies(10, 13, "p2"); s.addFault(faultEmptyDisk, 12, 14, "p2") }},
+		"WrongBytes":                       {RuleExactRead, func(s *script) { s.addOperation(MethodGet, 20, 200).Mismatch = "differs" }},
+		"InternalError":                    {RuleExactRead + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 500) }},
+		"NotFoundAfterPut":                 {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodHead, 20, 404) }},
+		"NotFoundDuringPut":                {"", func(s *script) { s.addOperation(MethodGet, 10.05, 404) }},
+		"UnknownDeleteApplied":             {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 404) }},
+		"UnknownDeleteIgnored":             {"", func(s *script) { deleteFile(s, 503); s.addOperation(MethodGet, 50, 200) }},
+		"UnsentDelete":                     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addOperation(MethodDelete, 20, statusNotSent); s.addOperation(MethodHead, 50, 404) }},
+		"ReadAfterDelete":                  {RuleDeleteVisible, func(s *script) { deleteFile(s, 204); s.addOperation(MethodGet, 20.2, 200) }},
+		"ReadBeforeUpload":                 {RuleDeleteVisible, func(s *script) { s.addOperation(MethodGet, 5, 200) }},
+		"CutOffGatewayReadsAfter204":       {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 204, "g0") }},
+		"CutOffGatewayReadsAfter202":       {"", func(s *script) { readAfterDelete(s, 202, "g0") }},
+		"OtherGatewayReadsAfter202":        {RuleDeleteVisible, func(s *script) { readAfterDelete(s, 202, "g1") }},
+		"DeleteIsUnconfirmedWithoutFault":  {RuleDeleteVisible, func(s *script) { deleteFile(s, 202) }},
+		"DeleteDeniesStoredFile":           {RuleNotFound, func(s *script) { s.addOperation(MethodDelete, 20, 404) }},
+		"GatewayRestartsAlone":             {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsAloneAndHangs":     {RuleExactRead + "," + RuleReadability, func(s *script) { readAfterRestart(s, statusNoAnswer, "g1", "c0", "c1", "c2") }},
+		"GatewayRestartsBesideGateway":     {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0", "c1", "c2") }},
+		"GatewayRestartsWithMinority":      {"", func(s *script) { readAfterRestart(s, 503, "c0", "c1"); s.addFault(faultKill, 20, 22, "g1", "c2") }},
+		"GatewayRestartsBesideCoordinator": {"", func(s *script) { readAfterRestart(s, 503, "g1", "c0", "c1") }},
+		"GatewayRestartsBesideQuorum":      {RuleReadability, func(s *script) { readAfterRestart(s, 503, "g1", "c0") }},
+		"GatewayRestartsWithQuorum":        {RuleReadability, func(s *script) { readAfterRestart(s, 503, "c0"); s.addFault(faultKill, 20, 22, "g1", "c1", "c2") }},
+		"ConfirmedGatewayLosesCatalog": {RuleReadability, func(s *script) {
+			readAfterRestart(s, 503, "g1")
+			s.addFault(faultKill, 30, 50, "c0", "c1", "c2")
 		}},
-		"ForgottenNameIsDeniedBeforeRecover": {RuleNotFound, func(s *script) { readNameAfterRollback(s, 5, 40, "") }},
-		"ForgottenNameIsAbsentAfterRecover":  {"", func(s *script) { readNameAfterRollback(s, 5, 60, "") }},
-		"NameRevertsToBackup":                {"", func(s *script) { readNameAfterRollback(s, 18, 60, "second") }},
-		"NameRevertsBeyondBackup":            {RuleNameOrder, func(s *script) { readNameAfterRollback(s, 18, 60, "first") }},
-		"ForgottenFileOnTwoExpiredPeersIsDenied": {RuleNotFound, func(s *script) {
-			denyAfterRecover(s, 5, "p0", "p1")
-			s.addFault(faultEmptyDisk, 20, 22, "p2")
-			s.setCopies(10, 21, "p2")
+		"RestoreRefusesFile": {RuleReadability, func(s *script) { s.addRestore(); s.addOperation(MethodGet, 31, 503) }},
+		"RestoreDeniesFile":  {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRestore(); s.addOperation(MethodGet, 33, 404) }},
+		"RestoreDeniesFileOfAbsentPeers": {RuleNotFound, func(s *script) {
+			s.addRestore()
+			s.addFault(faultKill, 25, 60, "p0", "p1", "p2")
+			s.addOperation(MethodGet, 51, 404)
 		}},
-		"SavedFileOnForgottenHolderIsRefused": {RuleReadability, func(s *script) {
-			s.addRollback(18)
-			s.addFault(faultKill, 20, 45, "p0", "p1", "p2")
-			s.setCopies(19.9, 999, "p3")
-			s.addOperation(MethodGet, 40, 503)
+		"RestoreRemovesFile": {RuleNoDeletion, func(s *script) { s.addRestore(); s.setCopies(10, 33, "p0", "p1", "p2") }},
+		"RestoreUndoesDelete": {RuleDeleteVisible, func(s *script) {
+			s.addRestore()
+			s.addOperation(MethodDelete, 29, 204)
+			s.addOperation(MethodGet, 33, 200)
 		}},
-		"RefusedDeleteUndoesLaterUpload": {RuleNotFound, func(s *script) { denyAfterLaterUpload(s, 503) }},
-		"UnansweredDeleteFollowsUpload":  {"", func(s *script) { denyAfterLaterUpload(s, statusNoAnswer) }},
-		"RefusedPutUndoesLaterPut":       {RuleNameOrder, func(s *script) { readNameAfterFailedPut(s, 503, "failed") }},
-		"RefusedPutPrecedesLaterPut":     {"", func(s *script) { readNameAfterFailedPut(s, 503, "later") }},
+		"RestoreExceedsLimit": {RuleCopyLimit, func(s *script) {
+			s.addRestore()
+			s.addOperation(MethodPut, 33, 201)
+			s.setCopies(33, 36, "p3", "p4", "p5")
+		}},
+		"RestoreKeepsName":           {"", func(s *script) { readNameAfterRestore(s, "second") }},
+		"RestoreRevertsName":         {RuleNameOrder, func(s *script) { readNameAfterRestore(s, "first") }},
+		"RestoreLosesName":           {RuleNameOrder, func(s *script) { readNameAfterRestore(s, "") }},
+		"RestoreLosesIdempotencyKey": {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRestore(); denyAfterLateAttempt(s) }},
+		"RestoreClosesBucket": {RulePublicRead, func(s *script) {
+			s.addRestore()
+			s.Probes = []Probe{{Rule: RulePublicRead, Start: convertSeconds(29), End: convertSeconds(33), Mismatch: "mismatch"}}
+		}},
+		"CatalogElectsLeader":                {"", func(s *script) { refuseMetadata(s, 23, "c0") }},
+		"CatalogWaitsForMinority":            {RuleAvailability, func(s *script) { refuseMetadata(s, 25, "c0", "g1") }},
+		"CatalogWaitsForQuorum":              {"", func(s *script) { refuseMetadata(s, 40, "c0", "c1") }},
+		"CatalogWaitsForWriteQuorum":         {"", func(s *script) { s.Gateways = append(s.Gateways, "g2"); refuseMetadata(s, 40, "g1", "g2") }},
+		"ColdStartIsInProgress":              {"", func(s *script) { refuseAfterPowerCut(s, 31, "c2", "g2") }},
+		"ColdStartWaitsForMinority":          {RuleAvailability, func(s *script) { refuseAfterPowerCut(s, 33, "c2", "g2") }},
+		"ColdStartWaitsBesideEmptyDisk":      {"", func(s *script) { refuseAfterPowerCut(s, 40, "c2"); s.addFault(faultEmptyDisk, 19, 22, "c0") }},
+		"ColdStartWaitsForSecondOfTwoStores": {"", func(s *script) { refuseMetadata(s, 40, "g1"); s.addFault(faultKill, 20, 22, "c0", "c1") }},
+		"PurgedFileEnds":                     {"", func(s *script) { auditAfterPurge(s, 404, 50) }},
+		"PurgedFileIsServed":                 {RuleConvergence, func(s *script) { auditAfterPurge(s, 200, 50) }},
+		"PurgedCopyStays":                    {RuleConvergence, func(s *script) { auditAfterPurge(s, 404, 999) }},
+		"RepairWaitsForHolderOfTarget":       {"", func(s *script) { stopBelowHighFloor(s, 4) }},
+		"RepairWaitsBelowTarget":             {RuleRepairProgress, func(s *script) { stopBelowHighFloor(s, 5) }},
+		"RefusedDeleteUndoesLaterUpload":     {RuleNotFound, func(s *script) { denyAfterLaterUpload(s, 503) }},
+		"UnansweredDeleteFollowsUpload":      {"", func(s *script) { denyAfterLaterUpload(s, statusNoAnswer) }},
+		"RefusedPutUndoesLaterPut":           {RuleNameOrder, func(s *script) { readNameAfterFailedPut(s, 503, "failed") }},
+		"RefusedPutPrecedesLaterPut":         {"", func(s *script) { readNameAfterFailedPut(s, 503, "later") }},
 		"RefusedPutIsReadDuringLaterPut": {"", func(s *script) {
 			readNameAfterFailedPut(s, 503, "failed")
 			s.NameOperations[2].Start = convertSeconds(22.5)
@@ -450,8 +445,6 @@ func TestRules(t *testing.T) {
 		"ListedCopyRotted":                   {"", func(s *script) { loseListedCopy(s, 31) }},
 		"ListedCopyWasWipedAfterRot":         {RulePhantomCopy + "," + RuleRepairProgress, func(s *script) { loseListedCopy(s, 51) }},
 		"LateAttemptUndoesLaterUpload":       {RuleNotFound + "," + RuleReadability, denyAfterLateAttempt},
-		"LateAttemptFollowsRollback":         {"", func(s *script) { s.addRollback(18); denyAfterLateAttempt(s) }},
-		"LateAttemptFollowsSavedSuccess":     {RuleNotFound + "," + RuleReadability, func(s *script) { s.addRollback(25); denyAfterLateAttempt(s) }},
 		"DepartureIsNotRepaired":             {RuleRepairProgress, func(s *script) { stopForLong(s, 2, "p0") }},
 		"DepartureIsRepaired":                {"", func(s *script) { stopForLong(s, 2, "p0"); s.setCopies(30, 999, "p3") }},
 		"LastSlotIsReserved":                 {"", func(s *script) { stopForLong(s, 1, "p0") }},
@@ -463,33 +456,15 @@ func TestRules(t *testing.T) {
 		"WipedCopyIsNotReplaced":             {RuleRepairProgress, func(s *script) { replaceThirdGroup(s); audit(s, 200, "p0", "p1") }},
 		"UnreadableCopyIsEvicted":            {"", func(s *script) { replaceUnreadableCopy(s, 1) }},
 		"UnreadableCopyOfThirdGroupIsErased": {RuleNoDeletion, loseUnreadableCopy},
-		"PeersConfirmRestartedGateway":       {RuleReadability, func(s *script) { readLongAfterRestart(s, faultKill) }},
-		"RestartedPeersConfirmNoGateway": {"", func(s *script) {
-			readLongAfterRestart(s, faultKill)
-			s.addFault(faultKill, 20, 22, "p3", "p4", "p5", "p6")
-		}},
-		"MostPeersConfirmRestartedGateway": {RuleReadability, func(s *script) { readLongAfterRestart(s, faultKill); s.addFault(faultKill, 20, 22, "p3", "p4", "p5") }},
-		"PeersRefuseOldGatewayDisk":        {"", func(s *script) { readLongAfterRestart(s, faultOldDisk) }},
-		"CopyDuringRecognizedPartition":    {RuleRepairStorm, func(s *script) { copyDuringLargePartition(s, 8) }},
-		"CopyDuringSmallPartition":         {"", func(s *script) { copyDuringLargePartition(s, 7) }},
-		"ForgottenNameIsUnlistedBeforeRecover": {RuleNotFound, func(s *script) {
-			readNameAfterRollback(s, 5, 40, "")
-			s.NameOperations[3].Method, s.NameOperations[3].Status = MethodList, 200
-		}},
-		"RemovedFileIsServedAfterRollback": {RuleDeleteVisible, readAfterForgottenDelete},
-		"SkewedGatewayRefusesSignature":    {"", func(s *script) { refuseSignature(s, "gateway-0") }},
-		"OtherGatewayRefusesSignature":     {RuleExactRead, func(s *script) { refuseSignature(s, "gateway-1") }},
-		"RollbackUndoesConditionalPut":     {"", func(s *script) { failConditionalPut(s, 29, true) }},
-		"ConditionalPutIsLostLater":        {RuleConditional, func(s *script) { failConditionalPut(s, 40, true) }},
-		"RollbackRefusesConditionalPuts":   {RuleConditional, func(s *script) { failConditionalPut(s, 29, false) }},
-		"BucketClosesBeforeRollback":       {RulePublicRead, func(s *script) { refusePublicRead(s, 25) }},
-		"BucketClosesBeforeRecover":        {"", func(s *script) { refusePublicRead(s, 40) }},
-		"BucketClosesAfterRecover":         {RulePublicRead, func(s *script) { refusePublicRead(s, 53) }},
-		"ReadTakesTimeOfSlowUplink":        {"", func(s *script) { readFromSlowUplink(s, 29) }},
-		"ReadIsSlowerThanSlowUplink":       {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
-		"CopyAfterFaultOfItsPeer":          {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},
-		"CopyAfterFaultOfOtherPeer":        {RuleFloor, func(s *script) { copyDuringFault(s, faultPause, 9, 17, "p5") }},
-		"CopyOwedToFullPeer":               {"", func(s *script) { copyDuringFault(s, faultFullPeer, 9, 40, "p3") }},
+		"CopyDuringRecognizedPartition":      {RuleRepairStorm, func(s *script) { copyDuringLargePartition(s, 8) }},
+		"CopyDuringSmallPartition":           {"", func(s *script) { copyDuringLargePartition(s, 7) }},
+		"SkewedGatewayRefusesSignature":      {"", func(s *script) { refuseSignature(s, "gateway-0") }},
+		"OtherGatewayRefusesSignature":       {RuleExactRead, func(s *script) { refuseSignature(s, "gateway-1") }},
+		"ReadTakesTimeOfSlowUplink":          {"", func(s *script) { readFromSlowUplink(s, 29) }},
+		"ReadIsSlowerThanSlowUplink":         {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
+		"CopyAfterFaultOfItsPeer":            {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},
+		"CopyAfterFaultOfOtherPeer":          {RuleFloor, func(s *script) { copyDuringFault(s, faultPause, 9, 17, "p5") }},
+		"CopyOwedToFullPeer":                 {"", func(s *script) { copyDuringFault(s, faultFullPeer, 9, 40, "p3") }},
 		"CopyToPeerThatFilledLater": {RuleFloor, func(s *script) {
 			s.addFault(faultPause, 9, 11, "g1")
 			copyDuringFault(s, faultFullPeer, 14, 40, "p3")

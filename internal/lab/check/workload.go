@@ -88,7 +88,8 @@ type Workload struct {
 	// stored files were acknowledged and are never written again.
 	stored []*file
 	// reused files are uploaded again or deleted at random. The rest are written once, so the floor rule applies.
-	reused []*file
+	reused        []*file
+	versionedKeys []*versionedKey
 }
 
 // NewWorkload declares the gateways in the history.
@@ -179,6 +180,17 @@ func (w *Workload) Run(ctx context.Context) {
 			})
 		}
 	}
+	// A sequence waits between its steps, so it does not occupy its worker.
+	startSequences := func(rate float64, runSequence func(*rand.Rand)) {
+		startWorkers(1, rate, func(random *rand.Rand, _ int) int {
+			if w.keyCount.Load() == 0 {
+				return statusNotSent
+			}
+			source := rand.NewPCG(random.Uint64(), 0)
+			group.Go(func() { runSequence(rand.New(source)) })
+			return http.StatusOK
+		})
+	}
 	// Reads of absent files block while the catalog is down, so reads of stored files have their own workers.
 	startWorkers(readersPerGateway, w.options.ReadRate/10, w.readAnyFile)
 	startWorkers(readersPerGateway, w.options.ReadRate*2/10, w.readStoredFile)
@@ -205,15 +217,9 @@ func (w *Workload) Run(ctx context.Context) {
 	}
 	if len(w.s3Clients) > 0 {
 		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.sendS3Requests)
-		startWorkers(1, w.options.WriteRate/25, func(random *rand.Rand, _ int) int {
-			if w.keyCount.Load() == 0 {
-				return statusNotSent
-			}
-			source := rand.NewPCG(random.Uint64(), 0)
-			group.Go(func() { w.runUploadLifecycle(ctx, rand.New(source)) })
-			return http.StatusOK
-		})
+		startSequences(w.options.WriteRate/25, func(random *rand.Rand) { w.runUploadLifecycle(ctx, random) })
 	}
+	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runVersionSequence(ctx, random, maxFaultDuration/2) })
 	startWorkers(2, w.options.ReadRate/50, w.revalidateFile)
 	startWorkers(1, w.options.WriteRate/25, w.createKeyTwice)
 	startWorkers(2, w.options.WriteRate/50, w.runConditionalSequence)
@@ -332,7 +338,7 @@ func (w *Workload) RunAndAudit(ctx context.Context, duration, auditDelay time.Du
 }
 
 // Audit uploads a file through every gateway, reads every file from every gateway, records every file's holders, and
-// reads every name. It must not overlap Run.
+// reads every name and list of versions. It must not overlap Run.
 func (w *Workload) Audit(ctx context.Context) {
 	defer w.transport.CloseIdleConnections()
 	gatewayCount := len(w.options.Gateways)
@@ -346,6 +352,7 @@ func (w *Workload) Audit(ctx context.Context) {
 	runInParallel(ctx, int(w.keyCount.Load()), func(index int) {
 		w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, int64(index), index%gatewayCount)
 	})
+	runInParallel(ctx, len(w.versionedKeys), func(index int) { w.versionedKeys[index].checkState(index % gatewayCount) })
 }
 
 func (w *Workload) uploadAtEachGateway() {
