@@ -27,7 +27,7 @@ const (
 )
 
 func (s *Store) sweepPeriodically() {
-	for syncutil.Sleep(s.ctx, rand.N(2*sweepInterval)) {
+	for syncutil.Sleep(s.ctx, sweepInterval/2+rand.N(sweepInterval)) {
 		now := time.Now()
 		if err := s.Sweep(s.ctx, now.Add(-referenceTimeout), now.Add(-UploadTimeout)); err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("the sweep of names is incomplete", "error", err)
