@@ -221,7 +221,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/undelete.go", "version.VersionId == *o.VersionID", "version.Retention != nil"},
 	}},
 	{"PurgeKeepsFile", RuleConvergence, smallCluster, changeVersions, []SourceEdit{
-		{"internal/gateway/names/sweep.go", "releaseReferences(ctx context.Context, shard *shard) error {", "releaseReferences(ctx context.Context, shard *shard) error {\nreturn nil"},
+		{"internal/gateway/names/sweep.go", "releaseReferences(ctx context.Context, nameShard *shard) error {", "releaseReferences(ctx context.Context, nameShard *shard) error {\nreturn nil"},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},

@@ -259,6 +259,10 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 	if o.Status == statusNotSent {
 		return
 	}
+	if o.IsPurged {
+		v.report.Paths["files whose last version was purged"]++
+		return
+	}
 	v.report.Operations++
 	v.report.Answers[o.Method.String()+" "+describeStatus(o.Status)]++
 	describe := func() string { return v.describeOperation(o) }
