@@ -199,6 +199,9 @@ var plantedBugs = []struct {
 	}},
 	{"UnconfirmedGatewayAcceptsTokens", RuleCredential, smallCluster, restoreGatewayDisk, trustedGatewayDiskEdits},
 	{"UnconfirmedGatewayServesFiles", RuleDeleteVisible, smallCluster, readDeletedFileAtOldGateway, trustedGatewayDiskEdits},
+	{"UnconfirmedGatewayProxiesNothing", RuleReadability, smallCluster, readAtGatewayRestartedWithoutCatalog, []SourceEdit{
+		{"internal/gateway/readproxy/proxy.go", "&& isProxied(request) {", "&& false {"},
+	}},
 	{"ApplyPrecedesStores", RuleNameOrder, smallCluster, deleteNamesWithoutStores, []SourceEdit{
 		{recoveryDirectory + "gate.go", "len(values) > 0 {", "false {"},
 	}},

@@ -63,6 +63,9 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	add(faultOldDisk, targetQuorum, targetAllCoordinators, targetLaggingMinority, targetAllGateways, targetAllServers, targetAbsentStores, targetRevokedCredential)
 	add(faultEmptyDisk, targetQuorum, targetAllGateways, targetAllServers)
 	add(faultKill, targetLostMinority)
+	for _, kind := range []string{faultPause, faultPartition, faultWriteErrors} {
+		add(kind, targetMinority)
+	}
 	add(faultMembership, targetAddedCoordinator, targetReplacedCoordinator, targetGateway)
 	for _, kind := range []string{faultEmptyDisk, faultOldDisk, faultBitRot, faultWriteErrors} {
 		add(kind, targetPeer, targetPeer, targetGateway, targetLeader)
@@ -75,8 +78,8 @@ func listScenarios(options *Options) (scenarios []scenario) {
 	add(faultCacheDamage, targetAllGateways, targetAllGateways, targetAllGateways)
 	if options.UsesLoopDisks {
 		add(faultPowerLoss, targetPeers, targetAllPeers, targetGateway, targetLeader, targetAllCoordinators, targetEverything, targetLostMinority)
-		add(faultFullDisk, targetPeers, targetGateway, targetCoordinator)
-		add(faultStalledDisk, targetPeers, targetGateway, targetLeader)
+		add(faultFullDisk, targetPeers, targetGateway, targetCoordinator, targetMinority)
+		add(faultStalledDisk, targetPeers, targetGateway, targetLeader, targetMinority)
 	}
 	if options.SkewsClocks {
 		add(faultClockSkew, targetPeers, targetGateway, targetLeader)

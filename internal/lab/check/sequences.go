@@ -15,6 +15,7 @@ const (
 	targetRejoin          = "rejoin"
 	targetLateRejoin      = "late-rejoin"
 	targetSoleRejoin      = "sole-rejoin"
+	targetMinority        = "minority"
 	targetBeforeDeparture = "before-departure"
 )
 
@@ -32,6 +33,8 @@ func (t *testbed) planSequence(random *rand.Rand, selected scenario) []injection
 		return t.planLateRejoin(random, selected.kind)
 	case targetSoleRejoin:
 		return t.planSoleRejoin(random)
+	case targetMinority:
+		return t.planMinorityFault(random, selected.kind)
 	case targetBeforeDeparture:
 		return t.planDepartureBesideFullPeers(random)
 	}
@@ -136,6 +139,18 @@ func (t *testbed) planDepartureBesideFullPeers(random *rand.Rand) []injection {
 		newInjection(random, Fault{Kind: faultKill, Nodes: peers[:1+random.IntN(2)]}, departureDelay, absence),
 	}
 }
+
+// planMinorityFault hits one log store and, unless it is the only coordinator, a shard's leader, until the availability rule has applied.
+func (t *testbed) planMinorityFault(random *rand.Rand, kind string) []injection {
+	nodes := t.selectNodes(random, targetGateway)
+	if t.Quorum > 1 {
+		nodes = slices.Concat(nodes, t.selectNodes(random, targetLeader))
+	}
+	return []injection{newInjection(random, Fault{Kind: kind, Nodes: nodes}, t.getSettlingDelay(), 2*t.getRecoveryDelay())}
+}
+
+// getSettlingDelay returns a time without faults after which no earlier one can explain a cold start.
+func (t *testbed) getSettlingDelay() time.Duration { return 2 * t.getRecoveryDelay() }
 
 // getLongAbsence returns the length of a fault at whose end repair-progress applies, unless the recovery time is raised.
 func (t *testbed) getLongAbsence() time.Duration {

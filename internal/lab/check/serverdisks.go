@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
 // The procedures in this file stay within the catalog's fault model: disks go back or are lost among the coordinators, or
@@ -136,6 +138,7 @@ func (t *testbed) startBesideLaggingStore(ctx context.Context, lagging []string,
 // availability rule has applied, and then returns with empty disks.
 func (t *testbed) runPowerCut(ctx context.Context, random *rand.Rand, selected scenario) error {
 	lost := slices.Concat(drawNodes(random, t.coordinators, t.Quorum-1), drawNodes(random, t.gateways, (len(t.gateways)-1)/2))
+	syncutil.Sleep(ctx, t.getSettlingDelay())
 	return t.cutPower(ctx, selected.kind, lost, newSleepStep(ctx, 3*t.getRecoveryDelay()))
 }
 
