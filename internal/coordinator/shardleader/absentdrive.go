@@ -13,26 +13,26 @@ import (
 )
 
 // checkLostFiles fails if a leaving holder lacks a file that it may have received, and no other holder can serve it.
-func (m *maintenance) checkLostFiles(volume *catalog.Volume, leaving *catalog.Holder) error {
-	if !m.releases[leaving.PeerID].allVolumes {
+func (r *releaseScheduler) checkLostFiles(volume *catalog.Volume, leaving *catalog.Holder) error {
+	if !r.index.releases[leaving.PeerID].allVolumes {
 		return nil
 	}
 	lost := leaving.SelectReserved(leaving.Missing)
 	if leaving.Missing == volume.Live { // Its empty slots may have been freed for a repair.
 		lost = volume.Live
 	}
-	return m.checkReadable(volume, lost.Subtract(leaving.Owed).Subtract(leaving.Corrupt))
+	return r.checkReadable(volume, lost.Subtract(leaving.Owed).Subtract(leaving.Corrupt))
 }
 
 // checkOfflineSiblings covers a shared invitation, with which the mount point gets a peer ID of its own. It fails if an
 // offline peer of the same computer has a file that no other holder can serve.
-func (m *maintenance) checkOfflineSiblings(leaving *peerState) error {
-	for _, sibling := range m.peerList {
+func (r *releaseScheduler) checkOfflineSiblings(leaving *peerState) error {
+	for _, sibling := range r.index.peerList {
 		if !isSameComputer(leaving.Spec, sibling.Spec) || sibling.IsOnline() {
 			continue
 		}
 		for _, state := range sibling.volumes {
-			if err := m.checkReadable(state.volume, state.volume.ListCopies(state.volume.FindPeer(sibling.ID))); err != nil {
+			if err := r.checkReadable(state.volume, state.volume.ListCopies(state.volume.FindPeer(sibling.ID))); err != nil {
 				return err
 			}
 		}
@@ -46,8 +46,8 @@ func isSameComputer(spec, other *wire.PeerSpec) bool {
 		spec.GetComputerBootId() != 0 && spec.GetComputerBootId() == other.GetComputerBootId()
 }
 
-func (m *maintenance) checkReadable(volume *catalog.Volume, files seqset.Set) error {
-	if unreadable := files.Subtract(m.listReadableFiles(volume)); !unreadable.IsEmpty() {
+func (r *releaseScheduler) checkReadable(volume *catalog.Volume, files seqset.Set) error {
+	if unreadable := files.Subtract(r.index.listReadableFiles(volume)); !unreadable.IsEmpty() {
 		return fmt.Errorf("%d files of volume %016x that this computer stored are not in the data directory, and have no reachable copy; "+
 			"if its drive is disconnected, connect it", unreadable.Count(), volume.ID)
 	}

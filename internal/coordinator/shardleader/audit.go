@@ -49,71 +49,84 @@ type auditRecord struct {
 	restoreTrust func()
 }
 
+// auditor reads copies back, and distrusts the peers that fail. Only the maintenance goroutine may use it.
+type auditor struct {
+	*shardAccess
+	peerClient *peerClient
+	copier     *copier
+	runner     *taskRunner
+	index      *stateIndex
+
+	auditQueue   map[holderKey]struct{}
+	auditRecords map[*peerState]*auditRecord
+	slowPeers    map[*peerState]*slowness
+}
+
 // suspectHolder follows up a failed read. A peer that admits a loss is asked for its inventory. One that sent wrong
 // bytes has the rest of the volume read back, because its inventory cannot be trusted.
-func (m *maintenance) suspectHolder(key holderKey, kind wire.CopyReport_Kind) {
-	peer := m.peers[key.peerID]
+func (a *auditor) suspectHolder(key holderKey, kind wire.CopyReport_Kind) {
+	peer := a.index.peers[key.peerID]
 	switch {
 	case peer == nil:
 		return
 	case kind == wire.CopyReport_KIND_MISSING:
-		m.queueInventory(peer)
-	case len(m.auditQueue) < maxQueuedAudits:
-		m.auditQueue[key] = struct{}{}
+		a.index.queueInventory(peer)
+	case len(a.auditQueue) < maxQueuedAudits:
+		a.auditQueue[key] = struct{}{}
 	}
-	if m.auditRecords[peer] == nil {
-		m.scoreAudit(peer, false)
+	if a.auditRecords[peer] == nil {
+		a.scoreAudit(peer, false)
 	}
 }
 
 // startAudits reads back one copy of each peer that recently failed, the copies of suspects, and random copies.
 // The gateway reports each copy that fails.
-func (m *maintenance) startAudits(ctx context.Context) {
-	for peer, record := range m.auditRecords {
-		m.startFollowUpAudit(ctx, peer, record)
+func (a *auditor) startAudits(ctx context.Context) {
+	for peer, record := range a.auditRecords {
+		a.startFollowUpAudit(ctx, peer, record)
 	}
-	m.forgetOldSlowness()
-	for key := range m.auditQueue {
-		if state := m.volumes[key.volumeID]; state != nil {
+	a.forgetOldSlowness()
+	for key := range a.auditQueue {
+		if state := a.index.volumes[key.volumeID]; state != nil {
 			holder := state.volume.FindPeer(key.peerID)
-			if holder != nil && !m.startAudit(ctx, taskAudit, &taskSlot{}, key, state.volume.ListCopies(holder), false) {
+			if holder != nil && !a.startAudit(ctx, taskAudit, &taskSlot{}, key, state.volume.ListCopies(holder), false) {
 				return
 			}
 		}
-		delete(m.auditQueue, key)
+		delete(a.auditQueue, key)
 	}
 	for range taskLimits[taskAudit] {
-		m.startRandomAudit(ctx)
+		a.startRandomAudit(ctx)
 	}
 }
 
 // startRandomAudit chooses a peer before a copy, so that a peer with few copies is audited as often as any other.
 // Half of the audits prefer a copy whose loss would require a repair.
-func (m *maintenance) startRandomAudit(ctx context.Context) {
+func (a *auditor) startRandomAudit(ctx context.Context) {
 	now := time.Now()
-	peers := slices.DeleteFunc(slices.Clone(m.peerList), func(peer *peerState) bool {
+	peers := slices.DeleteFunc(slices.Clone(a.index.peerList), func(peer *peerState) bool {
 		return !peer.IsOnline() || len(peer.volumes) == 0 || now.Before(peer.nextAudit)
 	})
 	if len(peers) == 0 {
 		return
 	}
-	peer := peers[m.random.IntN(len(peers))]
-	volume, files := m.selectAuditedCopies(peer)
-	if files.IsEmpty() || !m.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, peer.ID}, m.sampleFiles(files, 1), true) {
+	peer := peers[a.random.IntN(len(peers))]
+	volume, files := a.selectAuditedCopies(peer)
+	if files.IsEmpty() || !a.startAudit(ctx, taskAudit, &taskSlot{}, holderKey{volume.ID, peer.ID}, a.sampleFiles(files, 1), true) {
 		return
 	}
 	auditBytes := min(max(volume.LiveBytes/volume.Live.Count(), minAuditBytes), crypt.SealedChunkSize)
-	interval := 24 * time.Hour / auditBytesPerDay * time.Duration(auditBytes*int64(m.Settings.ShardCount))
-	peer.nextAudit = now.Add(m.Roster.ConvertToRealTime(interval, interval))
+	interval := 24 * time.Hour / auditBytesPerDay * time.Duration(auditBytes*int64(a.Settings.ShardCount))
+	peer.nextAudit = now.Add(a.Roster.ConvertToRealTime(interval, interval))
 }
 
 // selectAuditedCopies returns some of a peer's copies in one volume.
-func (m *maintenance) selectAuditedCopies(peer *peerState) (*catalog.Volume, seqset.Set) {
-	first, searchCount := m.random.IntN(len(peer.volumes)), m.random.IntN(2)*len(peer.volumes)
+func (a *auditor) selectAuditedCopies(peer *peerState) (*catalog.Volume, seqset.Set) {
+	first, searchCount := a.random.IntN(len(peer.volumes)), a.random.IntN(2)*len(peer.volumes)
 	for step := range searchCount {
 		state := peer.volumes[(first+step)%len(peer.volumes)]
 		copies := state.volume.ListCopies(state.volume.FindPeer(peer.ID))
-		if needed := copies.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor() + 1)); !needed.IsEmpty() {
+		if needed := copies.Intersect(state.reachable.listBelow(a.Settings.GetUrgentFloor() + 1)); !needed.IsEmpty() {
 			return state.volume, needed
 		}
 	}
@@ -121,17 +134,17 @@ func (m *maintenance) selectAuditedCopies(peer *peerState) (*catalog.Volume, seq
 	return volume, volume.ListCopies(volume.FindPeer(peer.ID))
 }
 
-func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, record *auditRecord) {
+func (a *auditor) startFollowUpAudit(ctx context.Context, peer *peerState, record *auditRecord) {
 	switch {
 	case time.Since(record.scoreTime) > scoreHalfLife:
-		m.scoreAudit(peer, true)
+		a.scoreAudit(peer, true)
 	case !peer.IsOnline():
 		record.failingSince = time.Now()
 	case record.task.isReady():
-		for _, index := range m.random.Perm(len(peer.volumes)) {
+		for _, index := range a.random.Perm(len(peer.volumes)) {
 			volume := peer.volumes[index].volume
 			if copies := volume.ListCopies(volume.FindPeer(peer.ID)); !copies.IsEmpty() {
-				m.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, m.sampleFiles(copies, 1), true)
+				a.startAudit(ctx, taskFollowUpAudit, &record.task, holderKey{volume.ID, peer.ID}, a.sampleFiles(copies, 1), true)
 				return
 			}
 		}
@@ -139,50 +152,50 @@ func (m *maintenance) startFollowUpAudit(ctx context.Context, peer *peerState, r
 }
 
 // startAudit reports false if too many audits are running.
-func (m *maintenance) startAudit(ctx context.Context, kind taskKind, slot *taskSlot, key holderKey, files seqset.Set, samplesChunk bool) bool {
-	peer := m.peers[key.peerID]
+func (a *auditor) startAudit(ctx context.Context, kind taskKind, slot *taskSlot, key holderKey, files seqset.Set, samplesChunk bool) bool {
+	peer := a.index.peers[key.peerID]
 	if files.IsEmpty() || !peer.IsOnline() {
 		return true
 	}
 	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}, samplesChunk: samplesChunk}
 	var duration time.Duration
 	// Only a lasting overload is worth a call to every gateway.
-	asksAllGateways := m.auditRecords[peer] != nil && m.auditRecords[peer].overloadCount >= maxOverloadCount/2
-	return m.startTask(ctx, kind, slot, func(ctx context.Context) error {
-		if err := m.probeRead(ctx, key, files, 1); err != nil {
+	asksAllGateways := a.auditRecords[peer] != nil && a.auditRecords[peer].overloadCount >= maxOverloadCount/2
+	return a.runner.startTask(ctx, kind, slot, func(ctx context.Context) error {
+		if err := a.peerClient.probeRead(ctx, key, files, 1); err != nil {
 			return err
 		}
 		start := time.Now()
-		err := m.runCopyJob(ctx, job)
+		err := a.copier.runCopyJob(ctx, job)
 		if duration = time.Since(start); asksAllGateways && job.isSourceOverloaded && !job.isSourceServing {
-			job.isSourceServing = m.Network.IsServingClients(ctx, key.peerID)
+			job.isSourceServing = a.Network.IsServingClients(ctx, key.peerID)
 		}
 		return err
 	}, func(err error) {
 		if samplesChunk && duration >= readProbeTimeout {
-			m.startUplinkProbe(ctx, peer, key, files)
+			a.startUplinkProbe(ctx, peer, key, files)
 		} else if samplesChunk && err == nil && job.transferredBytes >= crypt.SealedChunkSize/2 {
-			m.forgetSlowness(peer)
+			a.forgetSlowness(peer)
 		}
 		// A timeout of the job is no result: its reads wait behind clients' reads, so a busy peer would fail it.
 		hasPeerFailed := job.hasPeerFailed || errors.Is(err, errReadUnanswered)
 		if err != nil && job.isSourceOverloaded && !job.isSourceServing {
-			hasPeerFailed = m.recordOverload(peer) > maxOverloadCount || hasPeerFailed
-		} else if record := m.auditRecords[peer]; record != nil && (!job.copied.IsEmpty() || job.isSourceServing || duration >= readProbeTimeout) {
+			hasPeerFailed = a.recordOverload(peer) > maxOverloadCount || hasPeerFailed
+		} else if record := a.auditRecords[peer]; record != nil && (!job.copied.IsEmpty() || job.isSourceServing || duration >= readProbeTimeout) {
 			record.overloadCount = 0
 		}
 		if err == nil && !job.copied.IsEmpty() || err != nil && hasPeerFailed && peer.IsOnline() {
-			m.scoreAudit(peer, err == nil)
+			a.scoreAudit(peer, err == nil)
 		}
 	})
 }
 
 // recordOverload returns the peer's overloadCount after another refusal. The record starts follow-up audits.
-func (m *maintenance) recordOverload(peer *peerState) int {
-	record, now := m.auditRecords[peer], time.Now()
+func (a *auditor) recordOverload(peer *peerState) int {
+	record, now := a.auditRecords[peer], time.Now()
 	if record == nil {
 		record = &auditRecord{}
-		m.auditRecords[peer] = record
+		a.auditRecords[peer] = record
 	}
 	if record.scoreTime = now; now.Sub(record.overloadTime) >= overloadInterval {
 		record.overloadCount, record.overloadTime = record.overloadCount+1, now
@@ -190,42 +203,19 @@ func (m *maintenance) recordOverload(peer *peerState) int {
 	return record.overloadCount
 }
 
-// probeRead asks a holder for up to maxLength bytes of a file, in the foreground. One byte overtakes all bulk data on a
-// link, and a chunk shares it with clients' reads. The result is errReadUnanswered only if the same route then answers a ping, which
-// rules out a stalled gateway or network. Any answer passes, because the copy job verifies the content.
-func (l *Leader) probeRead(ctx context.Context, key holderKey, files seqset.Set, maxLength int64) error {
-	entries, _, err := l.readManifest(key.volumeID, files.Intersect(l.getVolume(key.volumeID).Live), 1, unlimitedBytes)
-	if err != nil || len(entries) == 0 {
-		return err
-	}
-	route := l.Network.Route(key.peerID)
-	readContext, cancelRead := context.WithTimeout(ctx, readProbeTimeout)
-	defer cancelRead()
-	request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: entries[0].FileId, Length: min(maxLength, entries[0].SealedSize)}
-	if _, _, err = wire.Read.CallWithPayload(readContext, route, request, nil); err == nil || readContext.Err() == nil {
-		return nil
-	}
-	pingContext, cancelPing := context.WithTimeout(ctx, readProbeTimeout)
-	defer cancelPing()
-	if _, err = wire.Ping.Call(pingContext, route, &wire.PingRequest{HeartbeatIntervalMs: l.Settings.HeartbeatIntervalMs}); err == nil {
-		err = errReadUnanswered
-	}
-	return fmt.Errorf("read %d bytes from peer %016x: %w", request.Length, key.peerID, err)
-}
-
 // scoreAudit updates a peer's score, and whether it is distrusted.
-func (m *maintenance) scoreAudit(peer *peerState, hasPassed bool) {
-	record := m.auditRecords[peer]
+func (a *auditor) scoreAudit(peer *peerState, hasPassed bool) {
+	record := a.auditRecords[peer]
 	if record == nil {
 		if hasPassed {
 			return
 		}
 		record = &auditRecord{}
-		m.auditRecords[peer] = record
+		a.auditRecords[peer] = record
 	}
 	if record.scoreTime = time.Now(); hasPassed {
 		if record.score /= 2; record.score == 0 {
-			m.forgetAudits(peer)
+			a.forgetAudits(peer)
 		}
 		return
 	}
@@ -233,33 +223,26 @@ func (m *maintenance) scoreAudit(peer *peerState, hasPassed bool) {
 		record.failingSince = time.Now()
 	}
 	record.score = min(record.score+1, distrustScore)
-	hasLasted := time.Since(record.failingSince) >= distrustHeartbeats*m.Settings.GetHeartbeatInterval()
+	hasLasted := time.Since(record.failingSince) >= distrustHeartbeats*a.Settings.GetHeartbeatInterval()
 	if record.score == distrustScore && hasLasted && record.restoreTrust == nil {
-		m.Logger.Warn("peer fails audits; its copies do not count and it gets no new ones until it passes", "peer_id", fmt.Sprintf("%016x", peer.ID))
-		record.restoreTrust = m.Roster.Distrust(peer.ID)
+		a.Logger.Warn("peer fails audits; its copies do not count and it gets no new ones until it passes", "peer_id", fmt.Sprintf("%016x", peer.ID))
+		record.restoreTrust = a.Roster.Distrust(peer.ID)
 	}
 }
 
-func (m *maintenance) forgetAudits(peer *peerState) {
-	if restoreTrust := m.auditRecords[peer].restoreTrust; restoreTrust != nil {
-		restoreTrust()
+func (a *auditor) forgetAudits(peer *peerState) {
+	if record := a.auditRecords[peer]; record != nil && record.restoreTrust != nil {
+		record.restoreTrust()
 	}
-	delete(m.auditRecords, peer)
+	delete(a.auditRecords, peer)
 }
 
 // forgetAllAudits withdraws this leader's marks from the roster, which outlives it.
-func (m *maintenance) forgetAllAudits() {
-	for peer := range m.auditRecords {
-		m.forgetAudits(peer)
+func (a *auditor) forgetAllAudits() {
+	for peer := range a.auditRecords {
+		a.forgetAudits(peer)
 	}
-	for peer := range m.slowPeers {
-		m.forgetSlowness(peer)
+	for peer := range a.slowPeers {
+		a.forgetSlowness(peer)
 	}
-}
-
-// sampleFiles returns up to count random members of a set.
-func (l *Leader) sampleFiles(files seqset.Set, count int) seqset.Set {
-	generations := slices.Collect(files.All())
-	l.random.Shuffle(len(generations), func(i, j int) { generations[i], generations[j] = generations[j], generations[i] })
-	return seqset.Of(generations[:min(count, len(generations))]...)
 }

@@ -20,9 +20,9 @@ type batchTimeouts struct {
 }
 
 // computeBaseTimeout returns the timeout of a batch from a source that has exceeded none.
-func (l *Leader) computeBaseTimeout(sourceID uint64, batchBytes int64) time.Duration {
+func (c *copier) computeBaseTimeout(sourceID uint64, batchBytes int64) time.Duration {
 	rate := int64(minTransferRate)
-	if measured := l.Roster.GetPeer(sourceID).Spec.GetMeasuredUplinkBytesPerSecond(); measured > 0 {
+	if measured := c.Roster.GetPeer(sourceID).Spec.GetMeasuredUplinkBytesPerSecond(); measured > 0 {
 		rate = min(rate, max(measured/2, 1))
 	}
 	// The bound keeps the doubled timeout within a time.Duration.

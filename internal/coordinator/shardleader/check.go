@@ -1,7 +1,6 @@
 package shardleader
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -28,16 +27,24 @@ const (
 	maxPageHolders = 1 << 14
 )
 
+// checkService serves fsck and the other checks of files.
+type checkService struct {
+	*shardAccess
+	peerClient *peerClient
+	copier     *copier
+	history    *historyMonitor
+}
+
 // CheckShard classifies the live files of a page of volumes.
-func (l *Leader) CheckShard(ctx context.Context, request *wire.CheckShardRequest) (*wire.CheckShardResponse, error) {
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+func (c *checkService) CheckShard(ctx context.Context, request *wire.CheckShardRequest) (*wire.CheckShardResponse, error) {
+	if err := c.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	pageSize := checkPageVolumes
 	if request.Verify {
 		pageSize = verifyPageVolumes
 	}
-	volumeIDs, err := l.listVolumePage(request.FirstVolumeId, pageSize+1)
+	volumeIDs, err := c.listVolumePage(request.FirstVolumeId, pageSize+1)
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +53,8 @@ func (l *Leader) CheckShard(ctx context.Context, request *wire.CheckShardRequest
 		response.NextVolumeId, volumeIDs = volumeIDs[pageSize], volumeIDs[:pageSize]
 	}
 	for _, volumeID := range volumeIDs {
-		if volume := l.Shard.GetVolume(volumeID); volume != nil {
-			if err := l.checkVolume(ctx, volume, request, response); err != nil {
+		if volume := c.Shard.GetVolume(volumeID); volume != nil {
+			if err := c.checkVolume(ctx, volume, request, response); err != nil {
 				return nil, err
 			}
 		}
@@ -62,13 +69,13 @@ func (l *Leader) CheckShard(ctx context.Context, request *wire.CheckShardRequest
 }
 
 // CheckFiles classifies those of the request's files that exist.
-func (l *Leader) CheckFiles(ctx context.Context, request *wire.CheckFilesRequest) (*wire.CheckFilesResponse, error) {
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+func (c *checkService) CheckFiles(ctx context.Context, request *wire.CheckFilesRequest) (*wire.CheckFilesResponse, error) {
+	if err := c.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	generationsByVolume := map[uint64]seqset.Set{}
 	for _, fileID := range request.FileIds {
-		file, err := l.readFile(fileID)
+		file, err := c.readFile(fileID)
 		if err != nil {
 			return nil, err
 		}
@@ -82,11 +89,11 @@ func (l *Leader) CheckFiles(ctx context.Context, request *wire.CheckFilesRequest
 	volumes.SetLimit(verifyPageVolumes)
 	for volumeID, generations := range generationsByVolume {
 		volumes.Go(func() error {
-			check, err := l.inspectVolume(ctx, selectFiles(l.getVolume(volumeID), generations), request.Verify)
+			check, err := c.inspectVolume(ctx, selectFiles(c.getVolume(volumeID), generations), request.Verify)
 			if err != nil {
 				return err
 			}
-			findings, err := l.listFindings(check, check.volume.Live.Intersect(l.getVolume(volumeID).Live), len(request.FileIds))
+			findings, err := c.listFindings(check, check.volume.Live.Intersect(c.getVolume(volumeID).Live), len(request.FileIds))
 			mutex.Lock()
 			defer mutex.Unlock()
 			response.Findings = append(response.Findings, findings...)
@@ -97,23 +104,23 @@ func (l *Leader) CheckFiles(ctx context.Context, request *wire.CheckFilesRequest
 }
 
 // CheckReferences returns the references that the shard's current state lacks.
-func (l *Leader) CheckReferences(ctx context.Context, request *wire.CheckReferencesRequest) (*wire.CheckReferencesResponse, error) {
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+func (c *checkService) CheckReferences(ctx context.Context, request *wire.CheckReferencesRequest) (*wire.CheckReferencesResponse, error) {
+	if err := c.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	response := &wire.CheckReferencesResponse{}
-	return response, l.Group.View(func(reader pebble.Reader) (err error) {
+	return response, c.Group.View(func(reader pebble.Reader) (err error) {
 		response.Missing, err = catalog.FindMissingReferences(reader, request.References)
 		return err
 	})
 }
 
 // CountDependentFiles counts the files that could not be read without the request's peers.
-func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.DependentFilesRequest) (*wire.DependentFilesResponse, error) {
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.DependentFilesRequest) (*wire.DependentFilesResponse, error) {
+	if err := c.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	volumeIDs, err := l.listVolumePage(0, math.MaxInt)
+	volumeIDs, err := c.listVolumePage(0, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +128,7 @@ func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.Dependen
 	slices.Sort(request.RevokedPeerIds)
 	response := &wire.DependentFilesResponse{}
 	for _, volumeID := range volumeIDs {
-		volume := l.getVolume(volumeID)
+		volume := c.getVolume(volumeID)
 		var held, reachableElsewhere seqset.Set
 		for _, holder := range volume.Holders {
 			_, isSelected := slices.BinarySearch(request.PeerIds, holder.PeerID)
@@ -130,7 +137,7 @@ func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.Dependen
 			case isRevoked:
 			case isSelected:
 				held = held.Union(volume.ListCopies(&holder))
-			case l.getClass(&holder).includes(classOnline):
+			case c.getClass(&holder).includes(classOnline):
 				reachableElsewhere = reachableElsewhere.Union(volume.ListCopies(&holder))
 			}
 		}
@@ -138,8 +145,8 @@ func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.Dependen
 	}
 	// No other copy of a forgotten file is on record. This leader's inventories show such copies before holdfast recover
 	// does, and its records also cover the peers that this leader has not seen.
-	listedCounts := l.history.countUnrecordedCopies()
-	return response, l.Group.View(func(reader pebble.Reader) error {
+	listedCounts := c.history.countUnrecordedCopies()
+	return response, c.Group.View(func(reader pebble.Reader) error {
 		unconfirmedCounts, err := catalog.CountUnconfirmedCopies(reader)
 		for _, peerID := range request.PeerIds {
 			response.FileCount += max(listedCounts[peerID], unconfirmedCounts[peerID])
@@ -148,8 +155,8 @@ func (l *Leader) CountDependentFiles(ctx context.Context, request *wire.Dependen
 	})
 }
 
-func (l *Leader) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
+func (c *checkService) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {
+	err = c.Group.View(func(reader pebble.Reader) (err error) {
 		volumeIDs, err = catalog.ListVolumeIDs(reader, firstVolumeID, limit)
 		return err
 	})
@@ -157,14 +164,14 @@ func (l *Leader) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []ui
 }
 
 // checkVolume adds a volume's counts and findings to response.
-func (l *Leader) checkVolume(ctx context.Context, volume *catalog.Volume, request *wire.CheckShardRequest, response *wire.CheckShardResponse) error {
+func (c *checkService) checkVolume(ctx context.Context, volume *catalog.Volume, request *wire.CheckShardRequest, response *wire.CheckShardResponse) error {
 	if request.SampleFraction > 0 {
-		volume = selectFiles(volume, l.drawFiles(volume.Live, request.SampleFraction))
+		volume = selectFiles(volume, c.drawFiles(volume.Live, request.SampleFraction))
 	}
 	if volume.Live.IsEmpty() {
 		return nil
 	}
-	check, err := l.inspectVolume(ctx, volume, request.Verify)
+	check, err := c.inspectVolume(ctx, volume, request.Verify)
 	if err != nil {
 		return err
 	}
@@ -181,15 +188,15 @@ func (l *Leader) checkVolume(ctx context.Context, volume *catalog.Volume, reques
 	if volume.ID < request.AfterVolumeId || remainingCount <= 0 || listed.IsEmpty() {
 		return nil
 	}
-	findings, err := l.listFindings(check, listed, remainingCount)
+	findings, err := c.listFindings(check, listed, remainingCount)
 	response.Findings = append(response.Findings, findings...)
 	return err
 }
 
-func (l *Leader) drawFiles(files seqset.Set, fraction float64) seqset.Set {
+func (c *checkService) drawFiles(files seqset.Set, fraction float64) seqset.Set {
 	var sample []uint64
 	for generation := range files.All() {
-		if l.random.Float64() < fraction {
+		if c.random.Float64() < fraction {
 			sample = append(sample, generation)
 		}
 	}
@@ -218,9 +225,9 @@ type holderCheck struct {
 	good, bad, unread seqset.Set
 }
 
-func (l *Leader) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
+func (c *checkService) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
 	holders := make([]holderCheck, len(volume.Holders))
-	l.Roster.Read(func(table *roster.Table) {
+	c.Roster.Read(func(table *roster.Table) {
 		for index := range holders {
 			holders[index].class = newClassifier(table)(&volume.Holders[index])
 		}
@@ -231,25 +238,25 @@ func (l *Leader) inspectVolume(ctx context.Context, volume *catalog.Volume, shou
 		switch {
 		case !check.class.includes(classOnline):
 		case shouldVerify:
-			jobs.Go(func() { l.verifyHolder(ctx, volume, holder, check) })
+			jobs.Go(func() { c.verifyHolder(ctx, volume, holder, check) })
 		default:
 			check.good = volume.ListCopies(holder)
 		}
 	}
 	jobs.Wait()
-	return volumeCheck{volume, l.classifyFiles(volume, holders), holders}, ctx.Err()
+	return volumeCheck{volume, c.classifyFiles(volume, holders), holders}, ctx.Err()
 }
 
 // listFindings describes the first maxCount of generations.
-func (l *Leader) listFindings(check volumeCheck, generations seqset.Set, maxCount int) (findings []*wire.Finding, err error) {
-	files, _, err := l.readManifest(check.volume.ID, generations, maxCount, unlimitedBytes)
+func (c *checkService) listFindings(check volumeCheck, generations seqset.Set, maxCount int) (findings []*wire.Finding, err error) {
+	files, _, err := c.readManifest(check.volume.ID, generations, maxCount, unlimitedBytes)
 	names := slices.Sorted(maps.Keys(check.problems))
 	for _, file := range files {
 		finding := &wire.Finding{
 			VolumeId: check.volume.ID, File: file,
 			Problems: slices.DeleteFunc(slices.Clone(names), func(problem string) bool { return !check.problems[problem].Contains(file.Generation) }),
 		}
-		l.Roster.Read(func(table *roster.Table) {
+		c.Roster.Read(func(table *roster.Table) {
 			for index, holder := range check.volume.Holders {
 				switch {
 				case check.holders[index].bad.Contains(file.Generation):
@@ -269,63 +276,22 @@ func (l *Leader) listFindings(check volumeCheck, generations seqset.Set, maxCoun
 
 // verifyHolder reads back an online holder's copies. A copy is bad only on evidence of its damage, because a read also
 // fails when a gateway restarts or the peer leaves.
-func (l *Leader) verifyHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, check *holderCheck) {
+func (c *checkService) verifyHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, check *holderCheck) {
 	copies := volume.ListCopies(holder)
-	intact, damaged := l.readBackCopies(ctx, volume.ID, holder.PeerID, copies)
-	damaged = damaged.Union(holder.Corrupt).Union(l.listDamagedCopies(ctx, volume.ID, holder.PeerID))
-	live := volume.Live.Intersect(l.getVolume(volume.ID).Live)
+	intact, damaged := c.copier.readBackCopies(ctx, volume.ID, holder.PeerID, copies)
+	damaged = damaged.Union(holder.Corrupt).Union(c.peerClient.listDamagedCopies(ctx, volume.ID, holder.PeerID))
+	live := volume.Live.Intersect(c.getVolume(volume.ID).Live)
 	check.bad = damaged.Intersect(live)
 	// A file that was deleted meanwhile has no problem.
 	check.good = intact.Union(copies.Subtract(live)).Subtract(check.bad)
-	if l.getClass(holder).includes(classOnline) {
+	if c.getClass(holder).includes(classOnline) {
 		check.unread = copies.Subtract(check.good).Subtract(check.bad)
 	}
 }
 
-// readBackCopies verifies a peer's copies.
-func (l *Leader) readBackCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact, damaged seqset.Set) {
-	job := &copyJob{volumeID: volumeID, files: copies, sourcePeerIDs: []uint64{peerID}}
-	if err := l.verifyAllBatches(ctx, job); err != nil {
-		l.Logger.Info("a copy failed verification", "error", err)
-	}
-	return job.copied, job.damaged
-}
-
-// verifyAllBatches runs a job without a destination. Each batch is its own job, because a job ends after two failed batches.
-func (l *Leader) verifyAllBatches(ctx context.Context, job *copyJob) (firstFailure error) {
-	for remaining := job.files; ; {
-		if remaining = remaining.Intersect(l.getVolume(job.volumeID).Live); remaining.IsEmpty() {
-			return firstFailure
-		}
-		batch := &copyJob{volumeID: job.volumeID, sourcePeerIDs: job.sourcePeerIDs}
-		var err error
-		if _, batch.files, err = l.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes); err == nil {
-			err = l.runCopyJob(ctx, batch)
-		}
-		job.copied, job.damaged = job.copied.Union(batch.copied), job.damaged.Union(batch.damaged)
-		job.transferredBytes += batch.transferredBytes
-		remaining, firstFailure = remaining.Subtract(batch.files), cmp.Or(firstFailure, err)
-		if ctx.Err() != nil || err != nil && !batch.hasPeerFailed && !batch.isSourceOverloaded {
-			return firstFailure
-		}
-	}
-}
-
-// listDamagedCopies asks the peer, whose findings may not be on record yet. A peer of release 1 does not answer.
-func (l *Leader) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	damaged, err := l.fetchDamagedCopies(ctx, holderKey{volumeID, peerID})
-	if err != nil {
-		l.Logger.Debug("a peer did not list its damaged copies", "error", err)
-		return ""
-	}
-	return damaged
-}
-
 // isAbsenceRoutine reports whether the holders that have all of files are only absent as in an ordinary night.
-func (l *Leader) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck, files seqset.Set) (isRoutine bool) {
-	l.Roster.Read(func(table *roster.Table) {
+func (c *checkService) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck, files seqset.Set) (isRoutine bool) {
+	c.Roster.Read(func(table *roster.Table) {
 		var description policy.Volume
 		for index, holder := range volume.Holders {
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(holders[index].bad)
@@ -339,11 +305,11 @@ func (l *Leader) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck,
 }
 
 // classifyFiles returns the files that have each problem. Bad copies do not count as copies.
-func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) map[string]seqset.Set {
+func (c *checkService) classifyFiles(volume *catalog.Volume, holders []holderCheck) map[string]seqset.Set {
 	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
 	copiesByGroup := groupCopies{}
 	var withGoodCopy, withBadCopy, withUnreadCopy seqset.Set
-	l.Roster.Read(func(table *roster.Table) {
+	c.Roster.Read(func(table *roster.Table) {
 		for index, holder := range volume.Holders {
 			check := holders[index]
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(check.bad)
@@ -358,8 +324,8 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) ma
 			}
 		}
 	})
-	atRisk := reachable.listBelow(l.Settings.GetUrgentFloor()).Subtract(reachable.listBelow(1))
-	if !atRisk.IsEmpty() && l.isAbsenceRoutine(volume, holders, atRisk) {
+	atRisk := reachable.listBelow(c.Settings.GetUrgentFloor()).Subtract(reachable.listBelow(1))
+	if !atRisk.IsEmpty() && c.isAbsenceRoutine(volume, holders, atRisk) {
 		atRisk = ""
 	}
 	lost, unreachable := counted.listBelow(1), reachable.listBelow(1)
@@ -368,7 +334,7 @@ func (l *Leader) classifyFiles(volume *catalog.Volume, holders []holderCheck) ma
 		wire.ProblemUnreachable: unreachable.Subtract(lost),
 		wire.ProblemBelowFloor:  atRisk,
 		wire.ProblemFewGroups:   volume.Live.Subtract(copiesByGroup.listSpread(volume.Live)).Subtract(lost),
-		wire.ProblemOverLimit:   counted.listAtLeast(l.Settings.GetCopyLimit() + 1),
+		wire.ProblemOverLimit:   counted.listAtLeast(c.Settings.GetCopyLimit() + 1),
 		wire.ProblemBadCopy:     withBadCopy,
 	}
 	if !withUnreadCopy.IsEmpty() {

@@ -85,17 +85,6 @@ func newClassifier(table *roster.Table) classifier {
 	return func(holder *catalog.Holder) holderClass { return classifyHolder(holder, table.Find(holder.PeerID)) }
 }
 
-// getClass classifies a holder by the roster's current row.
-func (l *Leader) getClass(holder *catalog.Holder) holderClass {
-	peer := l.Roster.GetPeer(holder.PeerID)
-	return classifyHolder(holder, &peer)
-}
-
-// getAssessedClass classifies a holder by the last row that maintenance has taken in.
-func (m *maintenance) getAssessedClass(holder *catalog.Holder) holderClass {
-	return classifyHolder(holder, &m.peers[holder.PeerID].Peer)
-}
-
 // countCopies counts the copies of the holders whose class includes required.
 func countCopies(volume *catalog.Volume, getClass classifier, required holderClass) coverage {
 	return computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
@@ -118,5 +107,3 @@ func formatState(holder *catalog.Holder, class holderClass) string {
 	}
 	return "expired"
 }
-
-func (l *Leader) isOutdated(peerID uint64) bool { return l.Roster.GetPeer(peerID).Spec.GetIsOutdated() }

@@ -1,13 +1,8 @@
 package shardleader
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -35,10 +30,10 @@ func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, pla
 		j.compared[key], wasCompared = j.compared[key].Union(files), false
 		comparisons.Go(func() {
 			holder := volume.FindPeer(key.peerID)
-			identical := j.listIdenticalCopies(ctx, volume.ID, key, entries, volume.ListCopies(holder))
+			identical := j.peerClient.listIdenticalCopies(ctx, volume.ID, key, entries, volume.ListCopies(holder))
 			var empty seqset.Set
 			if unrecorded := files.Intersect(holder.Missing).Subtract(holder.Corrupt); !unrecorded.IsEmpty() {
-				if intact, damaged, err := j.listStoredFiles(ctx, makeHolderKey(volume, holder)); err == nil {
+				if intact, damaged, err := j.peerClient.listStoredFiles(ctx, makeHolderKey(volume, holder)); err == nil {
 					empty = unrecorded.Subtract(intact).Subtract(damaged)
 				}
 			}
@@ -49,55 +44,4 @@ func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, pla
 	}
 	comparisons.Wait()
 	return wasCompared
-}
-
-// listIdenticalCopies returns those of entries that are in copies, and for each part of which the two peers of key give the
-// same proof under a fresh nonce. It stops at the first part that differs or fails.
-func (l *Leader) listIdenticalCopies(ctx context.Context, volumeID uint64, key evictionKey, entries []*wire.FileEntry, copies seqset.Set) seqset.Set {
-	parts, ctx := errgroup.WithContext(ctx)
-	parts.SetLimit(probeWindow)
-	nonce, equalBytes := wire.NewProofNonce(), make([]atomic.Int64, len(entries))
-	for index, file := range entries {
-		for offset := int64(0); offset < file.SealedSize && copies.Contains(file.Generation) && ctx.Err() == nil; offset += wire.PartSize {
-			request := &wire.ProveRequest{VolumeId: volumeID, File: file, Offset: offset, Length: min(wire.PartSize, file.SealedSize-offset), Nonce: nonce}
-			parts.Go(func() error {
-				err := l.compareProofs(ctx, key, request)
-				if err == nil {
-					equalBytes[index].Add(request.Length)
-				}
-				return err
-			})
-		}
-	}
-	if err := parts.Wait(); err != nil {
-		l.Logger.Debug("two copies were not shown to be equal", "error", err)
-	}
-	var identical []uint64
-	for index, file := range entries {
-		if equalBytes[index].Load() == file.SealedSize {
-			identical = append(identical, file.Generation)
-		}
-	}
-	return seqset.Of(identical...)
-}
-
-func (l *Leader) compareProofs(ctx context.Context, key evictionKey, request *wire.ProveRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	var digests [2][]byte
-	for index, peerID := range [...]uint64{key.peerID, key.remainingPeerID} {
-		calls.Go(func() error {
-			response, err := wire.Prove.Call(ctx, l.Network.Route(peerID), request)
-			digests[index] = response.GetDigest()
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return err
-	}
-	if len(digests[0]) == 0 || !bytes.Equal(digests[0], digests[1]) {
-		return fmt.Errorf("peers %016x and %016x differ at offset %d of generation %d", key.peerID, key.remainingPeerID, request.Offset, request.File.Generation)
-	}
-	return nil
 }

@@ -18,47 +18,29 @@ const (
 	gatewayWriteRate = 2 << 20
 )
 
-// listOwed returns the initial copies that online holders still wait for.
-func (m *maintenance) listOwed(volume *catalog.Volume) (owed seqset.Set) {
-	for index := range volume.Holders {
-		if holder := &volume.Holders[index]; !holder.Owed.IsEmpty() && m.peers[holder.PeerID].IsOnline() {
-			owed = owed.Union(holder.Owed)
-		}
-	}
-	return owed
-}
-
-// listArrivingFiles returns the owed copies on which repair and releases may count.
-func (m *maintenance) listArrivingFiles(state *volumeState, holder *catalog.Holder) seqset.Set {
-	if holder.Owed.IsEmpty() || m.peers[holder.PeerID].IsOutdated() || state.failedDestinations[holder.PeerID].isPersistent() {
-		return ""
-	}
-	return holder.SelectReserved(holder.Owed)
-}
-
 // startCompletion delivers the initial copies that have been owed for longer than a gateway needs. A copy stays owed
 // until it is delivered: to its holder, or to another peer if that holder has no slot and cannot take it.
-func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, owed seqset.Set) {
+func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeState, owed seqset.Set) {
 	volume, work := state.volume, state.work
 	// A file without a source must not keep later files waiting.
-	if owed = owed.Intersect(m.listReadableFiles(volume)); work.owed.Intersect(owed).IsEmpty() {
+	if owed = owed.Intersect(r.index.listReadableFiles(volume)); work.owed.Intersect(owed).IsEmpty() {
 		work.owed, work.owedTime = owed, time.Now()
 	}
 	// Owed copies postpone a repair, so a file that is at risk without them does not wait for a slow gateway.
 	due, age := work.owed.Intersect(owed), time.Since(work.owedTime)
-	urgent := due.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor()))
+	urgent := due.Intersect(state.reachable.listBelow(r.Settings.GetUrgentFloor()))
 	hasWaited := age >= completionDelay+min(time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second, wire.UploadRenewInterval)
-	if !work.completion.isReady() || work.transfer.isRunning() || work.delivery != nil || age < completionDelay || !hasWaited && urgent.IsEmpty() || m.isAtTaskLimit(taskCompletion) {
+	if !work.completion.isReady() || work.transfer.isRunning() || work.delivery != nil || age < completionDelay || !hasWaited && urgent.IsEmpty() || r.runner.isAtTaskLimit(taskCompletion) {
 		return
 	}
 	candidates := []seqset.Set{urgent}
 	if hasWaited {
-		candidates = append(candidates, due.Subtract(m.listWrittenFiles(volume.ID, due, wire.UploadRenewInterval+completionDelay)))
+		candidates = append(candidates, due.Subtract(r.placer.listWrittenFiles(volume.ID, due, wire.UploadRenewInterval+completionDelay)))
 	}
 	for _, due := range candidates {
-		for _, index := range m.random.Perm(len(volume.Holders)) {
+		for _, index := range r.random.Perm(len(volume.Holders)) {
 			holder := &volume.Holders[index]
-			if files := holder.Owed.Intersect(due); !files.IsEmpty() && m.peers[holder.PeerID].IsOnline() && m.deliverOwed(ctx, state, holder, files) {
+			if files := holder.Owed.Intersect(due); !files.IsEmpty() && r.index.peers[holder.PeerID].IsOnline() && r.deliverOwed(ctx, state, holder, files) {
 				return
 			}
 		}
@@ -70,20 +52,20 @@ func (m *maintenance) startCompletion(ctx context.Context, state *volumeState, o
 }
 
 // deliverOwed reports whether it started a task for some of the files that a holder is owed.
-func (m *maintenance) deliverOwed(ctx context.Context, state *volumeState, holder *catalog.Holder, files seqset.Set) bool {
+func (r *repairScheduler) deliverOwed(ctx context.Context, state *volumeState, holder *catalog.Holder, files seqset.Set) bool {
 	volume, slot := state.volume, &state.work.completion
 	settlement := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID}
 	unreserved := files.Intersect(holder.Unreserved)
-	if complete := unreserved.Intersect(state.counted.listAtLeast(int(m.Settings.Target))); !complete.IsEmpty() {
+	if complete := unreserved.Intersect(state.counted.listAtLeast(int(r.Settings.Target))); !complete.IsEmpty() {
 		settlement.Cancelled = []byte(complete)
-		return m.startTask(ctx, taskCompletion, slot, func(ctx context.Context) error { return m.updateHolder(ctx, settlement) }, nil)
+		return r.runner.startTask(ctx, taskCompletion, slot, func(ctx context.Context) error { return r.updateHolder(ctx, settlement) }, nil)
 	}
-	job := &copyJob{volumeID: volume.ID, files: files.Intersect(m.listReceivableFiles(volume, holder)), destination: *holder}
-	if !m.peers[holder.PeerID].Accepting {
+	job := &copyJob{volumeID: volume.ID, files: files.Intersect(r.index.listReceivableFiles(volume, holder)), destination: *holder}
+	if !r.index.peers[holder.PeerID].Accepting {
 		job.files = job.files.Subtract(unreserved)
 	}
 	if job.files.IsEmpty() || state.isFailedDestination(holder.PeerID) {
-		if job = m.planAdditionalCopies(state, unreserved); job == nil {
+		if job = r.transfers.planAdditionalCopies(state, unreserved); job == nil {
 			return false
 		}
 	}
@@ -91,11 +73,11 @@ func (m *maintenance) deliverOwed(ctx context.Context, state *volumeState, holde
 		// A copy that its destination was owed too settles only that debt.
 		unreserved = unreserved.Subtract(job.destination.Owed)
 	}
-	job.sourcePeerIDs = m.listSources(volume, job.files, job.destination.PeerID)
-	return m.startTransfer(ctx, taskCompletion, state, slot, job, func(ctx context.Context) error {
-		err := m.writeCopies(ctx, job)
+	job.sourcePeerIDs = r.index.listSources(volume, job.files, job.destination.PeerID)
+	return r.transfers.startTransfer(ctx, taskCompletion, state, slot, job, func(ctx context.Context) error {
+		err := r.writer.writeCopies(ctx, job)
 		settlement.Cancelled = []byte(job.copied.Intersect(unreserved))
-		m.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress(), settlement}, CompletionBytes: job.transferredBytes})
+		r.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress(), settlement}, CompletionBytes: job.transferredBytes})
 		return err
 	}, nil)
 }

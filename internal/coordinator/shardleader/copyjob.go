@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -68,53 +66,38 @@ func (j *copyJob) listNeededFiles() seqset.Set {
 	return j.files
 }
 
-// readManifest returns the entries of the lowest generations of a set, at least one and within the limits.
-// It omits generations that were deleted and purged since the caller read the volume.
-func (l *Leader) readManifest(volumeID uint64, generations seqset.Set, maxFiles int, maxBytes int64) ([]*wire.FileEntry, seqset.Set, error) {
-	var files []*wire.FileEntry
-	var included []uint64
-	err := l.Group.View(func(reader pebble.Reader) error {
-		for generation := range generations.All() {
-			file, err := catalog.ReadManifestEntry(reader, volumeID, generation)
-			if errors.Is(err, pebble.ErrNotFound) && !l.getVolume(volumeID).ListFiles().Contains(generation) {
-				continue
-			}
-			if err != nil {
-				return err
-			}
-			if maxBytes -= file.SealedSize; len(files) > 0 && (len(files) == maxFiles || maxBytes < 0) {
-				break
-			}
-			files, included = append(files, file), append(included, generation)
-		}
-		return nil
-	})
-	return files, seqset.Of(included...), err
+// copier copies and verifies files through gateways. It is safe for concurrent use.
+type copier struct {
+	*shardAccess
+	peerClient *peerClient
+	slots      *slotManager
+
+	batchTimeouts batchTimeouts
 }
 
 // runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped. A file that fails, or is at the copy
 // limit, does not keep the others from being copied.
-func (l *Leader) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
+func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
 	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
-		volume := l.getVolume(job.volumeID)
+		volume := c.getVolume(job.volumeID)
 		remaining := job.listNeededFiles().Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
 		if remaining.IsEmpty() {
 			return firstFailure
 		}
 		if job.destination.PeerID != 0 {
-			if remaining = l.selectWritableFiles(volume, job.destination.Placement, remaining); remaining.IsEmpty() {
-				return cmp.Or(firstFailure, l.newLimitError(volume.ID))
+			if remaining = c.slots.selectWritableFiles(volume, job.destination.Placement, remaining); remaining.IsEmpty() {
+				return cmp.Or(firstFailure, c.newLimitError(volume.ID))
 			}
 		}
-		files, batch, err := l.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes)
+		files, batch, err := c.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes)
 		if err != nil {
 			return err
 		}
 		job.attempted = job.attempted.Union(batch)
 		copiedBefore := job.copied
-		if err = l.copyBatch(ctx, job, files); err != nil && job.destination.PeerID != 0 {
-			l.noteRestoredWrites(job, batch.Subtract(job.copied))
+		if err = c.copyBatch(ctx, job, files); err != nil && job.destination.PeerID != 0 {
+			c.slots.noteRestoredWrites(job, batch.Subtract(job.copied))
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -140,26 +123,26 @@ func sumSealedSizes(files []*wire.FileEntry) (total int64) {
 	return total
 }
 
-func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.FileEntry) error {
+func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.FileEntry) error {
 	batchBytes := sumSealedSizes(files)
 	var sourceID uint64
 	var gateway link.Caller
 	var err error
 	for _, sourceID = range job.sourcePeerIDs {
-		if gateway, err = l.Network.RouteToGateway(sourceID); err == nil {
+		if gateway, err = c.Network.RouteToGateway(sourceID); err == nil {
 			break
 		}
 	}
 	if gateway == nil {
 		return fmt.Errorf("none of the %d sources of volume %016x is online", len(job.sourcePeerIDs), job.volumeID)
 	}
-	start, baseTimeout, doubleCount := time.Now(), l.computeBaseTimeout(sourceID, batchBytes), 0
+	start, baseTimeout, doubleCount := time.Now(), c.computeBaseTimeout(sourceID, batchBytes), 0
 	if !job.samplesChunk {
-		doubleCount = l.maintenance.batchTimeouts.getDoubleCount(sourceID)
+		doubleCount = c.batchTimeouts.getDoubleCount(sourceID)
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout<<doubleCount)
 	defer cancel()
-	response, err := l.callCopyFiles(ctx, gateway, &wire.CopyFilesRequest{
+	response, err := c.callCopyFiles(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.isUrgent, AbandonsSlowDestination: job.abandonsSlowDestination,
@@ -167,7 +150,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	})
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()
 	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
-		l.maintenance.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)
+		c.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)
 	}
 	if err != nil {
 		job.transferredBytes += batchBytes
@@ -182,7 +165,7 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	job.copied, job.damaged = job.copied.Union(copied), job.damaged.Union(damaged).Subtract(copied)
 	if copied.Count() < int64(len(files)) {
 		// Like a timeout, an overload shows nothing about a peer or its copies, until audits have found that it lasts.
-		isBusy := job.isSourceOverloaded && (job.isSourceServing || !l.Roster.GetPeer(job.sourcePeerIDs[0]).Distrusted)
+		isBusy := job.isSourceOverloaded && (job.isSourceServing || !c.Roster.GetPeer(job.sourcePeerIDs[0]).Distrusted)
 		job.hasPeerFailed, job.isDestinationFull = job.hasPeerFailed || !isBusy, response.IsDestinationFull
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}
@@ -190,34 +173,83 @@ func (l *Leader) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 }
 
 // callCopyFiles sends request to gateway, and records which of the destination's slots it may have filled.
-func (l *Leader) callCopyFiles(ctx context.Context, gateway link.Caller, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+func (c *copier) callCopyFiles(ctx context.Context, gateway link.Caller, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
 	if request.DestinationPeerId == 0 {
 		return wire.CopyFiles.Call(ctx, gateway, request)
 	}
 	key, batch := holderKey{request.VolumeId, request.DestinationPeerId}, wire.ListGenerations(request.Files)
-	l.unwrittenSlots.beginBatch(key, batch)
+	c.slots.unwrittenSlots.beginBatch(key, batch)
 	response, err := wire.CopyFiles.Call(ctx, gateway, request)
 	var unsent seqset.Set
 	if err == nil {
 		unsent, err = seqset.Parse(response.UnsentGenerations)
 	}
-	l.unwrittenSlots.finishBatch(key, batch, unsent)
+	c.slots.unwrittenSlots.finishBatch(key, batch, unsent)
 	return response, err
-}
-
-// recordTransfer commits what a transfer did, even if the transfer was cancelled. If the command is lost, the peer's
-// next inventory restores the copies; the byte counts are statistics.
-func (l *Leader) recordTransfer(ctx context.Context, command *catalogpb.UpdateCopies) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
-	defer cancel()
-	if err := l.updateCopies(ctx, command); err != nil {
-		l.Logger.Debug("transfer was not recorded", "error", err)
-	}
 }
 
 // describeProgress returns the update that records the files that a job has copied.
 func (j *copyJob) describeProgress() *catalogpb.CopyUpdate {
 	return &catalogpb.CopyUpdate{
 		VolumeId: j.volumeID, PeerId: j.destination.PeerID, Placement: j.destination.Placement, Stored: []byte(j.copied),
+	}
+}
+
+// verifyStoredCopies verifies the copies of a job's one source, so that they can justify a removal. A peer can still read a
+// pack whose file was deleted, and checks that only for a proof.
+func (c *copier) verifyStoredCopies(ctx context.Context, job *copyJob) error {
+	// The first proof spares the read-back of copies that would fail the second. Only a read reports a missing or damaged file.
+	err := c.peerClient.proveStorage(ctx, job, job.files)
+	if code := link.GetCode(err); err != nil && code != link.CodeNotFound && code != link.CodeCorrupt {
+		return err
+	}
+	readErr := c.runCopyJob(ctx, job)
+	if err := c.peerClient.proveStorage(ctx, job, job.copied); err != nil {
+		job.copied = ""
+		return err
+	}
+	return cmp.Or(c.excludeUnlistedCopies(ctx, job), readErr)
+}
+
+// excludeUnlistedCopies follows a proof, which covers one file. If the proof made the source load a pack that had replaced
+// the one that was read, the others may be gone.
+func (c *copier) excludeUnlistedCopies(ctx context.Context, job *copyJob) error {
+	if job.copied.Count() < 2 {
+		return nil
+	}
+	listed, _, err := c.peerClient.listStoredFiles(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
+	unlisted := job.copied.Subtract(listed).Intersect(c.getVolume(job.volumeID).Live)
+	if job.copied = job.copied.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
+		return fmt.Errorf("peer %016x returned %d files of volume %016x that it no longer lists", job.sourcePeerIDs[0], unlisted.Count(), job.volumeID)
+	}
+	return err
+}
+
+// readBackCopies verifies a peer's copies.
+func (c *copier) readBackCopies(ctx context.Context, volumeID, peerID uint64, copies seqset.Set) (intact, damaged seqset.Set) {
+	job := &copyJob{volumeID: volumeID, files: copies, sourcePeerIDs: []uint64{peerID}}
+	if err := c.verifyAllBatches(ctx, job); err != nil {
+		c.Logger.Info("a copy failed verification", "error", err)
+	}
+	return job.copied, job.damaged
+}
+
+// verifyAllBatches runs a job without a destination. Each batch is its own job, because a job ends after two failed batches.
+func (c *copier) verifyAllBatches(ctx context.Context, job *copyJob) (firstFailure error) {
+	for remaining := job.files; ; {
+		if remaining = remaining.Intersect(c.getVolume(job.volumeID).Live); remaining.IsEmpty() {
+			return firstFailure
+		}
+		batch := &copyJob{volumeID: job.volumeID, sourcePeerIDs: job.sourcePeerIDs}
+		var err error
+		if _, batch.files, err = c.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes); err == nil {
+			err = c.runCopyJob(ctx, batch)
+		}
+		job.copied, job.damaged = job.copied.Union(batch.copied), job.damaged.Union(batch.damaged)
+		job.transferredBytes += batch.transferredBytes
+		remaining, firstFailure = remaining.Subtract(batch.files), cmp.Or(firstFailure, err)
+		if ctx.Err() != nil || err != nil && !batch.hasPeerFailed && !batch.isSourceOverloaded {
+			return firstFailure
+		}
 	}
 }

@@ -16,12 +16,12 @@ type failedRecheck struct {
 }
 
 // reconcileDamage brings Holder.Corrupt into agreement with a peer's inventory, in which listed has the intact copies by volume.
-func (l *Leader) reconcileDamage(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
+func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
 	listContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	var rechecks []*catalogpb.CopyUpdate
 	for volumeID := range volumes {
-		holder := l.getVolume(volumeID).FindPeer(peerID)
+		holder := r.getVolume(volumeID).FindPeer(peerID)
 		if holder == nil || !holder.HasCopies() {
 			continue
 		}
@@ -33,21 +33,21 @@ func (l *Leader) reconcileDamage(ctx context.Context, peerID uint64, volumes map
 			continue
 		}
 		// A failure leaves the copies on record as missing, which the guard of removals does not rely on.
-		if damaged, _ := l.fetchDamagedCopies(listContext, holderKey{volumeID, peerID}); !damaged.Intersect(unlisted).IsEmpty() {
+		if damaged, _ := r.peerClient.fetchDamagedCopies(listContext, holderKey{volumeID, peerID}); !damaged.Intersect(unlisted).IsEmpty() {
 			update := &catalogpb.CopyUpdate{VolumeId: volumeID, PeerId: peerID, Placement: holder.Placement, Corrupt: []byte(damaged.Intersect(unlisted))}
-			if err := l.updateHolder(ctx, update); err != nil {
+			if err := r.updateHolder(ctx, update); err != nil {
 				return err
 			}
 		}
 	}
-	return l.recheckCopies(ctx, peerID, rechecks)
+	return r.recheckCopies(ctx, peerID, rechecks)
 }
 
 // recheckCopies reads back the copies that failed a read and that their peer lists as intact, and records those that pass.
 // A failed read causes an inventory, so after a failure it waits for a change of the peer or for the periodic inventory.
-func (l *Leader) recheckCopies(ctx context.Context, peerID uint64, rechecks []*catalogpb.CopyUpdate) error {
-	peer := l.Roster.GetPeer(peerID)
-	if value, _ := l.maintenance.failedRechecks.Load(peerID); value != nil {
+func (r *reconciler) recheckCopies(ctx context.Context, peerID uint64, rechecks []*catalogpb.CopyUpdate) error {
+	peer := r.Roster.GetPeer(peerID)
+	if value, _ := r.failedRechecks.Load(peerID); value != nil {
 		last := value.(failedRecheck)
 		if last.connectionID == peer.ConnectionID && last.inventoryVersion == peer.InventoryVersion && time.Since(last.time) < inventoryInterval/2 {
 			return nil
@@ -55,14 +55,14 @@ func (l *Leader) recheckCopies(ctx context.Context, peerID uint64, rechecks []*c
 	}
 	for _, update := range rechecks {
 		job := &copyJob{volumeID: update.VolumeId, files: seqset.Set(update.Verified), sourcePeerIDs: []uint64{peerID}}
-		readErr := l.runCopyJob(ctx, job)
+		readErr := r.copier.runCopyJob(ctx, job)
 		if update.Verified = []byte(job.copied); len(update.Verified) > 0 {
-			if err := l.updateHolder(ctx, update); err != nil {
+			if err := r.updateHolder(ctx, update); err != nil {
 				return err
 			}
 		}
 		if job.hasPeerFailed {
-			l.maintenance.failedRechecks.Store(peerID, failedRecheck{peer.ConnectionID, peer.InventoryVersion, time.Now()})
+			r.failedRechecks.Store(peerID, failedRecheck{peer.ConnectionID, peer.InventoryVersion, time.Now()})
 		} else if readErr != nil {
 			return readErr
 		}

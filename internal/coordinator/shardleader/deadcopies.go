@@ -23,22 +23,22 @@ func addDamagedCopies(intact map[uint64]seqset.Set, damaged []*wire.VolumeInvent
 
 // removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
 // The order needs no command, and the peer's claim alone changes nothing in the catalog.
-func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) (failure error) {
+func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	for volumeID, dead := range listed {
-		if volume := l.Shard.GetVolume(volumeID); volume != nil {
+		if volume := r.Shard.GetVolume(volumeID); volume != nil {
 			dead = dead.Intersect(volume.ListDead())
 			if holder := volume.FindPeer(peerID); holder != nil {
 				dead = dead.Subtract(holder.Unremoved)
 			}
-		} else if !l.Shard.IsVolumePurged(volumeID) {
+		} else if !r.Shard.IsVolumePurged(volumeID) {
 			continue
 		}
 		if dead.IsEmpty() {
 			continue
 		}
-		if err := l.removeListedFiles(ctx, peerID, volumeID, dead); err != nil {
+		if err := r.removeListedFiles(ctx, peerID, volumeID, dead); err != nil {
 			failure = fmt.Errorf("remove dead files of volume %016x on peer %016x: %w", volumeID, peerID, err)
 		}
 	}
@@ -46,40 +46,14 @@ func (l *Leader) removeDeadCopies(ctx context.Context, peerID uint64, listed map
 }
 
 // removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
-func (l *Leader) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
-	return l.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
+func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
+	return r.peerClient.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
 		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
 		for batch := range slices.Chunk(files, maxRemovalFiles) {
-			if _, err := wire.Remove.Call(ctx, l.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch}); err != nil {
+			if _, err := wire.Remove.Call(ctx, r.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch}); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-}
-
-// visitListedFiles passes each page of a peer's intact copies in a volume to visit.
-func (l *Leader) visitListedFiles(ctx context.Context, key holderKey, visit func([]*wire.FileEntry) error) error {
-	return l.visitListedPages(ctx, key, func(page *wire.ListFilesResponse) error { return visit(page.Files) })
-}
-
-func (l *Leader) visitListedPages(ctx context.Context, key holderKey, visit func(*wire.ListFilesResponse) error) error {
-	return l.visitRequestedPages(ctx, key.peerID, &wire.ListFilesRequest{VolumeId: key.volumeID}, visit)
-}
-
-// visitRequestedPages advances request.AfterGeneration.
-func (l *Leader) visitRequestedPages(ctx context.Context, peerID uint64, request *wire.ListFilesRequest, visit func(*wire.ListFilesResponse) error) error {
-	for {
-		page, err := wire.ListFiles.Call(ctx, l.Network.Route(peerID), request)
-		if err != nil {
-			return err
-		}
-		previous := request.AfterGeneration
-		for _, file := range slices.Concat(page.Files, page.RemovedFiles) {
-			request.AfterGeneration = max(request.AfterGeneration, file.Generation)
-		}
-		if err := visit(page); err != nil || !page.More || request.AfterGeneration == previous {
-			return err
-		}
-	}
 }

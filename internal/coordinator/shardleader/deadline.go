@@ -10,13 +10,13 @@ import (
 // processStartTime is the origin of every wire.LeaderTime. A reading is compared only within its term.
 var processStartTime = time.Now()
 
-func (l *Leader) readClock() *wire.LeaderTime {
-	return &wire.LeaderTime{TermId: l.names.termID, ElapsedMs: time.Since(processStartTime).Milliseconds()}
+func (t *leaderTerm) readClock() *wire.LeaderTime {
+	return &wire.LeaderTime{TermId: t.termID, ElapsedMs: time.Since(processStartTime).Milliseconds()}
 }
 
 // checkDeadline returns CodeAborted for a change whose gateway may have answered its client. deadline may be nil.
-func (l *Leader) checkDeadline(deadline *wire.LeaderTime) error {
-	if now := l.readClock(); deadline != nil && (deadline.TermId != now.TermId || deadline.ElapsedMs <= now.ElapsedMs) {
+func (t *leaderTerm) checkDeadline(deadline *wire.LeaderTime) error {
+	if now := t.readClock(); deadline != nil && (deadline.TermId != now.TermId || deadline.ElapsedMs <= now.ElapsedMs) {
 		return link.Errorf(link.CodeAborted, "the change's deadline has passed, or is that of another leader")
 	}
 	return nil

@@ -46,14 +46,22 @@ func (s *volumeState) isFailedDestination(peerID uint64) bool {
 	return time.Now().Before(s.failedDestinations[peerID].retryTime)
 }
 
+// transferScheduler chooses destinations, and runs one transfer of a volume at a time. Only the maintenance goroutine may use it.
+type transferScheduler struct {
+	*shardAccess
+	placer *placer
+	runner *taskRunner
+	index  *stateIndex
+}
+
 // finishTransfer notes the result of a job with a destination. slot is the one whose backoff delays the next attempt.
-func (m *maintenance) finishTransfer(state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error) {
+func (t *transferScheduler) finishTransfer(state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error) {
 	peerID := job.destination.PeerID
 	if err != nil && job.transferredBytes > 0 {
 		// The job may have written copies whose confirmation was lost.
-		m.queueInventory(m.getPeer(peerID))
+		t.index.queueInventory(t.index.getPeer(peerID))
 	}
-	m.dirty[state] = struct{}{}
+	t.index.dirty[state] = struct{}{}
 	if err == nil {
 		delete(state.failedDestinations, peerID)
 	}
@@ -117,65 +125,65 @@ func (s *volumeState) areOwedCopiesOverdue() bool {
 
 // hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation, other than excludedID.
 // The planner must be locked.
-func (m *maintenance) hasOutsideDestination(state *volumeState, generation, excludedID uint64) bool {
+func (t *transferScheduler) hasOutsideDestination(state *volumeState, generation, excludedID uint64) bool {
 	repairBytes := estimateBytes(state.volume, state.work.belowFloor)
-	return m.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(m.peerList, func(peer *peerState) bool {
+	return t.index.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(t.index.peerList, func(peer *peerState) bool {
 		return peer.ID != excludedID && peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID) &&
-			m.planner.HasCapacity(peer.Index, repairBytes)
+			t.placer.planner.HasCapacity(peer.Index, repairBytes)
 	})
 }
 
 // canAbandonDestination reports whether a repair may give up a slow destination for another peer. It may not after
 // maxAbandonmentCount failures, so that the volume's next transfer ends even if every peer is slow.
-func (m *maintenance) canAbandonDestination(state *volumeState, job *copyJob) bool {
+func (t *transferScheduler) canAbandonDestination(state *volumeState, job *copyJob) bool {
 	failureCount := 0
 	for _, failure := range state.failedDestinations {
 		if failure.isPersistent() {
 			failureCount += failure.failureCount
 		}
 	}
-	return failureCount < maxAbandonmentCount && m.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
+	return failureCount < maxAbandonmentCount && t.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
 }
 
 // noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies
 // that files at risk have awaited for that long.
-func (m *maintenance) noteOverdueDelivery(state *volumeState) {
+func (t *transferScheduler) noteOverdueDelivery(state *volumeState) {
 	work := state.work
-	if owed := m.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor())).IsEmpty() {
+	if owed := t.index.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(t.Settings.GetUrgentFloor())).IsEmpty() {
 		work.urgentTime = time.Time{}
 	} else if work.urgentTime.IsZero() {
 		work.urgentTime = time.Now()
 	}
 	if isOverdue := !work.urgentTime.IsZero() && time.Since(work.urgentTime) >= maxDeliveryTime; isOverdue != work.isUrgentOverdue {
 		work.isUrgentOverdue = isOverdue
-		m.dirty[state] = struct{}{}
+		t.index.dirty[state] = struct{}{}
 	}
 	if running := work.delivery; running != nil && !running.isOverdue && time.Since(running.startTime) >= maxDeliveryTime {
 		running.isOverdue, work.transfer.cancel = true, nil
-		m.dirty[state] = struct{}{}
+		t.index.dirty[state] = struct{}{}
 	}
 }
 
 // startTransfer runs a task that writes job. A volume has one transfer at a time, apart from a repair beside an overdue
 // delivery. Cleanup fences a staged holder unless a transfer may be writing to it. The task's failures delay only slot,
 // and not the volume's repair.
-func (m *maintenance) startTransfer(ctx context.Context, kind taskKind, state *volumeState, slot *taskSlot, job *copyJob,
+func (t *transferScheduler) startTransfer(ctx context.Context, kind taskKind, state *volumeState, slot *taskSlot, job *copyJob,
 	task func(context.Context) error, finish func(error),
 ) bool {
-	work, start := m.getWork(state), time.Now()
+	work, start := t.index.getWork(state), time.Now()
 	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
 		return false
 	}
-	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(m.Settings.GetUrgentFloor())).IsEmpty()
+	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(t.Settings.GetUrgentFloor())).IsEmpty()
 	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
-	isStarted := !state.mayBeFenced(job) && m.startTask(ctx, kind, slot, task, func(err error) {
+	isStarted := !state.mayBeFenced(job) && t.runner.startTask(ctx, kind, slot, task, func(err error) {
 		if !started.isOverdue {
 			work.transfer.cancel = nil
 		}
 		if work.delivery == started {
 			work.delivery = nil
 		}
-		if m.finishTransfer(state, slot, job, time.Since(start), err); finish != nil {
+		if t.finishTransfer(state, slot, job, time.Since(start), err); finish != nil {
 			finish(err)
 		}
 	})
@@ -195,13 +203,13 @@ func (s *volumeState) mayBeFenced(job *copyJob) bool {
 
 // planTransfer returns a job without sources for the files that listUseful returns for its destination's churn group, or
 // nil if no peer can take any. It prefers one of holders to a new holder.
-func (m *maintenance) planTransfer(state *volumeState, holders []remainingHolder, listUseful func(group int32) seqset.Set) *copyJob {
+func (t *transferScheduler) planTransfer(state *volumeState, holders []remainingHolder, listUseful func(group int32) seqset.Set) *copyJob {
 	volume := state.volume
 	job := &copyJob{volumeID: volume.ID}
 	var indexes []policy.PeerIndex
 	for _, holder := range holders {
 		indexes = append(indexes, holder.peer.Index)
-		files := listUseful(holder.group).Intersect(m.listReceivableFiles(volume, holder.Holder)).Subtract(m.listArrivingFiles(state, holder.Holder))
+		files := listUseful(holder.group).Intersect(t.index.listReceivableFiles(volume, holder.Holder)).Subtract(t.index.listArrivingFiles(state, holder.Holder))
 		if holder.peer.IsOnline() && holder.peer.Accepting && !state.isFailedDestination(holder.PeerID) && files.Count() > job.files.Count() {
 			job.files, job.destination = files, *holder.Holder
 		}
@@ -209,11 +217,11 @@ func (m *maintenance) planTransfer(state *volumeState, holders []remainingHolder
 	if !job.files.IsEmpty() {
 		return job
 	}
-	m.plan(func(table *roster.Table) {
+	t.placer.plan(func(table *roster.Table) {
 		listFiles := func(index policy.PeerIndex) seqset.Set { return listUseful(table.Population.GetFactors(index).Group) }
-		index, isFound := m.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
+		index, isFound := t.placer.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
 			peerID := table.Peers[index].ID
-			hasReleased := m.releases[peerID] != nil && time.Since(m.releases[peerID].dropTime) < releaseRetention
+			hasReleased := t.index.releases[peerID] != nil && time.Since(t.index.releases[peerID].dropTime) < releaseRetention
 			return !hasReleased && volume.FindPeer(peerID) == nil && !state.isFailedDestination(peerID) && !listFiles(index).IsEmpty()
 		})
 		if isFound {
@@ -227,14 +235,14 @@ func (m *maintenance) planTransfer(state *volumeState, holders []remainingHolder
 }
 
 // planAdditionalCopies is planTransfer for one more copy of each of files, in any churn group.
-func (m *maintenance) planAdditionalCopies(state *volumeState, files seqset.Set) *copyJob {
-	holders := m.listRemainingHolders(state.volume, false)
-	receivable := m.listFilesWithFreeSlot(state.volume)
+func (t *transferScheduler) planAdditionalCopies(state *volumeState, files seqset.Set) *copyJob {
+	holders := t.index.listRemainingHolders(state.volume, false)
+	receivable := t.index.listFilesWithFreeSlot(state.volume)
 	for _, holder := range holders {
-		receivable = receivable.Union(m.listReceivableFiles(state.volume, holder.Holder))
+		receivable = receivable.Union(t.index.listReceivableFiles(state.volume, holder.Holder))
 	}
 	if files = files.Intersect(receivable); files.IsEmpty() {
 		return nil
 	}
-	return m.planTransfer(state, holders, func(int32) seqset.Set { return files })
+	return t.planTransfer(state, holders, func(int32) seqset.Set { return files })
 }

@@ -15,20 +15,20 @@ import (
 
 // beginDrop commits the drop of a holder that is empty, or whose release has verified the other holders. The decision
 // was made on volume, and holds only while nothing but deletes has changed it, so that two holders cannot each rely on the other.
-func (l *Leader) beginDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+func (r *remover) beginDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	key := makeHolderKey(volume, holder)
 	errUploading := fmt.Errorf("an upload may be writing to volume %016x", volume.ID)
-	if !l.closeIdleVolume(volume) {
+	if !r.placer.closeIdleVolume(volume) {
 		return errUploading
 	}
 	if !holder.Missing.IsEmpty() {
 		// The decision does not cover copies that are not on record.
-		if err := l.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}); err != nil {
+		if err := r.reconciler.takeInventory(ctx, holder.PeerID, []uint64{volume.ID}); err != nil {
 			return err
 		}
 	}
-	verdict, err := l.guardRemoval(ctx, key, volume.Live)
-	current := l.getVolume(volume.ID)
+	verdict, err := r.guard.guardRemoval(ctx, key, volume.Live)
+	current := r.getVolume(volume.ID)
 	switch {
 	case err != nil:
 		return err
@@ -36,11 +36,14 @@ func (l *Leader) beginDrop(ctx context.Context, volume *catalog.Volume, holder *
 		return newNeededBytesError(key, verdict.needed)
 	case !hasOnlyDeletes(volume, current):
 		return link.Errorf(link.CodeConflict, "volume %016x changed while the drop of placement %d was checked", volume.ID, holder.Placement)
-	case !l.closeIdleVolume(current):
+	case !r.placer.closeIdleVolume(current):
 		return errUploading
 	}
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { entry.releaseTime = time.Now() })
-	return l.changeHolder(ctx, current, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
+	if err := r.peerClient.checkNoUnknownCopies(ctx, current, holder); err != nil {
+		return err
+	}
+	r.guard.evidence.editEntry(key, func(entry *removalEvidence) { entry.releaseTime = time.Now() })
+	return r.changeHolder(ctx, current, holder.Placement, catalogpb.ChangeHolder_CHANGE_BEGIN_DROP)
 }
 
 // hasOnlyDeletes reports whether current has no new file, and the same holders and copies of its files as previous.
@@ -53,50 +56,50 @@ func hasOnlyDeletes(previous, current *catalog.Volume) bool {
 }
 
 // finishDrop orders a drop, or revokes it if its conditions may no longer hold.
-func (l *Leader) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+func (r *remover) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	key := makeHolderKey(volume, holder)
-	if l.isOutdated(holder.PeerID) {
-		return l.revokeDrop(ctx, volume, holder)
+	if r.isOutdated(holder.PeerID) {
+		return r.revokeDrop(ctx, volume, holder)
 	}
-	if isStale, err := l.isReleaseStale(ctx, volume, holder); err != nil {
+	if isStale, err := r.isReleaseStale(ctx, volume, holder); err != nil {
 		return err
 	} else if isStale {
-		return l.revokeDrop(ctx, volume, holder)
+		return r.revokeDrop(ctx, volume, holder)
 	}
-	verdict, err := l.guardRemoval(ctx, key, volume.Live)
+	verdict, err := r.guard.guardRemoval(ctx, key, volume.Live)
 	if err != nil {
 		return err
 	}
 	if !verdict.needed.IsEmpty() {
-		return l.revokeDrop(ctx, volume, holder)
+		return r.revokeDrop(ctx, volume, holder)
 	}
 	// The peer refuses the drop if it has bytes that the guard has not covered, or a copy from a late append.
 	unrecorded := verdict.listed.Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
-	expectedAbsent := l.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded))
+	expectedAbsent := r.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded))
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}
-	_, err = wire.DropVolume.Call(orderContext, l.Network.Route(holder.PeerID), request)
-	l.maintenance.evidence.noteOrderResult(key, err)
+	_, err = wire.DropVolume.Call(orderContext, r.Network.Route(holder.PeerID), request)
+	r.guard.evidence.noteOrderResult(key, err)
 	if code := link.GetCode(err); code == link.CodeConflict || code == link.CodeFenced {
-		return l.revokeDrop(ctx, volume, holder)
+		return r.revokeDrop(ctx, volume, holder)
 	}
 	if err != nil {
 		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
 	}
-	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
+	return r.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
 }
 
 // isReleaseStale reports whether a dropping holder still has copies, and the release's decision cannot be used for an
 // order. A decision permits one order, so a repeated one is decided again, if the peer still asks for it.
-func (l *Leader) isReleaseStale(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (bool, error) {
+func (r *remover) isReleaseStale(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (bool, error) {
 	key, recorded := makeHolderKey(volume, holder), listDroppedFiles(volume, holder)
 	var releaseTime time.Time
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { releaseTime, entry.releaseTime = entry.releaseTime, time.Time{} })
+	r.guard.evidence.editEntry(key, func(entry *removalEvidence) { releaseTime, entry.releaseTime = entry.releaseTime, time.Time{} })
 	if recorded.IsEmpty() || time.Since(releaseTime) <= evidenceLifetime {
 		return false, nil
 	}
-	intact, damaged, err := l.listStoredFiles(ctx, key)
+	intact, damaged, err := r.peerClient.listStoredFiles(ctx, key)
 	return !recorded.Intersect(intact.Union(damaged)).IsEmpty(), err
 }
 
@@ -106,13 +109,13 @@ func listDroppedFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set
 }
 
 // revokeDrop makes a dropping holder's copies count again. First the peer raises its placement, so that it refuses a delayed order.
-func (l *Leader) revokeDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+func (r *remover) revokeDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	request := &wire.PlacementRequest{VolumeId: volume.ID, Placement: holder.Placement + 1}
-	if _, err := wire.Activate.Call(orderContext, l.Network.Route(holder.PeerID), request); err != nil {
+	if _, err := wire.Activate.Call(orderContext, r.Network.Route(holder.PeerID), request); err != nil {
 		return fmt.Errorf("fence the drop of volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
 	}
 	// The new placement number causes an inventory.
-	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REVOKE_DROP)
+	return r.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REVOKE_DROP)
 }

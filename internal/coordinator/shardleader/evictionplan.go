@@ -82,7 +82,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
 			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
 			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
-			isUnwritten: !j.isForRepair && splitBy(j.listUnwrittenSlots(volume, holder).Union(j.listEmptyRestoredSlots(volume, holder))),
+			isUnwritten: !j.isForRepair && splitBy(j.slots.listUnwrittenSlots(volume, holder).Union(j.slots.listEmptyRestoredSlots(volume, holder))),
 		})
 	}
 	return files, slots

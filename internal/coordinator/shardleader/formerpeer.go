@@ -11,23 +11,23 @@ import (
 // peer's verified copies, which would otherwise count twice, and be evicted in favour of their own earlier record.
 //
 // No bytes are removed. If the former ID is in use on another disk, its next inventory adds it again.
-func (l *Leader) forgetFormerHolder(ctx context.Context, volumeID, peerID uint64) error {
-	spec := l.Roster.GetPeer(peerID).Spec
+func (s *slotManager) forgetFormerHolder(ctx context.Context, volumeID, peerID uint64) error {
+	spec := s.Roster.GetPeer(peerID).Spec
 	formerID := spec.GetFormerPeerId()
-	volume := l.getVolume(volumeID)
+	volume := s.getVolume(volumeID)
 	holder := volume.FindPeer(formerID)
 	if holder == nil {
 		return nil
 	}
-	former := l.Roster.GetPeer(formerID)
+	former := s.Roster.GetPeer(formerID)
 	if former.IsOnline() || hasEnrolledAgain(former.Spec, spec.GetFormerInvitationTag()) {
 		return nil
 	}
-	l.absentPeers.Store(formerID, former) // Maintenance must not rejoin the holder between the two commands.
-	if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
+	s.absentPeers.Store(formerID, former) // Maintenance must not rejoin the holder between the two commands.
+	if err := s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
 		return err
 	}
-	return l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
+	return s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FORGET)
 }
 
 // hasEnrolledAgain reports whether a former ID last connected with another invitation than invitationTag, that of the

@@ -5,9 +5,7 @@ package shardleader
 // damaged can be the best that is left of a file.
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +14,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -88,20 +85,29 @@ func (t *evidenceTable) deleteUnusedEntries() {
 	})
 }
 
+// removalGuard decides which live bytes an order may remove. It is safe for concurrent use.
+type removalGuard struct {
+	*shardAccess
+	peerClient *peerClient
+	copier     *copier
+
+	evidence evidenceTable
+}
+
 // noteRemainingCopies records that remainingPeerID's copies of files were just verified for a removal from the holder key.
-func (l *Leader) noteRemainingCopies(key holderKey, remainingPeerID uint64, files seqset.Set) {
-	copies := remainingCopies{remainingPeerID, l.Roster.GetPeer(remainingPeerID).ConnectionID, files, time.Now()}
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { entry.copies = append(entry.copies, copies) })
+func (g *removalGuard) noteRemainingCopies(key holderKey, remainingPeerID uint64, files seqset.Set) {
+	copies := remainingCopies{remainingPeerID, g.Roster.GetPeer(remainingPeerID).ConnectionID, files, time.Now()}
+	g.evidence.editEntry(key, func(entry *removalEvidence) { entry.copies = append(entry.copies, copies) })
 }
 
 // listRedundantFiles returns the files that have a freshly verified copy on a holder other than key, which is still on
 // record and has stayed connected.
-func (l *Leader) listRedundantFiles(key holderKey) (files seqset.Set) {
+func (g *removalGuard) listRedundantFiles(key holderKey) (files seqset.Set) {
 	var verified []remainingCopies
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) { verified = slices.Clone(entry.copies) })
-	volume := l.getVolume(key.volumeID)
+	g.evidence.editEntry(key, func(entry *removalEvidence) { verified = slices.Clone(entry.copies) })
+	volume := g.getVolume(key.volumeID)
 	for _, copies := range verified {
-		holder, peer := volume.FindPeer(copies.peerID), l.Roster.GetPeer(copies.peerID)
+		holder, peer := volume.FindPeer(copies.peerID), g.Roster.GetPeer(copies.peerID)
 		if holder != nil && holder.IsWritable() && peer.IsOnline() && peer.ConnectionID == copies.connectionID {
 			files = files.Union(copies.files.Intersect(volume.ListCopies(holder)))
 		}
@@ -122,38 +128,24 @@ type removalVerdict struct {
 }
 
 // guardRemoval decides which of files the holder key may be ordered to remove now.
-func (l *Leader) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
+func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
 	// stored is the files of which the holder may have bytes.
-	stored := files.Intersect(l.getVolume(key.volumeID).Live)
-	if !stored.Subtract(l.listRedundantFiles(key)).IsEmpty() {
-		intact, damaged, err := l.listStoredFiles(ctx, key)
+	stored := files.Intersect(g.getVolume(key.volumeID).Live)
+	if !stored.Subtract(g.listRedundantFiles(key)).IsEmpty() {
+		intact, damaged, err := g.peerClient.listStoredFiles(ctx, key)
 		if err != nil {
 			return verdict, err
 		}
 		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged))
-		l.verifyRemainingCopies(ctx, key, stored.Subtract(l.listRedundantFiles(key)))
+		g.verifyRemainingCopies(ctx, key, stored.Subtract(g.listRedundantFiles(key)))
 	}
-	if verdict.orderToken, err = l.fetchOrderToken(ctx, key); err != nil {
+	if verdict.orderToken, err = g.peerClient.fetchOrderToken(ctx, key); err != nil {
 		return verdict, err
 	}
 	// The evidence is assessed after the token was issued, so that no pause of this process lets it age unnoticed.
-	verdict.redundant = l.listRedundantFiles(key)
-	verdict.needed, err = l.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(l.getVolume(key.volumeID).Live))
+	verdict.redundant = g.listRedundantFiles(key)
+	verdict.needed, err = g.peerClient.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(g.getVolume(key.volumeID).Live))
 	return verdict, err
-}
-
-// fetchOrderToken fails for an outdated peer, whatever the roster says, so no order can wait there and then remove a last copy.
-func (l *Leader) fetchOrderToken(ctx context.Context, key holderKey) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	response, err := wire.ListDamagedCopies.Call(ctx, l.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
-	if err == nil && response.OrderToken == 0 {
-		err = errors.New("the peer is outdated")
-	}
-	if err != nil {
-		return 0, fmt.Errorf("get an order token from peer %016x: %w: %w", key.peerID, errOrderFailed, err)
-	}
-	return response.GetOrderToken(), nil
 }
 
 func newNeededBytesError(key holderKey, needed seqset.Set) error {
@@ -161,49 +153,10 @@ func newNeededBytesError(key holderKey, needed seqset.Set) error {
 		key.peerID, needed.Count(), key.volumeID, errOrderFailed)
 }
 
-// listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
-// volume's index.
-func (l *Leader) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	addDamaged := func() error {
-		generations, err := l.fetchDamagedCopies(ctx, key)
-		damaged = damaged.Union(generations)
-		return err
-	}
-	addIntact := func() error {
-		return l.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
-			var generations []uint64
-			for _, file := range files {
-				if file.Generation < seqset.MaxValue {
-					generations = append(generations, file.Generation)
-				}
-			}
-			intact = intact.Union(seqset.Of(generations...))
-			return nil
-		})
-	}
-	// A copy can move between the two lists in either direction.
-	for _, addList := range []func() error{addDamaged, addIntact, addDamaged} {
-		if err := addList(); err != nil {
-			return "", "", fmt.Errorf("list volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errOrderFailed, err)
-		}
-	}
-	return intact, damaged, nil
-}
-
-func (l *Leader) fetchDamagedCopies(ctx context.Context, key holderKey) (seqset.Set, error) {
-	response, err := wire.ListDamagedCopies.Call(ctx, l.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
-	if err != nil {
-		return "", err
-	}
-	return seqset.Parse(response.Generations)
-}
-
 // verifyRemainingCopies reads one complete copy of each of files back from the holders other than key, and notes those that pass.
-func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) {
+func (g *removalGuard) verifyRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) {
 	var initial removalEvidence
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) {
+	g.evidence.editEntry(key, func(entry *removalEvidence) {
 		initial = *entry
 		initial.copies = slices.Clone(entry.copies)
 	})
@@ -211,26 +164,26 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 		return
 	}
 	verified, readBytes := map[uint64]seqset.Set{}, int64(0)
-	volume := l.getVolume(key.volumeID)
-	for _, peerID := range l.orderSources(volume, l.getClass, files, key.peerID) {
+	volume := g.getVolume(key.volumeID)
+	for _, peerID := range g.orderSources(volume, g.getClass, files, key.peerID) {
 		holder := volume.FindPeer(peerID)
 		job := &copyJob{volumeID: key.volumeID, files: files.Intersect(volume.ListCopies(holder)), sourcePeerIDs: []uint64{peerID}}
-		if !l.getClass(holder).includes(classWritable) || job.files.IsEmpty() {
+		if !g.getClass(holder).includes(classWritable) || job.files.IsEmpty() {
 			continue
 		}
-		if err := l.verifyStoredCopies(ctx, job); err != nil {
-			l.Logger.Debug("a remaining copy failed verification", "error", err)
+		if err := g.copier.verifyStoredCopies(ctx, job); err != nil {
+			g.Logger.Debug("a remaining copy failed verification", "error", err)
 		}
 		verified[peerID], files, readBytes = job.copied, files.Subtract(job.copied), readBytes+job.transferredBytes
 	}
 	if readBytes == 0 {
 		return
 	}
-	l.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: readBytes})
+	g.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: readBytes})
 	for peerID, copies := range verified {
-		l.noteRemainingCopies(key, peerID, copies)
+		g.noteRemainingCopies(key, peerID, copies)
 	}
-	l.maintenance.evidence.editEntry(key, func(entry *removalEvidence) {
+	g.evidence.editEntry(key, func(entry *removalEvidence) {
 		if !files.IsEmpty() {
 			return
 		}
@@ -243,77 +196,6 @@ func (l *Leader) verifyRemainingCopies(ctx context.Context, key holderKey, files
 			entry.nextReadTime = time.Now().Add(time.Duration(min(readBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
 		}
 	})
-}
-
-// verifyStoredCopies verifies the copies of a job's one source, so that they can justify a removal. A peer can still read a
-// pack whose file was deleted, and checks that only for a proof.
-func (l *Leader) verifyStoredCopies(ctx context.Context, job *copyJob) error {
-	// The first proof spares the read-back of copies that would fail the second. Only a read reports a missing or damaged file.
-	err := l.proveStorage(ctx, job, job.files)
-	if code := link.GetCode(err); err != nil && code != link.CodeNotFound && code != link.CodeCorrupt {
-		return err
-	}
-	readErr := l.runCopyJob(ctx, job)
-	if err := l.proveStorage(ctx, job, job.copied); err != nil {
-		job.copied = ""
-		return err
-	}
-	return cmp.Or(l.excludeUnlistedCopies(ctx, job), readErr)
-}
-
-// excludeUnlistedCopies follows a proof, which covers one file. If the proof made the source load a pack that had replaced
-// the one that was read, the others may be gone.
-func (l *Leader) excludeUnlistedCopies(ctx context.Context, job *copyJob) error {
-	if job.copied.Count() < 2 {
-		return nil
-	}
-	listed, _, err := l.listStoredFiles(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
-	unlisted := job.copied.Subtract(listed).Intersect(l.getVolume(job.volumeID).Live)
-	if job.copied = job.copied.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
-		return fmt.Errorf("peer %016x returned %d files of volume %016x that it no longer lists", job.sourcePeerIDs[0], unlisted.Count(), job.volumeID)
-	}
-	return err
-}
-
-// proveStorage asks a job's one source for a proof of the first live one of generations.
-func (l *Leader) proveStorage(ctx context.Context, job *copyJob, generations seqset.Set) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	for {
-		files, generation, err := l.readManifest(job.volumeID, generations.Intersect(l.getVolume(job.volumeID).Live), 1, unlimitedBytes)
-		if err == nil && len(files) > 0 {
-			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: wire.NewProofNonce()}
-			_, err = wire.Prove.Call(ctx, l.Network.Route(job.sourcePeerIDs[0]), request)
-		}
-		switch {
-		case err == nil:
-			return nil
-		case len(files) == 0 || !generation.Intersect(l.getVolume(job.volumeID).Live).IsEmpty():
-			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)
-		}
-	}
-}
-
-// subtractAbsentFiles returns files without those for which a read from the holder key finds no bytes, so that a false
-// listing blocks no order. It stops after the first batch in which the holder has bytes.
-func (l *Leader) subtractAbsentFiles(ctx context.Context, key holderKey, files seqset.Set) (seqset.Set, error) {
-	for !files.IsEmpty() {
-		entries, batch, err := l.readManifest(key.volumeID, files, probeWindow, unlimitedBytes)
-		if err != nil || len(entries) == 0 {
-			return files, err
-		}
-		absent := selectFilesConcurrently(entries, func(file *wire.FileEntry) bool {
-			ctx, cancel := context.WithTimeout(ctx, readProbeTimeout)
-			defer cancel()
-			request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: file.FileId, Length: 1}
-			_, _, err := wire.Read.CallWithPayload(ctx, l.Network.Route(key.peerID), request, nil)
-			return link.GetCode(err) == link.CodeNotFound
-		})
-		if files = files.Subtract(absent); absent != batch {
-			break
-		}
-	}
-	return files, nil
 }
 
 // selectFilesConcurrently returns the generations of the files that satisfy isSelected.

@@ -5,13 +5,6 @@ import (
 	"maps"
 	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/protocol/link"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
@@ -110,65 +103,4 @@ func (t *leaseTable) waitForGateways(ctx context.Context, revocationCount uint64
 		case <-time.After(time.Until(deadline)):
 		}
 	}
-}
-
-// removeReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
-func (l *Leader) removeReference(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	if len(request.Reference) == 0 && request.Expected == nil {
-		return nil, link.Errorf(link.CodeInvalid, "a delete by hash needs the file's expected version")
-	}
-	if err := l.checkDeadline(request.Deadline); err != nil {
-		return nil, err
-	}
-	result, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
-		RemoveReference: &catalogpb.RemoveReference{
-			FileId: request.FileId, Reference: request.Reference, Expected: request.Expected, RequestKey: request.RequestKey, OperationMs: request.OperationMs,
-		},
-	}})
-	return &wire.DeleteFileResponse{Found: result.Changed, IsRepeated: result.Name.GetIsRepeated()}, err
-}
-
-// DeleteFile removes a reference, and returns once no gateway can serve a file that this deleted.
-func (l *Leader) DeleteFile(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	response, err := l.removeReference(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	// A retry finds nothing to delete, but the first attempt's delete may still be on its way to the gateways.
-	if deleteCount := l.Shard.GetMeta().DeleteCount; deleteCount > 0 {
-		err = l.leases.waitForGateways(ctx, deleteCount)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return response, l.describeUnrecordedCopies(ctx, request, response)
-}
-
-// WatchDeletes passes deletes to a gateway and renews its lease.
-func (l *Leader) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
-	meta := l.Shard.GetMeta()
-	isCursorValid := request.Epoch == meta.Epoch && request.DeleteCount <= meta.DeleteCount
-	if isCursorValid {
-		deleted := l.leases.confirm(request.GatewayId, request.DeleteCount)
-		if !request.Immediate && request.DeleteCount == l.Shard.GetMeta().DeleteCount {
-			waitForRevocation(ctx, deleted, leaseRenewInterval)
-		}
-	}
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
-		return nil, err
-	}
-	// The lease is recorded before the count is read, so each delete is in this response or waits for this lease.
-	l.leases.renew(request.GatewayId)
-	response := &wire.WatchDeletesResponse{
-		Epoch: meta.Epoch, DeleteCount: l.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
-		TombstoneVersion: l.getTombstoneVersion(),
-	}
-	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
-		return response, nil
-	}
-	return response, l.Group.View(func(reader pebble.Reader) error {
-		files, isComplete, err := catalog.ListDeletes(reader, request.DeleteCount, response.DeleteCount)
-		response.Files, response.DropAll = files, !isComplete
-		return err
-	})
 }

@@ -39,27 +39,27 @@ func (c retentionClock) needsRecord(recordedMs int64) bool {
 }
 
 // expireVersions runs for the term. It proposes nothing while the shard has no version.
-func (l *Leader) expireVersions(ctx context.Context) {
+func (n *nameService) expireVersions(ctx context.Context) {
 	for syncutil.Sleep(ctx, expiryCheckInterval) {
 		// A fixed reading batches the versions that expire within one interval.
-		clockMs, state := l.retentionClock.readMs(), l.Shard.GetMeta().GetVersions()
-		for needsRecord := l.retentionClock.needsRecord(state.GetClockMs()); state.GetCount() > 0 && (needsRecord || state.NextExpiryClockMs <= clockMs); {
+		clockMs, state := n.retentionClock.readMs(), n.Shard.GetMeta().GetVersions()
+		for needsRecord := n.retentionClock.needsRecord(state.GetClockMs()); state.GetCount() > 0 && (needsRecord || state.NextExpiryClockMs <= clockMs); {
 			command := &wire.NameCommand{Command: &wire.NameCommand_ExpireVersions{ExpireVersions: &wire.ExpireVersions{ClockMs: clockMs}}}
-			result, err := l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
+			result, err := n.term.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
 			if err != nil {
 				break
 			}
-			if result.Name.HasReleased && l.ReleaseReferences != nil {
-				l.ReleaseReferences(ctx)
+			if result.Name.HasReleased && n.ReleaseReferences != nil {
+				n.ReleaseReferences(ctx)
 			}
-			needsRecord, state = false, l.Shard.GetMeta().GetVersions()
+			needsRecord, state = false, n.Shard.GetMeta().GetVersions()
 		}
 	}
 }
 
 // InspectDelete reads what a delete by hash would find, linearizably.
-func (l *Leader) InspectDelete(ctx context.Context, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
-	return readCurrentState(ctx, l.Group, request, func(reader pebble.Reader, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
+func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
+	return readCurrentState(ctx, n.Group, request, func(reader pebble.Reader, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
 		file, err := catalog.ReadFile(reader, request.FileId)
 		if err != nil {
 			return nil, err

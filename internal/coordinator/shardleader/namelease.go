@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -35,9 +34,9 @@ type nameLeases struct {
 	revokedNames []*wire.RevokedName
 }
 
-func newNameLeases() *nameLeases {
+func newNameLeases(termID uint64) *nameLeases {
 	return &nameLeases{
-		leaseTable: newLeaseTable(nameLeaseDuration), termID: rand.Uint64() | 1, changeCounts: map[string]int{},
+		leaseTable: newLeaseTable(nameLeaseDuration), termID: termID, changeCounts: map[string]int{},
 		versions: nameVersions{histories: map[string]*versionHistory{}},
 	}
 }
@@ -89,23 +88,23 @@ func (n *nameLeases) listRevocations(after *wire.NameCursor) *wire.WatchNamesRes
 }
 
 // WatchNames passes revoked names to a gateway and renews its lease.
-func (l *Leader) WatchNames(ctx context.Context, request *wire.WatchNamesRequest) (*wire.WatchNamesResponse, error) {
-	if cursor := request.Cursor; cursor.GetTermId() == l.names.termID {
-		revoked := l.names.confirm(request.GatewayId, cursor.RevocationCount)
-		if !request.Immediate && cursor.RevocationCount == l.names.getCursor(nil).RevocationCount {
+func (n *nameService) WatchNames(ctx context.Context, request *wire.WatchNamesRequest) (*wire.WatchNamesResponse, error) {
+	if cursor := request.Cursor; cursor.GetTermId() == n.names.termID {
+		revoked := n.names.confirm(request.GatewayId, cursor.RevocationCount)
+		if !request.Immediate && cursor.RevocationCount == n.names.getCursor(nil).RevocationCount {
 			waitForRevocation(ctx, revoked, nameRenewInterval)
 		}
 	}
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+	if err := n.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	// The replica may lead again in a later term, whose changes do not wait for this table's leases.
-	if l.waitForTerm().Err() != nil {
+	if n.term.waitForTerm().Err() != nil {
 		return nil, newTermEndedError()
 	}
 	// The lease is recorded before the names are listed, so each revocation is in this response or waits for this lease.
-	l.names.renew(request.GatewayId)
-	response := l.names.listRevocations(request.Cursor)
+	n.names.renew(request.GatewayId)
+	response := n.names.listRevocations(request.Cursor)
 	response.LeaseMs = nameLeaseDuration.Milliseconds()
 	return response, nil
 }

@@ -11,8 +11,8 @@ import (
 // postponeAudits ends the random audits, which reach every copy of a small cluster within seconds.
 func (s *simulation) postponeAudits() {
 	m := s.leader.Load().maintenance
-	s.require(m.inspectState(s.t.Context(), func() {
-		for _, peer := range m.peers {
+	s.require(m.runner.inspectState(s.t.Context(), func() {
+		for _, peer := range m.index.peers {
 			peer.nextAudit = time.Now().Add(100 * policyDay)
 		}
 	}))

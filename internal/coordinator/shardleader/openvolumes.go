@@ -47,7 +47,7 @@ func (v *openVolume) isBusy() bool {
 }
 
 // isUsable reports whether a new volume would be no better than this one.
-func (l *Leader) isUsable(table *roster.Table, volume *openVolume) bool {
+func (p *placer) isUsable(table *roster.Table, volume *openVolume) bool {
 	factors := make([]policy.Factors, 0, len(volume.peerIDs))
 	for _, peerID := range volume.peerIDs {
 		peer := table.Find(peerID)
@@ -56,61 +56,61 @@ func (l *Leader) isUsable(table *roster.Table, volume *openVolume) bool {
 		}
 		factors = append(factors, table.Population.GetFactors(peer.Index))
 	}
-	if len(volume.peerIDs) < int(l.Settings.Target) && table.Population.CountOnline() > volume.onlineCount {
+	if len(volume.peerIDs) < int(p.Settings.Target) && table.Population.CountOnline() > volume.onlineCount {
 		return false
 	}
 	return countSpread(factors).covers(getRequiredSpread(table))
 }
 
 // reserveVolume returns the volume for a new file.
-func (l *Leader) reserveVolume(table *roster.Table, request *wire.BeginUploadRequest) (*openVolume, error) {
+func (p *placer) reserveVolume(table *roster.Table, request *wire.BeginUploadRequest) (*openVolume, error) {
 	fileID, sealedSize := request.FileId, request.SealedSize
-	storedBytes := l.status.Load().SealedBytes * int64(l.Settings.ShardCount)
-	limit := min(l.Settings.MaxVolumeBytes, max(minVolumeLimit, storedBytes/int64(volumesPerPeer*len(table.Peers)+1)))
+	storedBytes := p.sealedBytes.Load() * int64(p.Settings.ShardCount)
+	limit := min(p.Settings.MaxVolumeBytes, max(minVolumeLimit, storedBytes/int64(volumesPerPeer*len(table.Peers)+1)))
 	var volume *openVolume
-	for volume == nil && len(l.openVolumes) > 0 && sealedSize < limit {
-		volume = slices.MinFunc(l.openVolumes, func(left, right *openVolume) int {
+	for volume == nil && len(p.openVolumes) > 0 && sealedSize < limit {
+		volume = slices.MinFunc(p.openVolumes, func(left, right *openVolume) int {
 			return int(left.totalPendingBytes - right.totalPendingBytes)
 		})
-		if !l.isUsable(table, volume) || countCommon(volume.peerIDs, request.LatePeerIds) > volume.lateCount {
-			l.closeVolume(volume.id)
+		if !p.isUsable(table, volume) || countCommon(volume.peerIDs, request.LatePeerIds) > volume.lateCount {
+			p.closeVolume(volume.id)
 			volume = nil
 		}
 	}
-	if volume == nil || volume.isBusy() && len(l.openVolumes) < maxOpenVolumes {
+	if volume == nil || volume.isBusy() && len(p.openVolumes) < maxOpenVolumes {
 		var err error
-		volume, err = l.createVolume(table, max(limit, sealedSize), request.LatePeerIds)
+		volume, err = p.createVolume(table, max(limit, sealedSize), request.LatePeerIds)
 		if err != nil && sealedSize < limit {
 			// Peers without capacity for a whole volume may have capacity for this file.
-			volume, err = l.createVolume(table, sealedSize, request.LatePeerIds)
+			volume, err = p.createVolume(table, sealedSize, request.LatePeerIds)
 		}
 		if err != nil {
 			return nil, err
 		}
-		l.beginProvisionalLoad(table, volume, sealedSize)
+		p.beginProvisionalLoad(table, volume, sealedSize)
 	}
 	volume.bytes += sealedSize
 	volume.fileCount++
 	volume.totalPendingBytes += sealedSize - volume.pendingBytes[string(fileID)]
 	volume.pendingBytes[string(fileID)] = sealedSize
 	if volume.bytes >= limit || volume.fileCount >= maxVolumeFiles {
-		l.closeVolume(volume.id)
+		p.closeVolume(volume.id)
 	}
 	return volume, nil
 }
 
-func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
-	meta := l.Shard.GetMeta()
-	l.nextVolumeCounter = max(l.nextVolumeCounter, meta.NextVolumeCounter)
-	if l.nextVolumeCounter > wire.MaxVolumeCounter {
+func (p *placer) createVolume(table *roster.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
+	meta := p.Shard.GetMeta()
+	p.nextVolumeCounter = max(p.nextVolumeCounter, meta.NextVolumeCounter)
+	if p.nextVolumeCounter > wire.MaxVolumeCounter {
 		return nil, link.Errorf(link.CodeUnavailable, "shard %d has used all of its %d volume IDs", meta.Shard, wire.MaxVolumeCounter)
 	}
 	volume := &openVolume{
-		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(l.termID), l.nextVolumeCounter),
+		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(p.term.termID), p.nextVolumeCounter),
 		onlineCount: table.Population.CountOnline(), pendingBytes: map[string]int64{},
 	}
 	for attempt := 0; attempt == 0 || attempt < maxSelectionAttempts && volume.lateCount > 0; attempt++ {
-		indexes, err := l.planner.SelectHolders(expectedBytes)
+		indexes, err := p.planner.SelectHolders(expectedBytes)
 		if err != nil {
 			return nil, link.Errorf(link.CodeUnavailable, "%v", err)
 		}
@@ -122,9 +122,9 @@ func (l *Leader) createVolume(table *roster.Table, expectedBytes int64, latePeer
 			volume.peerIDs, volume.lateCount = peerIDs, lateCount
 		}
 	}
-	volume.unknownPeerIDs = l.selectUnknownHolders(table, int(l.Settings.Target)-len(volume.peerIDs))
-	l.nextVolumeCounter++
-	l.openVolumes = append(l.openVolumes, volume)
+	volume.unknownPeerIDs = p.selectUnknownHolders(table, int(p.Settings.Target)-len(volume.peerIDs))
+	p.nextVolumeCounter++
+	p.openVolumes = append(p.openVolumes, volume)
 	return volume, nil
 }
 
@@ -135,25 +135,25 @@ type provisionalLoad struct {
 	bytes   int64
 }
 
-func (l *Leader) beginProvisionalLoad(table *roster.Table, volume *openVolume, bytes int64) {
+func (p *placer) beginProvisionalLoad(table *roster.Table, volume *openVolume, bytes int64) {
 	load := provisionalLoad{bytes: bytes}
 	for _, peerID := range volume.peerIDs {
 		index := table.Find(peerID).Index
-		l.planner.AddLoad(index, bytes)
+		p.planner.AddLoad(index, bytes)
 		load.holders = append(load.holders, index)
 	}
-	if l.provisionalLoads == nil {
-		l.provisionalLoads = map[uint64]provisionalLoad{}
+	if p.provisionalLoads == nil {
+		p.provisionalLoads = map[uint64]provisionalLoad{}
 	}
-	l.provisionalLoads[volume.id] = load
+	p.provisionalLoads[volume.id] = load
 }
 
-func (l *Leader) endProvisionalLoad(volumeID uint64) {
-	load := l.provisionalLoads[volumeID]
+func (p *placer) endProvisionalLoad(volumeID uint64) {
+	load := p.provisionalLoads[volumeID]
 	for _, index := range load.holders {
-		l.planner.AddLoad(index, -load.bytes)
+		p.planner.AddLoad(index, -load.bytes)
 	}
-	delete(l.provisionalLoads, volumeID)
+	delete(p.provisionalLoads, volumeID)
 }
 
 func countCommon(peerIDs, otherPeerIDs []uint64) (count int) {
@@ -165,23 +165,23 @@ func countCommon(peerIDs, otherPeerIDs []uint64) (count int) {
 	return count
 }
 
-func (l *Leader) findOpenVolume(volumeID uint64) *openVolume {
-	if index := slices.IndexFunc(l.openVolumes, func(volume *openVolume) bool { return volume.id == volumeID }); index >= 0 {
-		return l.openVolumes[index]
+func (p *placer) findOpenVolume(volumeID uint64) *openVolume {
+	if index := slices.IndexFunc(p.openVolumes, func(volume *openVolume) bool { return volume.id == volumeID }); index >= 0 {
+		return p.openVolumes[index]
 	}
 	return nil
 }
 
-func (l *Leader) closeVolume(volumeID uint64) {
-	l.openVolumes = slices.DeleteFunc(l.openVolumes, func(volume *openVolume) bool { return volume.id == volumeID })
+func (p *placer) closeVolume(volumeID uint64) {
+	p.openVolumes = slices.DeleteFunc(p.openVolumes, func(volume *openVolume) bool { return volume.id == volumeID })
 }
 
 // releaseVolume records that a file is no longer being written to a volume.
-func (l *Leader) releaseVolume(volumeID uint64, fileID []byte) {
-	if l.Shard.GetVolume(volumeID) == nil {
-		l.endProvisionalLoad(volumeID)
+func (p *placer) releaseVolume(volumeID uint64, fileID []byte) {
+	if p.Shard.GetVolume(volumeID) == nil {
+		p.endProvisionalLoad(volumeID)
 	}
-	if volume := l.findOpenVolume(volumeID); volume != nil {
+	if volume := p.findOpenVolume(volumeID); volume != nil {
 		volume.totalPendingBytes -= volume.pendingBytes[string(fileID)]
 		delete(volume.pendingBytes, string(fileID))
 	}

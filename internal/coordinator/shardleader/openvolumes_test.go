@@ -57,8 +57,8 @@ func TestConcurrentLargeUploadsSpreadOverThePeers(t *testing.T) {
 			s.t.Errorf("the peers are targets of %v uploads; expected about %d each", counts, meanCount)
 		}
 		time.Sleep(5 * time.Minute)
-		s.leader.Load().plan(func(*roster.Table) {
-			if count := len(s.leader.Load().provisionalLoads); count > 0 {
+		s.leader.Load().placer.plan(func(*roster.Table) {
+			if count := len(s.leader.Load().placer.provisionalLoads); count > 0 {
 				s.t.Errorf("%d provisional loads outlived their aborted uploads", count)
 			}
 		})

@@ -106,7 +106,7 @@ func TestOverloadedPeerHasNoFalseInventory(t *testing.T) {
 	runOverloadSimulation(t, true, func(s *simulation, file *simulatedFile, isOverloaded *atomic.Bool) {
 		isOverloaded.Store(true)
 		claim := &catalogpb.CopyUpdate{VolumeId: file.volumeID, PeerId: overloadedPeerID, Listed: []byte(seqset.Of(file.generation))}
-		if err := s.leader.Load().recordClaims(s.t.Context(), []*catalogpb.CopyUpdate{claim}); err == nil || errors.Is(err, errFalseInventory) {
+		if err := s.leader.Load().maintenance.reconciler.recordClaims(s.t.Context(), []*catalogpb.CopyUpdate{claim}); err == nil || errors.Is(err, errFalseInventory) {
 			s.t.Fatalf("recordClaims returned %v; expected an error other than errFalseInventory, which permits an eviction", err)
 		}
 	})

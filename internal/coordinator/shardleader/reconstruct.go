@@ -39,16 +39,11 @@ func listUncountedBytes(volume *catalog.Volume, holder *catalog.Holder) seqset.S
 	return files
 }
 
-// listReadableFiles returns the files that have a copy on record on an online holder.
-func (m *maintenance) listReadableFiles(volume *catalog.Volume) seqset.Set {
-	return countCopies(volume, m.getAssessedClass, classOnline).listAtLeast(1)
-}
-
 // planReconstruction returns those of the unreadable files of which online holders have bytes, and those holders.
-func (m *maintenance) planReconstruction(volume *catalog.Volume, unreadable seqset.Set) (files seqset.Set, sourcePeerIDs []uint64) {
+func (r *repairScheduler) planReconstruction(volume *catalog.Volume, unreadable seqset.Set) (files seqset.Set, sourcePeerIDs []uint64) {
 	for index := 0; index < len(volume.Holders) && !unreadable.IsEmpty(); index++ {
 		holder := &volume.Holders[index]
-		if stored := listUncountedBytes(volume, holder).Intersect(unreadable); !stored.IsEmpty() && m.peers[holder.PeerID].IsOnline() {
+		if stored := listUncountedBytes(volume, holder).Intersect(unreadable); !stored.IsEmpty() && r.index.peers[holder.PeerID].IsOnline() {
 			files, sourcePeerIDs = files.Union(stored), append(sourcePeerIDs, holder.PeerID)
 		}
 	}
@@ -65,27 +60,27 @@ func (r *reconstruction) update(files seqset.Set, sourcePeerIDs []uint64) {
 // startReconstruction gives the files one intact copy, from which an ordinary repair continues. The gateway combines the
 // sources' intact chunks. The files are read once beforehand, so that those that are lost take no slot. That read
 // ends at its second failed batch, so that lost files do not delay the write or the volume's repairs for long.
-func (m *maintenance) startReconstruction(ctx context.Context, state *volumeState) {
+func (r *repairScheduler) startReconstruction(ctx context.Context, state *volumeState) {
 	progress := &state.work.reconstruction
 	if !progress.task.isReady() || state.work.transfer.isRunning() || state.work.delivery != nil || time.Now().Before(progress.retryTime) {
 		return
 	}
 	progress.retryTime = time.Now().Add(minReconstructionDelay)
-	job := m.planAdditionalCopies(state, progress.files)
+	job := r.transfers.planAdditionalCopies(state, progress.files)
 	if job == nil {
 		return
 	}
 	job.files, job.sourcePeerIDs = cmp.Or(job.files.Intersect(progress.remaining), job.files), progress.sourcePeerIDs
 	read := &copyJob{volumeID: job.volumeID, files: job.files, sourcePeerIDs: job.sourcePeerIDs}
-	m.startTransfer(ctx, taskReconstruction, state, &progress.task, job, func(ctx context.Context) error {
-		if err := m.runCopyJob(ctx, read); err != nil {
-			m.Logger.Debug("files cannot be reconstructed", "error", err)
+	r.transfers.startTransfer(ctx, taskReconstruction, state, &progress.task, job, func(ctx context.Context) error {
+		if err := r.copier.runCopyJob(ctx, read); err != nil {
+			r.Logger.Debug("files cannot be reconstructed", "error", err)
 		}
-		m.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: read.transferredBytes})
+		r.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: read.transferredBytes})
 		if job.files = read.copied; job.files.IsEmpty() {
 			return nil
 		}
-		return m.repair(ctx, job)
+		return r.writer.repair(ctx, job)
 	}, func(error) {
 		progress.remaining = ""
 		if unread := read.files.Subtract(read.attempted); !unread.IsEmpty() && !read.attempted.IsEmpty() {

@@ -24,7 +24,7 @@ const (
 
 // historyMonitor tracks the peers' inventories after an accepted loss.
 type historyMonitor struct {
-	*Leader
+	*shardAccess
 
 	evidenceMutex sync.Mutex
 	// unrecorded has, by peer and volume, a sample of the listed generations of which the catalog had no record.
@@ -33,8 +33,8 @@ type historyMonitor struct {
 	cleanPeerIDs map[uint64]bool
 }
 
-func newHistoryMonitor(leader *Leader) *historyMonitor {
-	return &historyMonitor{Leader: leader, unrecorded: map[uint64]map[uint64]seqset.Set{}, cleanPeerIDs: map[uint64]bool{}}
+func newHistoryMonitor(access *shardAccess) *historyMonitor {
+	return &historyMonitor{shardAccess: access, unrecorded: map[uint64]map[uint64]seqset.Set{}, cleanPeerIDs: map[uint64]bool{}}
 }
 
 func (h *historyMonitor) run(ctx context.Context) {
@@ -82,6 +82,14 @@ func (h *historyMonitor) countUnrecordedCopies() map[uint64]int64 {
 	return counts
 }
 
+func (h *historyMonitor) forgetPeers(peerIDs []uint64) {
+	h.evidenceMutex.Lock()
+	defer h.evidenceMutex.Unlock()
+	for _, peerID := range peerIDs {
+		delete(h.unrecorded, peerID)
+	}
+}
+
 // recordCleanPeers records as inventoried the peers whose inventories had no unrecorded copy.
 func (h *historyMonitor) recordCleanPeers(ctx context.Context) error {
 	h.evidenceMutex.Lock()
@@ -99,26 +107,13 @@ func (l *Leader) FinishRecovery(ctx context.Context, request *wire.RecoveryProgr
 	if err := l.proposeHistory(ctx, &wire.HistoryCommand{Command: &wire.HistoryCommand_RecordProgress{RecordProgress: request}}); err != nil {
 		return nil, err
 	}
-	if err := l.history.refreshUnrecordedCopies(ctx, request.InventoriedPeerIds); err != nil {
+	// The run may have removed unrecorded copies, so their peers need a new inventory.
+	counts := l.history.countUnrecordedCopies()
+	l.history.forgetPeers(request.InventoriedPeerIds)
+	if err := l.maintenance.requestInventories(ctx, slices.Collect(maps.Keys(counts))); err != nil {
 		return nil, err
 	}
 	return l.GetRecoveryStatus(ctx, nil)
-}
-
-// refreshUnrecordedCopies starts a new inventory of the peers whose last one had unrecorded copies, which a run may have
-// removed without a record. The run has found none on inventoriedPeerIDs.
-func (h *historyMonitor) refreshUnrecordedCopies(ctx context.Context, inventoriedPeerIDs []uint64) error {
-	counts := h.countUnrecordedCopies()
-	h.evidenceMutex.Lock()
-	for _, peerID := range inventoriedPeerIDs {
-		delete(h.unrecorded, peerID)
-	}
-	h.evidenceMutex.Unlock()
-	return h.maintenance.inspectState(ctx, func() {
-		for peerID := range counts {
-			h.maintenance.queueInventory(h.maintenance.getPeer(peerID))
-		}
-	})
 }
 
 // GetRecoveryStatus returns the state of the shard's last accepted loss.

@@ -10,14 +10,14 @@ import (
 )
 
 // findExcludedVolume returns the volume to which a file must not return since a rollback, or nil.
-func (l *Leader) findExcludedVolume(fileID []byte) (excluded *catalog.Volume, err error) {
-	err = l.Group.View(func(reader pebble.Reader) error {
+func (u *uploadService) findExcludedVolume(fileID []byte) (excluded *catalog.Volume, err error) {
+	err = u.Group.View(func(reader pebble.Reader) error {
 		file, err := catalog.ReadFile(reader, fileID)
 		if err != nil {
 			return err
 		}
-		volume := l.Shard.GetVolume(file.VolumeId)
-		isExcluded, err := catalog.IsExcludedFromVolume(reader, l.Shard.GetMeta(), volume, fileID, file)
+		volume := u.Shard.GetVolume(file.VolumeId)
+		isExcluded, err := catalog.IsExcludedFromVolume(reader, u.Shard.GetMeta(), volume, fileID, file)
 		if isExcluded && err == nil {
 			excluded = volume
 		}
@@ -27,14 +27,14 @@ func (l *Leader) findExcludedVolume(fileID []byte) (excluded *catalog.Volume, er
 }
 
 // expireRestoredSlots frees the slots that absent peers have of a file in the volume from which it is excluded.
-func (l *Leader) expireRestoredSlots(ctx context.Context, fileID []byte) error {
-	volume, err := l.findExcludedVolume(fileID)
+func (u *uploadService) expireRestoredSlots(ctx context.Context, fileID []byte) error {
+	volume, err := u.findExcludedVolume(fileID)
 	if volume == nil {
 		return err
 	}
 	for _, holder := range volume.Holders {
-		if l.getClass(&holder).includes(classExpirable) && l.confirmAbsence(ctx, holder.PeerID) {
-			if err := l.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
+		if u.getClass(&holder).includes(classExpirable) && u.slots.confirmAbsence(ctx, holder.PeerID) {
+			if err := u.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
 				return err
 			}
 		}

@@ -44,28 +44,37 @@ type volumeRelease struct {
 	blocker error
 }
 
-// isReleasing reports whether a peer asks, or may be about to ask, for the release of a volume.
-func (m *maintenance) isReleasing(peer *peerState, volumeID uint64) bool {
-	release := m.releases[peer.ID]
-	return peer.Releasing && (release == nil || release.volumeIDs == nil || release.allVolumes || release.volumeIDs[volumeID])
+// releaseScheduler takes volumes off the peers that ask for it. Only the maintenance goroutine may use it.
+type releaseScheduler struct {
+	*shardAccess
+	copier    *copier
+	guard     *removalGuard
+	remover   *remover
+	writer    *copyWriter
+	runner    *taskRunner
+	index     *stateIndex
+	transfers *transferScheduler
+
+	// refreshIndex takes in the published changes.
+	refreshIndex func()
 }
 
 // pollReleases exchanges progress for the current request with each releasing peer.
-func (m *maintenance) pollReleases(ctx context.Context) {
+func (r *releaseScheduler) pollReleases(ctx context.Context) {
 	now := time.Now()
-	for _, peer := range m.peers {
+	for _, peer := range r.index.peers {
 		if !peer.Releasing || !peer.IsOnline() {
 			continue
 		}
-		if m.releases[peer.ID] == nil {
-			m.releases[peer.ID] = &peerRelease{volumes: map[uint64]*volumeRelease{}}
+		if r.index.releases[peer.ID] == nil {
+			r.index.releases[peer.ID] = &peerRelease{volumes: map[uint64]*volumeRelease{}}
 		}
-		m.releases[peer.ID].requestTime = now
+		r.index.releases[peer.ID].requestTime = now
 		if peer.isInventoried {
-			m.pollPeer(ctx, peer, m.releases[peer.ID])
+			r.pollPeer(ctx, peer, r.index.releases[peer.ID])
 		}
 	}
-	maps.DeleteFunc(m.releases, func(_ uint64, release *peerRelease) bool {
+	maps.DeleteFunc(r.index.releases, func(_ uint64, release *peerRelease) bool {
 		if !release.requestTime.Equal(now) {
 			release.allVolumes, release.volumeIDs = false, nil
 		}
@@ -73,21 +82,21 @@ func (m *maintenance) pollReleases(ctx context.Context) {
 	})
 }
 
-func (m *maintenance) pollPeer(ctx context.Context, peer *peerState, release *peerRelease) {
+func (r *releaseScheduler) pollPeer(ctx context.Context, peer *peerState, release *peerRelease) {
 	request := &wire.PollReleasesRequest{
-		Shard: m.Shard.GetMeta().Shard, ShardCount: m.Settings.ShardCount, HeldVolumeCount: int64(len(peer.volumes)), WaitReason: release.waitReason,
+		Shard: r.Shard.GetMeta().Shard, ShardCount: r.Settings.ShardCount, HeldVolumeCount: int64(len(peer.volumes)), WaitReason: release.waitReason,
 	}
 	if request.HeldVolumeCount == 0 {
-		if err := m.checkOfflineSiblings(peer); err != nil {
+		if err := r.checkOfflineSiblings(peer); err != nil {
 			request.HeldVolumeCount, request.WaitReason = 1, err.Error()
 		}
 	}
 	var response *wire.PollReleasesResponse
 	peerID := peer.ID
-	m.startTask(ctx, taskReleasePoll, &release.poll, func(ctx context.Context) (err error) {
+	r.runner.startTask(ctx, taskReleasePoll, &release.poll, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, releasePollTimeout)
 		defer cancel()
-		response, err = wire.PollReleases.Call(ctx, m.Network.Route(peerID), request)
+		response, err = wire.PollReleases.Call(ctx, r.Network.Route(peerID), request)
 		return err
 	}, func(err error) {
 		if err != nil {
@@ -95,22 +104,22 @@ func (m *maintenance) pollPeer(ctx context.Context, peer *peerState, release *pe
 		}
 		release.allVolumes, release.volumeIDs = response.AllVolumes, map[uint64]bool{}
 		for _, volumeID := range response.VolumeIds {
-			if state := m.volumes[volumeID]; state != nil && state.volume.FindPeer(peerID) != nil {
+			if state := r.index.volumes[volumeID]; state != nil && state.volume.FindPeer(peerID) != nil {
 				release.volumeIDs[volumeID] = true
 			}
 		}
-		m.advanceReleases(ctx, peer, release)
+		r.advanceReleases(ctx, peer, release)
 	})
 }
 
 // advanceReleases starts the next step of each volume that a peer asks to release, and records why some wait.
-func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, release *peerRelease) {
-	m.applyChanges()
+func (r *releaseScheduler) advanceReleases(ctx context.Context, peer *peerState, release *peerRelease) {
+	r.refreshIndex()
 	if !peer.IsOnline() || !peer.isInventoried || release.volumeIDs == nil {
 		return
 	}
 	maps.DeleteFunc(release.volumes, func(volumeID uint64, progress *volumeRelease) bool {
-		return m.getVolume(volumeID).FindPeer(peer.ID) == nil && !progress.task.isRunning()
+		return r.getVolume(volumeID).FindPeer(peer.ID) == nil && !progress.task.isRunning()
 	})
 	if release.waitReason = ""; peer.IsOutdated() && len(peer.volumes) > 0 {
 		release.waitReason = "this release of holdfast cannot give up its copies safely; upgrade it"
@@ -118,7 +127,7 @@ func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, rele
 	}
 	for _, state := range peer.volumes {
 		volumeID, holder := state.volume.ID, state.volume.FindPeer(peer.ID)
-		if !holder.HasCopies() || !m.isReleasing(peer, volumeID) {
+		if !holder.HasCopies() || !r.index.isReleasing(peer, volumeID) {
 			continue
 		}
 		progress := release.volumes[volumeID]
@@ -127,7 +136,7 @@ func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, rele
 			release.volumes[volumeID] = progress
 		}
 		if progress.task.isReady() && release.taskCount < maxPeerReleases {
-			m.startReleaseStep(ctx, state, holder, progress)
+			r.startReleaseStep(ctx, state, holder, progress)
 		}
 		if progress.blocker != nil && release.waitReason == "" {
 			release.waitReason = progress.blocker.Error()
@@ -135,17 +144,17 @@ func (m *maintenance) advanceReleases(ctx context.Context, peer *peerState, rele
 	}
 }
 
-func (m *maintenance) startReleaseStep(ctx context.Context, state *volumeState, holder *catalog.Holder, progress *volumeRelease) {
-	if err := m.checkLostFiles(state.volume, holder); err != nil {
+func (r *releaseScheduler) startReleaseStep(ctx context.Context, state *volumeState, holder *catalog.Holder, progress *volumeRelease) {
+	if err := r.checkLostFiles(state.volume, holder); err != nil {
 		progress.blocker = err
 		return
 	}
-	step, err := m.planReleaseStep(state, holder, progress)
+	step, err := r.planReleaseStep(state, holder, progress)
 	if err != nil {
 		progress.blocker = err
 		return
 	}
-	peer, release := m.peers[holder.PeerID], m.releases[holder.PeerID]
+	peer, release := r.index.peers[holder.PeerID], r.index.releases[holder.PeerID]
 	finish := func(err error) {
 		release.taskCount--
 		if progress.blocker = err; step.job != nil {
@@ -158,10 +167,10 @@ func (m *maintenance) startReleaseStep(ctx context.Context, state *volumeState, 
 		if step.finish != nil {
 			step.finish(err)
 		}
-		m.advanceReleases(ctx, peer, release)
+		r.advanceReleases(ctx, peer, release)
 	}
-	if step.job != nil && m.startTransfer(ctx, taskRelease, state, &progress.task, step.job, step.run, finish) ||
-		step.job == nil && m.startTask(ctx, taskRelease, &progress.task, step.run, finish) {
+	if step.job != nil && r.transfers.startTransfer(ctx, taskRelease, state, &progress.task, step.job, step.run, finish) ||
+		step.job == nil && r.runner.startTask(ctx, taskRelease, &progress.task, step.run, finish) {
 		release.taskCount++
 	}
 }

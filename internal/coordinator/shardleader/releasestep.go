@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -75,70 +74,55 @@ type remainingHolder struct {
 	group int32
 }
 
-// listRemainingHolders returns the holders that are presumed reachable and not behind a partition, in random order.
-// Those that release the volume are omitted unless includesLeaving is set.
-func (m *maintenance) listRemainingHolders(volume *catalog.Volume, includesLeaving bool) (holders []remainingHolder) {
-	m.Roster.Read(func(table *roster.Table) {
-		for _, index := range m.random.Perm(len(volume.Holders)) {
-			holder := &volume.Holders[index]
-			peer := m.peers[holder.PeerID]
-			if m.getAssessedClass(holder).includes(classWritable|classPresumed) && !peer.IsPartitioned && (includesLeaving || !m.isReleasing(peer, volume.ID)) {
-				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
-			}
-		}
-	})
-	return holders
-}
-
 // planReleaseStep returns the next step, or an error that says why none is possible now.
-func (m *maintenance) planReleaseStep(state *volumeState, leaving *catalog.Holder, progress *volumeRelease) (releaseStep, error) {
+func (r *releaseScheduler) planReleaseStep(state *volumeState, leaving *catalog.Holder, progress *volumeRelease) (releaseStep, error) {
 	volume := state.volume
 	if !volume.Pending.IsEmpty() {
 		return releaseStep{}, fmt.Errorf("an upload is writing to volume %016x", volume.ID)
 	}
 	maps.DeleteFunc(progress.verified, func(placement uint32, result verification) bool {
 		holder := volume.FindPlacement(placement)
-		return holder == nil || m.peers[holder.PeerID].BootID != result.bootID || time.Since(result.startTime) > releaseRetention
+		return holder == nil || r.index.peers[holder.PeerID].BootID != result.bootID || time.Since(result.startTime) > releaseRetention
 	})
-	holders := m.listRemainingHolders(volume, false)
+	holders := r.index.listRemainingHolders(volume, false)
 	// A failing holder is asked again only if it cannot be replaced.
 	if working := slices.DeleteFunc(slices.Clone(holders), func(holder remainingHolder) bool {
 		return progress.verified[holder.Placement].failureCount >= maxVerificationFailures
 	}); len(working) < len(holders) {
-		if step, err := m.planStepWithHolders(state, leaving, progress, working); err == nil && !m.lacksSlot(volume, step) {
+		if step, err := r.planStepWithHolders(state, leaving, progress, working); err == nil && !r.lacksSlot(volume, step) {
 			return step, nil
 		}
 	}
-	step, err := m.planStepWithHolders(state, leaving, progress, holders)
+	step, err := r.planStepWithHolders(state, leaving, progress, holders)
 	if err != nil {
 		return step, cmp.Or(state.findDestinationError(), err)
 	}
-	if !m.lacksSlot(volume, step) {
+	if !r.lacksSlot(volume, step) {
 		return step, nil
 	}
 	// Leaving holders may have the slots that their replacements need. They then go one at a time: beginDrop lets only one of
 	// two holders rely on the other.
-	others := slices.DeleteFunc(m.listRemainingHolders(volume, true), func(holder remainingHolder) bool { return holder.PeerID == leaving.PeerID })
-	if alternative, err := m.planStepWithHolders(state, leaving, progress, others); err == nil && alternative.job == nil {
+	others := slices.DeleteFunc(r.index.listRemainingHolders(volume, true), func(holder remainingHolder) bool { return holder.PeerID == leaving.PeerID })
+	if alternative, err := r.planStepWithHolders(state, leaving, progress, others); err == nil && alternative.job == nil {
 		return alternative, nil
 	}
 	return step, state.findDestinationError()
 }
 
 // lacksSlot reports whether step copies to a new holder, for which none of its files has a slot.
-func (m *maintenance) lacksSlot(volume *catalog.Volume, step releaseStep) bool {
-	return step.job != nil && step.job.destination.State == catalog.HolderStaged && step.job.files.Intersect(m.listFilesWithFreeSlot(volume)).IsEmpty()
+func (r *releaseScheduler) lacksSlot(volume *catalog.Volume, step releaseStep) bool {
+	return step.job != nil && step.job.destination.State == catalog.HolderStaged && step.job.files.Intersect(r.index.listFilesWithFreeSlot(volume)).IsEmpty()
 }
 
 // planStepWithHolders returns the drop if holders are verified, else their verification if they suffice on record, else a copy.
-func (m *maintenance) planStepWithHolders(state *volumeState, leaving *catalog.Holder, progress *volumeRelease, holders []remainingHolder) (releaseStep, error) {
-	volume, floor := state.volume, m.Settings.GetUrgentFloor()
+func (r *releaseScheduler) planStepWithHolders(state *volumeState, leaving *catalog.Holder, progress *volumeRelease, holders []remainingHolder) (releaseStep, error) {
+	volume, floor := state.volume, r.Settings.GetUrgentFloor()
 	// Bytes that failed verification may still be the best that is left of a file.
 	files := volume.ListCopies(leaving).Union(leaving.Corrupt)
 	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)
 	for _, holder := range holders {
 		copies := volume.ListCopies(holder.Holder)
-		expected.add(holder.group, copies.Union(m.listArrivingFiles(state, holder.Holder)))
+		expected.add(holder.group, copies.Union(r.index.listArrivingFiles(state, holder.Holder)))
 		if holder.peer.IsOnline() {
 			reachable.add(holder.group, copies)
 			verified.add(holder.group, copies.Intersect(progress.verified[holder.Placement].files))
@@ -146,26 +130,26 @@ func (m *maintenance) planStepWithHolders(state *volumeState, leaving *catalog.H
 	}
 	switch {
 	case verified.isSufficient():
-		return m.planDrop(volume, leaving), nil
+		return r.planDrop(volume, leaving), nil
 	case reachable.isSufficient():
-		return m.planVerification(volume, leaving, holders, verified, progress), nil
+		return r.planVerification(volume, leaving, holders, verified, progress), nil
 	case expected.isSufficient():
 		return releaseStep{}, fmt.Errorf("other holders of volume %016x are reconnecting or still receiving it", volume.ID)
 	}
-	return m.planCopy(state, holders, expected)
+	return r.planCopy(state, holders, expected)
 }
 
-func (m *maintenance) planDrop(volume *catalog.Volume, leaving *catalog.Holder) releaseStep {
-	release := m.releases[leaving.PeerID]
+func (r *releaseScheduler) planDrop(volume *catalog.Volume, leaving *catalog.Holder) releaseStep {
+	release := r.index.releases[leaving.PeerID]
 	return releaseStep{
-		run:    func(ctx context.Context) error { return m.beginDrop(ctx, volume, leaving) },
+		run:    func(ctx context.Context) error { return r.remover.beginDrop(ctx, volume, leaving) },
 		finish: func(error) { release.dropTime = time.Now() },
 	}
 }
 
 // planVerification reads back only as many copies as are needed in addition to the verified ones, from the
 // holders with the fastest uplinks.
-func (m *maintenance) planVerification(volume *catalog.Volume, leaving *catalog.Holder, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
+func (r *releaseScheduler) planVerification(volume *catalog.Volume, leaving *catalog.Holder, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
 	// After a failure the order stays random, so that a holder that reports a fast uplink cannot block the release.
 	if progress.blocker == nil {
 		getUplink := func(holder remainingHolder) int64 {
@@ -188,7 +172,7 @@ func (m *maintenance) planVerification(volume *catalog.Volume, leaving *catalog.
 		run: func(ctx context.Context) error {
 			var group errgroup.Group
 			for _, job := range jobs {
-				group.Go(func() error { return m.verifyStoredCopies(ctx, job) })
+				group.Go(func() error { return r.copier.verifyStoredCopies(ctx, job) })
 			}
 			if err := group.Wait(); err != nil {
 				return fmt.Errorf("verify the other holders: %w", err)
@@ -199,24 +183,24 @@ func (m *maintenance) planVerification(volume *catalog.Volume, leaving *catalog.
 			for placement, job := range jobs {
 				result := cmp.Or(progress.verified[placement], verification{bootID: bootIDs[placement], startTime: time.Now()})
 				result.files = result.files.Union(job.copied)
-				if result.failureCount++; job.files.Subtract(job.copied).Intersect(m.getVolume(volume.ID).Live).IsEmpty() {
+				if result.failureCount++; job.files.Subtract(job.copied).Intersect(r.getVolume(volume.ID).Live).IsEmpty() {
 					result.failureCount = 0
 				}
 				progress.verified[placement] = result
-				m.noteRemainingCopies(makeHolderKey(volume, leaving), job.sourcePeerIDs[0], job.copied)
+				r.guard.noteRemainingCopies(makeHolderKey(volume, leaving), job.sourcePeerIDs[0], job.copied)
 			}
 		},
 	}
 }
 
 // planCopy repairs the files that would lack copies or groups, on a remaining holder if possible and else on a new one.
-func (m *maintenance) planCopy(state *volumeState, holders []remainingHolder, expected *redundancy) (releaseStep, error) {
-	volume, readable := state.volume, m.listReadableFiles(state.volume)
-	job := m.planTransfer(state, holders, func(group int32) seqset.Set { return expected.listUseful(group).Intersect(readable) })
+func (r *releaseScheduler) planCopy(state *volumeState, holders []remainingHolder, expected *redundancy) (releaseStep, error) {
+	volume, readable := state.volume, r.index.listReadableFiles(state.volume)
+	job := r.transfers.planTransfer(state, holders, func(group int32) seqset.Set { return expected.listUseful(group).Intersect(readable) })
 	if job == nil {
 		return releaseStep{}, fmt.Errorf("volume %016x needs %d copies in %d churn groups on other peers, and no suitable peer is online",
 			volume.ID, expected.floor, wire.AcknowledgementGroups)
 	}
-	job.sourcePeerIDs = m.listSources(volume, job.files, job.destination.PeerID)
-	return releaseStep{run: func(ctx context.Context) error { return m.repair(ctx, job) }, job: job}, nil
+	job.sourcePeerIDs = r.index.listSources(volume, job.files, job.destination.PeerID)
+	return releaseStep{run: func(ctx context.Context) error { return r.writer.repair(ctx, job) }, job: job}, nil
 }

@@ -17,12 +17,12 @@ type restoredWrites struct {
 }
 
 // noteRestoredWrites records that the destination of job may have stored any file of batch.
-func (l *Leader) noteRestoredWrites(job *copyJob, batch seqset.Set) {
-	files := batch.Intersect(catalog.ListRestoredFiles(l.Shard.GetMeta(), l.getVolume(job.volumeID)))
+func (s *slotManager) noteRestoredWrites(job *copyJob, batch seqset.Set) {
+	files := batch.Intersect(catalog.ListRestoredFiles(s.Shard.GetMeta(), s.getVolume(job.volumeID)))
 	if files.IsEmpty() {
 		return
 	}
-	writes, key := &l.maintenance.restoredWrites, holderKey{job.volumeID, job.destination.PeerID}
+	writes, key := &s.restoredWrites, holderKey{job.volumeID, job.destination.PeerID}
 	writes.mutex.Lock()
 	defer writes.mutex.Unlock()
 	if writes.files == nil {
@@ -32,9 +32,9 @@ func (l *Leader) noteRestoredWrites(job *copyJob, batch seqset.Set) {
 }
 
 // listEmptyRestoredSlots returns the restored files that holder lacks, and that this leader cannot have written to it.
-func (l *Leader) listEmptyRestoredSlots(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
-	empty := catalog.ListRestoredFiles(l.Shard.GetMeta(), volume).Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
-	writes := &l.maintenance.restoredWrites
+func (s *slotManager) listEmptyRestoredSlots(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
+	empty := catalog.ListRestoredFiles(s.Shard.GetMeta(), volume).Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
+	writes := &s.restoredWrites
 	writes.mutex.Lock()
 	defer writes.mutex.Unlock()
 	return empty.Subtract(writes.files[makeHolderKey(volume, holder)])

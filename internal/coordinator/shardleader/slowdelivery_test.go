@@ -86,7 +86,7 @@ func (s *simulation) storeWithOwedCopies() (file *simulatedFile, holders, owed [
 func TestOwedCopiesThatWaitForTaskSlotDoNotBlockRepair(t *testing.T) {
 	runSimulation(t, layout{12, 12, 5, 4}, func(s *simulation) {
 		m := s.leader.Load().maintenance
-		s.require(m.inspectState(s.t.Context(), func() { m.taskCounts[taskCompletion] += taskLimits[taskCompletion] }))
+		s.require(m.runner.inspectState(s.t.Context(), func() { m.runner.taskCounts[taskCompletion] += taskLimits[taskCompletion] }))
 		file, holders, owed := s.storeWithOwedCopies()
 		s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, owed...)
 		s.setOnline(false, holders[1:]...)

@@ -28,18 +28,18 @@ type slowness struct {
 }
 
 // startUplinkProbe follows an audit of files that took readProbeTimeout or longer.
-func (m *maintenance) startUplinkProbe(ctx context.Context, peer *peerState, key holderKey, files seqset.Set) {
-	record := m.slowPeers[peer]
+func (a *auditor) startUplinkProbe(ctx context.Context, peer *peerState, key holderKey, files seqset.Set) {
+	record := a.slowPeers[peer]
 	if record == nil {
 		record = &slowness{}
-		m.slowPeers[peer] = record
+		a.slowPeers[peer] = record
 	}
 	if isTooSlow(&peer.Peer) && (record.restore == nil || time.Since(record.markTime) < slownessLifetime/2) {
 		return
 	}
-	m.startTask(ctx, taskFollowUpAudit, &record.probe, func(ctx context.Context) (err error) {
+	a.runner.startTask(ctx, taskFollowUpAudit, &record.probe, func(ctx context.Context) (err error) {
 		for range uplinkProbeCount {
-			if err = m.probeRead(ctx, key, files, crypt.SealedChunkSize); !errors.Is(err, errReadUnanswered) {
+			if err = a.peerClient.probeRead(ctx, key, files, crypt.SealedChunkSize); !errors.Is(err, errReadUnanswered) {
 				break
 			}
 		}
@@ -49,24 +49,24 @@ func (m *maintenance) startUplinkProbe(ctx context.Context, peer *peerState, key
 			return
 		}
 		if record.markTime = time.Now(); record.restore == nil {
-			m.Logger.Warn("peer is too slow to read; its copies do not count and it gets no new ones", "peer_id", fmt.Sprintf("%016x", peer.ID))
-			record.restore = m.Roster.MarkSlow(peer.ID)
+			a.Logger.Warn("peer is too slow to read; its copies do not count and it gets no new ones", "peer_id", fmt.Sprintf("%016x", peer.ID))
+			record.restore = a.Roster.MarkSlow(peer.ID)
 		}
 	})
 }
 
-func (m *maintenance) forgetSlowness(peer *peerState) {
-	if record := m.slowPeers[peer]; record != nil && record.restore != nil {
+func (a *auditor) forgetSlowness(peer *peerState) {
+	if record := a.slowPeers[peer]; record != nil && record.restore != nil {
 		record.restore()
 		record.restore = nil
 	}
 }
 
-func (m *maintenance) forgetOldSlowness() {
-	for peer, record := range m.slowPeers {
+func (a *auditor) forgetOldSlowness() {
+	for peer, record := range a.slowPeers {
 		if !record.probe.isRunning() && time.Since(record.markTime) > slownessLifetime {
-			m.forgetSlowness(peer)
-			delete(m.slowPeers, peer)
+			a.forgetSlowness(peer)
+			delete(a.slowPeers, peer)
 		}
 	}
 }

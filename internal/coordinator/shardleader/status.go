@@ -25,7 +25,7 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	if err := l.maintenance.synchronize(ctx); err != nil {
 		return nil, err
 	}
-	status, meta := proto.CloneOf(l.status.Load()), l.Shard.GetMeta()
+	status, meta := proto.CloneOf(l.maintenance.status.Load()), l.Shard.GetMeta()
 	status.RepairBytesTotal, status.CompletionBytesTotal = meta.RepairBytes, meta.CompletionBytes
 	status.WrittenBytesTotal = meta.WrittenBytes
 	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()

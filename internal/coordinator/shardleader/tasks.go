@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -61,33 +62,45 @@ func (s *taskSlot) isRunning() bool { return s.cancel != nil }
 
 func (s *taskSlot) isReady() bool { return !s.isRunning() && !time.Now().Before(s.retryTime) }
 
-func (m *maintenance) isAtTaskLimit(kind taskKind) bool {
+// taskRunner runs maintenance's I/O in goroutines, within limits, and returns the results to the maintenance goroutine.
+type taskRunner struct {
+	*shardAccess
+
+	events     chan func()
+	stopped    chan struct{}
+	tasks      sync.WaitGroup
+	taskCounts [taskKindCount]int
+	// onlineCount is the number of online peers, and policyTime the roster's time, at the last call of applyChanges.
+	onlineCount int
+}
+
+func (r *taskRunner) isAtTaskLimit(kind taskKind) bool {
 	limit := taskLimits[kind]
 	if kind == taskCompletion {
-		limit = max(limit, m.onlineCount/(peersPerCompletion*int(m.Settings.ShardCount)))
+		limit = max(limit, r.onlineCount/(peersPerCompletion*int(r.Settings.ShardCount)))
 	}
-	return m.taskCounts[kind] >= limit
+	return r.taskCounts[kind] >= limit
 }
 
 // startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
 // maintenance goroutine.
-func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSlot, task func(context.Context) error, finish func(error)) bool {
-	if !slot.isReady() || m.isAtTaskLimit(kind) {
+func (r *taskRunner) startTask(ctx context.Context, kind taskKind, slot *taskSlot, task func(context.Context) error, finish func(error)) bool {
+	if !slot.isReady() || r.isAtTaskLimit(kind) {
 		return false
 	}
 	taskContext, cancel := context.WithCancel(ctx)
 	slot.cancel, slot.isReset = cancel, false
-	m.taskCounts[kind]++
-	m.tasks.Go(func() {
+	r.taskCounts[kind]++
+	r.tasks.Go(func() {
 		defer cancel()
 		err := task(taskContext)
 		hasFailed := err != nil && taskContext.Err() == nil
 		if hasFailed {
-			m.Logger.Debug("maintenance task failed", "task", taskNames[kind], "error", err)
+			r.Logger.Debug("maintenance task failed", "task", taskNames[kind], "error", err)
 		}
 		event := func() {
 			slot.cancel = nil
-			m.taskCounts[kind]--
+			r.taskCounts[kind]--
 			if hasFailed && !slot.isReset {
 				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
 				// A lost quorum says nothing about the task.
@@ -102,21 +115,21 @@ func (m *maintenance) startTask(ctx context.Context, kind taskKind, slot *taskSl
 			}
 		}
 		select {
-		case m.events <- event:
-		case <-m.stopped:
+		case r.events <- event:
+		case <-r.stopped:
 		}
 	})
 	return true
 }
 
 // inspectState runs visit on the maintenance goroutine and waits for it.
-func (m *maintenance) inspectState(ctx context.Context, visit func()) error {
+func (r *taskRunner) inspectState(ctx context.Context, visit func()) error {
 	done := make(chan struct{})
 	select {
-	case m.events <- func() { visit(); close(done) }:
+	case r.events <- func() { visit(); close(done) }:
 		<-done
 		return nil
-	case <-m.stopped:
+	case <-r.stopped:
 		return link.Errorf(link.CodeNotLeader, "this replica stopped leading the shard")
 	case <-ctx.Done():
 		return ctx.Err()

@@ -1,8 +1,11 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -10,24 +13,52 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+// leaderTerm is the lifetime and the clock of one Leader.
+type leaderTerm struct {
+	*shardAccess
+
+	// termID is random, and identifies this Leader in the catalog.
+	termID uint64
+	// ctx is the context of Run, and is set before hasStarted is closed.
+	ctx        context.Context
+	hasStarted chan struct{}
+	// proposals has one unit taken by each call of proposeInTerm, and all of them once Run has returned.
+	proposals *semaphore.Weighted
+}
+
 // beginTerm commits the commands that must precede all others of a leader. It returns early only if ctx ends.
-func (l *Leader) beginTerm(ctx context.Context) {
-	for l.Shard.GetMeta().History.GetTermId() != l.termID {
-		term := &wire.HistoryCommand{TimeMs: time.Now().UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: l.termID}}
+func (t *leaderTerm) beginTerm(ctx context.Context) {
+	for t.Shard.GetMeta().History.GetTermId() != t.termID {
+		term := &wire.HistoryCommand{TimeMs: time.Now().UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: t.termID}}
 		batch := &catalogpb.CommandBatch{Commands: []*catalogpb.ShardCommand{
 			{Command: &catalogpb.ShardCommand_RaiseCatalogVersion{RaiseCatalogVersion: wire.CatalogVersion4}},
-			{Command: &catalogpb.ShardCommand_RaiseCopyLimit{RaiseCopyLimit: uint32(l.Settings.GetCopyLimit())}},
+			{Command: &catalogpb.ShardCommand_RaiseCopyLimit{RaiseCopyLimit: uint32(t.Settings.GetCopyLimit())}},
 			{Command: &catalogpb.ShardCommand_History{History: term}},
 		}}
-		_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
+		_, err := catalog.Propose(ctx, t.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
 		if err == nil || !syncutil.Sleep(ctx, maintenanceInterval) {
 			return
 		}
 	}
 }
 
-func (l *Leader) proposeHistory(ctx context.Context, command *wire.HistoryCommand) error {
-	command.TimeMs = time.Now().UnixMilli()
-	_, err := catalog.Propose(ctx, l.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_History{History: command}})
-	return err
+// waitForTerm returns a context that ends with the term. A command proposed with it is appended only in this term.
+func (t *leaderTerm) waitForTerm() context.Context {
+	<-t.hasStarted
+	return t.ctx
+}
+
+// proposeInTerm waits until the outcome is known or the Raft term ends, because a changed object must stay uncacheable for that long.
+func (t *leaderTerm) proposeInTerm(command *catalogpb.ShardCommand) (catalog.Result, error) {
+	term := t.waitForTerm()
+	if t.proposals.Acquire(term, 1) != nil {
+		return catalog.Result{}, newTermEndedError()
+	}
+	defer t.proposals.Release(1)
+	raftTerm := cmp.Or(t.RaftTerm, term)
+	result, err := catalog.Propose(raftTerm, t.Group, command)
+	if err != nil && raftTerm.Err() != nil {
+		err = newTermEndedError()
+	}
+	return result, err
 }

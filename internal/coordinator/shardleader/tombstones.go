@@ -21,50 +21,50 @@ const (
 )
 
 // ListDeadCopies returns a page of the tombstones of every dead generation that a peer may still have.
-func (l *Leader) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopiesRequest) (page *wire.ListDeadCopiesResponse, err error) {
-	if err := l.Group.ConfirmLeadership(ctx); err != nil {
+func (d *deleteService) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopiesRequest) (page *wire.ListDeadCopiesResponse, err error) {
+	if err := d.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
-		page, err = l.Shard.ListDeadCopies(reader, request, deadCopiesPageSize)
+	err = d.Group.View(func(reader pebble.Reader) (err error) {
+		page, err = d.Shard.ListDeadCopies(reader, request, deadCopiesPageSize)
 		return err
 	})
 	return page, err
 }
 
 // getTombstoneVersion returns the value of wire.WatchDeletesResponse.
-func (l *Leader) getTombstoneVersion() uint64 {
-	return l.termID + l.Shard.GetRecoveryCount() + uint64(l.Shard.GetMeta().History.GetRollbackTimeMs())
+func (d *deleteService) getTombstoneVersion() uint64 {
+	return d.term.termID + d.Shard.GetRecoveryCount() + uint64(d.Shard.GetMeta().History.GetRollbackTimeMs())
 }
 
 // describeUnrecordedCopies completes the response to a delete by hash with the copies that no logged delete covers:
 // those of a lost history, and those of a refused upload, which stays pending until its timeout.
-func (l *Leader) describeUnrecordedCopies(ctx context.Context, request *wire.DeleteFileRequest, response *wire.DeleteFileResponse) (err error) {
+func (d *deleteService) describeUnrecordedCopies(ctx context.Context, request *wire.DeleteFileRequest, response *wire.DeleteFileResponse) (err error) {
 	if len(request.Reference) > 0 {
 		return nil
 	}
 	// An upload that is pending at a repeated request follows the delete.
 	if request.Pending != nil && !response.IsRepeated {
-		if response.IsPendingDead, err = l.endPendingUpload(ctx, request.Pending); err != nil {
+		if response.IsPendingDead, err = d.endPendingUpload(ctx, request.Pending); err != nil {
 			return err
 		}
 	}
-	return l.Group.View(func(reader pebble.Reader) (err error) {
+	return d.Group.View(func(reader pebble.Reader) (err error) {
 		response.DeleteBound, err = catalog.ReadDeleteBound(reader, request.FileId)
 		return err
 	})
 }
 
 // endPendingUpload aborts a generation unless it is committed soon. An upload that is still running then starts again.
-func (l *Leader) endPendingUpload(ctx context.Context, pending *wire.FileVersion) (isDead bool, err error) {
-	isPending := func() bool { return l.getVolume(pending.VolumeId).Pending.Contains(pending.Generation) }
+func (d *deleteService) endPendingUpload(ctx context.Context, pending *wire.FileVersion) (isDead bool, err error) {
+	isPending := func() bool { return d.getVolume(pending.VolumeId).Pending.Contains(pending.Generation) }
 	for deadline := time.Now().Add(pendingUploadTimeout); isPending() && time.Now().Before(deadline); {
 		if !syncutil.Sleep(ctx, pendingUploadPollInterval) {
 			return false, ctx.Err()
 		}
 	}
 	if isPending() {
-		err = l.abortUpload(ctx, uploadKey{pending.VolumeId, pending.Generation})
+		err = d.abortUpload(ctx, uploadKey{pending.VolumeId, pending.Generation})
 	}
-	return l.getVolume(pending.VolumeId).ListDead().Contains(pending.Generation), err
+	return d.getVolume(pending.VolumeId).ListDead().Contains(pending.Generation), err
 }

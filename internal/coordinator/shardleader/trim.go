@@ -25,9 +25,20 @@ const (
 // errNoSurplusCopy means that an excess stays until the volume or one of its peers changes.
 var errNoSurplusCopy = errors.New("no reachable copy can be removed")
 
+// trimmer has the dependencies of every trimJob.
+type trimmer struct {
+	*shardAccess
+	peerClient *peerClient
+	slots      *slotManager
+	copier     *copier
+	reconciler *reconciler
+	guard      *removalGuard
+	remover    *remover
+}
+
 // trimJob reduces the slots of some files of a volume to slotCount.
 type trimJob struct {
-	*Leader
+	*trimmer
 	volumeID  uint64
 	files     seqset.Set
 	slotCount int
@@ -53,7 +64,7 @@ func (j *trimJob) run(ctx context.Context) error {
 	j.verified, j.unreadable = map[uint64]seqset.Set{}, map[uint64]seqset.Set{}
 	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
 	for range maxTrimSteps {
-		if err := j.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
+		if err := j.slots.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
 			return err
 		}
 		volume := j.getVolume(j.volumeID)
@@ -75,7 +86,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		switch slots := volume.ListSlots(holder).Intersect(excess); {
 		case slots.IsEmpty():
 		case holder.State == catalog.HolderStaged && !j.isForRepair:
-			return j.fenceTransfer(ctx, volume, holder)
+			return j.slots.fenceTransfer(ctx, volume, holder)
 		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
 			return j.finishRemoval(ctx, volume, holder)
 		}
@@ -96,9 +107,9 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 
 // finishRemoval sends the order that frees a holder's slots.
 func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	sendOrder := j.removeFiles
+	sendOrder := j.remover.removeFiles
 	if holder.Dropping {
-		sendOrder = j.finishDrop
+		sendOrder = j.remover.finishDrop
 	}
 	if j.probeRemoval(ctx, holder.PeerID) {
 		if err := sendOrder(ctx, volume, holder); !errors.Is(err, errOrderFailed) {
@@ -183,7 +194,7 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 	var reads sync.WaitGroup
 	for _, job := range jobs {
 		reads.Go(func() {
-			if err := j.verifyStoredCopies(ctx, job); err != nil {
+			if err := j.copier.verifyStoredCopies(ctx, job); err != nil {
 				j.Logger.Debug("a remaining copy failed verification", "error", err)
 			}
 			j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
@@ -208,13 +219,13 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 	for key, files := range plan {
 		// Without a remaining copy, the holder is asked first, so that a wrong record cannot destroy data.
 		if key.remainingPeerID == 0 && !files.Intersect(volume.Live).IsEmpty() {
-			if err := j.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil && !errors.Is(err, errFalseInventory) {
+			if err := j.reconciler.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil && !errors.Is(err, errFalseInventory) {
 				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, key.peerID)
 				return ctx.Err()
 			}
 		}
 		if key.remainingPeerID != 0 {
-			j.noteRemainingCopies(holderKey{volume.ID, key.peerID}, key.remainingPeerID, files.Intersect(j.verified[key.remainingPeerID].Union(j.identical[key])))
+			j.guard.noteRemainingCopies(holderKey{volume.ID, key.peerID}, key.remainingPeerID, files.Intersect(j.verified[key.remainingPeerID].Union(j.identical[key])))
 		}
 		batch.Commands = append(batch.Commands, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: &catalogpb.EvictCopies{
 			VolumeId: volume.ID, Placement: volume.FindPeer(key.peerID).Placement, Generations: []byte(files), SlotCount: uint32(j.slotCount),

@@ -21,10 +21,10 @@ const (
 )
 
 // lacksDestination reports whether no accepting peer can take a file. The planner must be locked.
-func (m *maintenance) lacksDestination(state *volumeState, generation uint64) bool {
-	return !m.hasOutsideDestination(state, generation, 0) && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
-		peer := m.peers[holder.PeerID]
-		return peer.IsOnline() && peer.Accepting && !state.isFailedDestination(peer.ID) && m.listReceivableFiles(state.volume, &holder).Contains(generation)
+func (r *repairScheduler) lacksDestination(state *volumeState, generation uint64) bool {
+	return !r.transfers.hasOutsideDestination(state, generation, 0) && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
+		peer := r.index.peers[holder.PeerID]
+		return peer.IsOnline() && peer.Accepting && !state.isFailedDestination(peer.ID) && r.index.listReceivableFiles(state.volume, &holder).Contains(generation)
 	})
 }
 
@@ -36,21 +36,21 @@ func (p *peerState) canProbe() bool {
 }
 
 // startTrustProbe follows a repair that was due and did not start. The planner must be locked.
-func (m *maintenance) startTrustProbe(ctx context.Context, state *volumeState) {
-	volume, files := state.volume, m.sampleFiles(state.work.belowFloor, 1)
-	if !m.lacksDestination(state, files.GetMinimum()) {
+func (r *repairScheduler) startTrustProbe(ctx context.Context, state *volumeState) {
+	volume, files := state.volume, r.sampleFiles(state.work.belowFloor, 1)
+	if !r.lacksDestination(state, files.GetMinimum()) {
 		return
 	}
-	for _, peer := range m.peerList {
+	for _, peer := range r.index.peerList {
 		if !peer.canProbe() {
 			continue
 		}
-		job := &copyJob{volumeID: volume.ID, files: m.listFilesWithFreeSlot(volume), destination: catalog.Holder{PeerID: peer.ID, State: catalog.HolderStaged}}
+		job := &copyJob{volumeID: volume.ID, files: r.index.listFilesWithFreeSlot(volume), destination: catalog.Holder{PeerID: peer.ID, State: catalog.HolderStaged}}
 		if holder := volume.FindPeer(peer.ID); holder != nil {
-			job.files, job.destination = m.listReceivableFiles(volume, holder), *holder
+			job.files, job.destination = r.index.listReceivableFiles(volume, holder), *holder
 		}
-		job.files, job.sourcePeerIDs = job.files.Intersect(files), m.listSources(volume, files, peer.ID)
-		if !job.files.IsEmpty() && m.startTransfer(ctx, taskRepair, state, &peer.trustProbe, job, func(ctx context.Context) error { return m.runTrustProbe(ctx, job) }, func(error) {
+		job.files, job.sourcePeerIDs = job.files.Intersect(files), r.index.listSources(volume, files, peer.ID)
+		if !job.files.IsEmpty() && r.transfers.startTransfer(ctx, taskRepair, state, &peer.trustProbe, job, func(ctx context.Context) error { return r.writer.runTrustProbe(ctx, job) }, func(error) {
 			peer.trustProbe.retryTime = time.Now().Add(minProbeInterval << min(peer.trustProbe.failureCount, maxProbeDoubles))
 		}) {
 			return
@@ -59,16 +59,16 @@ func (m *maintenance) startTrustProbe(ctx context.Context, state *volumeState) {
 }
 
 // runTrustProbe writes a job's file, and records the copy only if its destination then returns all of it.
-func (l *Leader) runTrustProbe(ctx context.Context, job *copyJob) error {
-	peerID, writeErr := job.destination.PeerID, l.writeCopies(ctx, job)
+func (w *copyWriter) runTrustProbe(ctx context.Context, job *copyJob) error {
+	peerID, writeErr := job.destination.PeerID, w.writeCopies(ctx, job)
 	readBack := &copyJob{volumeID: job.volumeID, files: job.copied, sourcePeerIDs: []uint64{peerID}}
-	err := l.probeRead(ctx, holderKey{job.volumeID, peerID}, job.copied, crypt.SealedChunkSize)
+	err := w.peerClient.probeRead(ctx, holderKey{job.volumeID, peerID}, job.copied, crypt.SealedChunkSize)
 	if err == nil {
-		err = l.runCopyJob(ctx, readBack)
+		err = w.copier.runCopyJob(ctx, readBack)
 	}
 	if job.copied = readBack.copied; !job.copied.IsEmpty() {
-		l.Roster.NotePassedProbe(peerID)
+		w.Roster.NotePassedProbe(peerID)
 	}
-	l.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes + readBack.transferredBytes})
+	w.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes + readBack.transferredBytes})
 	return cmp.Or(writeErr, err)
 }

@@ -1,7 +1,6 @@
 package shardleader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
@@ -14,7 +13,7 @@ const maxUnknownHolderAbsence = time.Minute
 
 // selectUnknownHolders returns up to count peers that cannot be observed, and were online until then. They complete a
 // volume that is opened while the peers reconnect after an outage. They get no slot, and are owed its files.
-func (l *Leader) selectUnknownHolders(table *roster.Table, count int) (selectedIDs []uint64) {
+func (p *placer) selectUnknownHolders(table *roster.Table, count int) (selectedIDs []uint64) {
 	if count <= 0 {
 		return nil
 	}
@@ -26,28 +25,8 @@ func (l *Leader) selectUnknownHolders(table *roster.Table, count int) (selectedI
 			peerIDs = append(peerIDs, peer.ID)
 		}
 	}
-	for _, index := range l.random.Perm(len(peerIDs))[:min(count, len(peerIDs))] {
+	for _, index := range p.random.Perm(len(peerIDs))[:min(count, len(peerIDs))] {
 		selectedIDs = append(selectedIDs, peerIDs[index])
 	}
 	return selectedIDs
-}
-
-// appendOfflinePeers adds those of candidateIDs that are not online, and are not in peerIDs.
-func (l *Leader) appendOfflinePeers(peerIDs, candidateIDs []uint64) []uint64 {
-	for _, peerID := range candidateIDs {
-		if peer := l.Roster.GetPeer(peerID); !peer.IsOnline() && !slices.Contains(peerIDs, peerID) {
-			peerIDs = append(peerIDs, peerID)
-		}
-	}
-	return peerIDs
-}
-
-// appendOfflineHolders adds the peers that hold a volume, cannot be relied on now, and are not in peerIDs.
-func (l *Leader) appendOfflineHolders(peerIDs []uint64, volumeID uint64) []uint64 {
-	for _, holder := range l.getVolume(volumeID).Holders {
-		if !slices.Contains(peerIDs, holder.PeerID) && !l.getClass(&holder).includes(classReliable) {
-			peerIDs = append(peerIDs, holder.PeerID)
-		}
-	}
-	return peerIDs
 }

@@ -18,7 +18,7 @@ type unusedSlots struct {
 
 // listUnusedSlots returns the empty slots that an online holder should lose. Once it has departed, they can no longer be
 // fenced: they would block repairs, and make a returning holder's copy an excess.
-func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder) seqset.Set {
+func (c *cleanupScheduler) listUnusedSlots(state *volumeState, holder *catalog.Holder) seqset.Set {
 	volume, empty := state.volume, holder.SelectReserved(holder.Missing).Subtract(holder.Corrupt)
 	if empty.IsEmpty() || !holder.IsWritable() {
 		return ""
@@ -29,53 +29,53 @@ func (m *maintenance) listUnusedSlots(state *volumeState, holder *catalog.Holder
 	}
 	// The holder lost its copy, or did not take it. Without another reachable copy, its drive may yet return with the last one.
 	// A repair that is due fills the slots of its files instead, unless their holders may refuse them since an accepted loss.
-	minReachableCount := int(m.Settings.Floor)
+	minReachableCount := int(c.Settings.Floor)
 	if state.work != nil && state.work.waitUntil > 0 || !volume.Inherited.IsEmpty() {
 		minReachableCount = 1
 	}
-	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(m.Settings.Target))).Subtract(holder.Owed))
+	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(c.Settings.Target))).Subtract(holder.Owed))
 	// The policy keeps a file's last slot in reserve, so a repair can need two.
-	if !m.peers[holder.PeerID].Accepting && state.work != nil {
+	if !c.index.peers[holder.PeerID].Accepting && state.work != nil {
 		needy := state.work.atRisk.Union(state.work.reconstruction.files)
-		unused = unused.Union(needy.Intersect(volume.ListExcess(m.Settings.GetCopyLimit()-2, volume.ListSlots)))
+		unused = unused.Union(needy.Intersect(volume.ListExcess(c.Settings.GetCopyLimit()-2, volume.ListSlots)))
 	}
 	return unused.Intersect(empty)
 }
 
 // evictUnusedSlots fences each holder's slots and then takes its inventory, so that a late write is either refused or
 // recorded.
-func (l *Leader) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots) (err error) {
+func (r *remover) evictUnusedSlots(ctx context.Context, volume *catalog.Volume, slots []unusedSlots) (err error) {
 	for _, unused := range slots {
-		err = errors.Join(err, l.evictHolderSlots(ctx, volume.ID, unused))
+		err = errors.Join(err, r.evictHolderSlots(ctx, volume.ID, unused))
 	}
 	return err
 }
 
-func (l *Leader) evictHolderSlots(ctx context.Context, volumeID uint64, unused unusedSlots) error {
+func (r *remover) evictHolderSlots(ctx context.Context, volumeID uint64, unused unusedSlots) error {
 	selectIdleFiles := func(files seqset.Set) seqset.Set {
-		return files.Subtract(l.listWrittenFiles(volumeID, files, uploadTimeout))
+		return files.Subtract(r.placer.listWrittenFiles(volumeID, files, uploadTimeout))
 	}
 	fenced := selectIdleFiles(unused.files)
-	if err := l.fenceEmptySlots(ctx, volumeID, unused.holder, fenced); err != nil {
+	if err := r.fenceEmptySlots(ctx, volumeID, unused.holder, fenced); err != nil {
 		return err
 	}
-	if err := l.takeInventory(ctx, unused.holder.PeerID, []uint64{volumeID}); err != nil && !errors.Is(err, errFalseInventory) {
+	if err := r.reconciler.takeInventory(ctx, unused.holder.PeerID, []uint64{volumeID}); err != nil && !errors.Is(err, errFalseInventory) {
 		return err
 	}
 	// The command is rejected if no file is left.
-	return l.evictEmptySlots(ctx, volumeID, unused.holder.Placement, selectIdleFiles(fenced))
+	return r.slots.evictEmptySlots(ctx, volumeID, unused.holder.Placement, selectIdleFiles(fenced))
 }
 
 // fenceEmptySlots makes a holder refuse, under its placement number, those of generations of which it has no bytes.
 // If no eviction follows, a transfer to such a slot is refused until the slot counts as unused again.
-func (l *Leader) fenceEmptySlots(ctx context.Context, volumeID uint64, holder *catalog.Holder, generations seqset.Set) error {
+func (r *remover) fenceEmptySlots(ctx context.Context, volumeID uint64, holder *catalog.Holder, generations seqset.Set) error {
 	for !generations.IsEmpty() {
-		files, batch, err := l.readManifest(volumeID, generations, maxRemovalFiles, unlimitedBytes)
+		files, batch, err := r.readManifest(volumeID, generations, maxRemovalFiles, unlimitedBytes)
 		if err != nil || len(files) == 0 {
 			return err
 		}
 		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
-		_, err = wire.Remove.Call(orderContext, l.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volumeID, FencedFiles: files, Placement: holder.Placement})
+		_, err = wire.Remove.Call(orderContext, r.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volumeID, FencedFiles: files, Placement: holder.Placement})
 		if cancel(); err != nil {
 			return fmt.Errorf("fence %d slots of volume %016x on peer %016x: %w: %w", len(files), volumeID, holder.PeerID, errOrderFailed, err)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
@@ -12,26 +14,41 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+// uploadService gives uploads their generations and targets, and commits them.
+type uploadService struct {
+	*shardAccess
+	term        *leaderTerm
+	slots       *slotManager
+	placer      *placer
+	trimmer     *trimmer
+	nameService *nameService
+
+	// growSemaphore serializes the addition of holders for uploads, so that concurrent retries share one.
+	growSemaphore chan struct{}
+	// replacements merges the evictions that uploads of one file wait for.
+	replacements singleflight.Group
+}
+
 // BeginUpload gives a file a generation in a volume, and returns holders that can meet the acknowledgement rule.
-func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
-	l.waitForTerm() // No generation is issued before the term is on record.
-	if err := l.checkRequestKey(request); err != nil {
+func (u *uploadService) BeginUpload(ctx context.Context, request *wire.BeginUploadRequest) (*wire.BeginUploadResponse, error) {
+	u.term.waitForTerm() // No generation is issued before the term is on record.
+	if err := u.checkRequestKey(request); err != nil {
 		return nil, err
 	}
-	if err := l.expireRestoredSlots(ctx, request.FileId); err != nil {
+	if err := u.expireRestoredSlots(ctx, request.FileId); err != nil {
 		return nil, err
 	}
 	var file *catalogpb.FileRecord
-	write, err := l.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
+	write, err := u.prepareIntent(request, func(intent *catalogpb.FileRecord) *wire.ShardWriteResult { file = intent; return nil })
 	if err == nil {
-		err = l.executeWrite(ctx, write)
+		err = u.executeWrite(ctx, write)
 	}
 	if err != nil {
 		return nil, err
 	}
-	plan := l.planIntent(file, request.FailedPeerIds)
+	plan := u.planIntent(file, request.FailedPeerIds)
 	if !plan.isComplete() {
-		if plan, err = l.growVolume(ctx, file, request.FailedPeerIds); err != nil {
+		if plan, err = u.growVolume(ctx, file, request.FailedPeerIds); err != nil {
 			return nil, err
 		}
 	}
@@ -39,32 +56,20 @@ func (l *Leader) BeginUpload(ctx context.Context, request *wire.BeginUploadReque
 }
 
 // planIntent chooses the targets of a file's generation.
-func (l *Leader) planIntent(file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan) {
-	l.plan(func(table *roster.Table) {
+func (u *uploadService) planIntent(file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan) {
+	u.placer.plan(func(table *roster.Table) {
 		if len(failedPeerIDs) > 0 {
-			l.closeVolume(file.VolumeId)
+			u.placer.closeVolume(file.VolumeId)
 		}
-		plan = l.planUpload(table, file, failedPeerIDs)
+		plan = u.planUpload(table, file, failedPeerIDs)
 	})
 	return plan
 }
 
-// isPublished reports whether the volume in memory is as new as a record read from disk, which can be a batch ahead.
-func (l *Leader) isPublished(file *catalogpb.FileRecord) bool {
-	volume := l.Shard.GetVolume(file.VolumeId)
-	if volume == nil {
-		return false
-	}
-	if file.State == catalogpb.FileRecord_STATE_COMMITTED {
-		return volume.Live.Contains(file.Generation)
-	}
-	return volume.Pending.Contains(file.Generation)
-}
-
 // checkCapacity implements wire.BeginUploadRequest.RequiresCapacity. Its result does not depend on the file's ID.
-func (l *Leader) checkCapacity(request *wire.BeginUploadRequest) (err error) {
+func (u *uploadService) checkCapacity(request *wire.BeginUploadRequest) (err error) {
 	if request.RequiresCapacity {
-		l.plan(func(*roster.Table) { _, err = l.planner.SelectHolders(request.SealedSize) })
+		u.placer.plan(func(*roster.Table) { _, err = u.placer.planner.SelectHolders(request.SealedSize) })
 	}
 	if err != nil {
 		return link.Errorf(link.CodeUnavailable, "%v", err)
@@ -73,36 +78,36 @@ func (l *Leader) checkCapacity(request *wire.BeginUploadRequest) (err error) {
 }
 
 // prepareIntent returns the write that gives a file a generation, and then passes its record to respond.
-func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
-	file, err := l.readFile(request.FileId)
+func (u *uploadService) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
+	file, err := u.readFile(request.FileId)
 	if err != nil {
 		return preparedWrite{}, err
 	}
 	// Only a check after the choice of the generation excludes one that follows the delete of this request's file.
 	checkAndRespond := func(file *catalogpb.FileRecord) (*wire.ShardWriteResult, error) {
-		if err := l.checkRequestKey(request); err != nil {
+		if err := u.checkRequestKey(request); err != nil {
 			return nil, err
 		}
 		return respond(file), nil
 	}
-	if catalog.HasGeneration(file) && l.isPublished(file) {
+	if catalog.HasGeneration(file) && u.isPublished(file) {
 		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return checkAndRespond(file) }}, nil
 	}
 	var volume *openVolume
-	l.plan(func(table *roster.Table) { volume, err = l.reserveVolume(table, request) })
+	u.placer.plan(func(table *roster.Table) { volume, err = u.placer.reserveVolume(table, request) })
 	if err != nil {
 		return preparedWrite{}, err
 	}
-	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, TargetCount: l.Settings.Target}
-	if l.Shard.GetVolume(volume.id) == nil {
+	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, TargetCount: u.Settings.Target}
+	if u.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = slices.Concat(volume.peerIDs, volume.unknownPeerIDs)
 	}
 	// Deleted content may return to its volume, whose holders need not be online.
-	command.OfflinePeerIds = l.appendOfflineHolders(l.appendOfflineHolders(nil, file.VolumeId), file.Replacement.GetVolumeId())
-	command.OfflinePeerIds = l.appendOfflinePeers(command.OfflinePeerIds, volume.unknownPeerIDs)
+	command.OfflinePeerIds = u.appendOfflineHolders(u.appendOfflineHolders(nil, file.VolumeId), file.Replacement.GetVolumeId())
+	command.OfflinePeerIds = u.appendOfflinePeers(command.OfflinePeerIds, volume.unknownPeerIDs)
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
-			l.plan(func(*roster.Table) { l.releaseVolume(volume.id, request.FileId) })
+			u.placer.plan(func(*roster.Table) { u.placer.releaseVolume(volume.id, request.FileId) })
 		}
 		if result.Err != nil {
 			return nil, result.Err
@@ -113,8 +118,8 @@ func (l *Leader) prepareIntent(request *wire.BeginUploadRequest, respond func(*c
 }
 
 // prepareCommit returns the write that commits a file whose synced copies span three churn groups.
-func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite, error) {
-	volume := l.Shard.GetVolume(request.VolumeId)
+func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite, error) {
+	volume := u.Shard.GetVolume(request.VolumeId)
 	if volume == nil {
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "volume %016x does not exist", request.VolumeId)
 	}
@@ -124,8 +129,8 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration,
 	}
 	var onlinePlacements, offlinePlacements, unreservedPlacements []uint32
-	l.plan(func(table *roster.Table) {
-		l.releaseVolume(volume.ID, request.FileId)
+	u.placer.plan(func(table *roster.Table) {
+		u.placer.releaseVolume(volume.ID, request.FileId)
 		for _, holder := range volume.Holders {
 			peer := table.Find(holder.PeerID)
 			switch class := classifyHolder(&holder, peer); {
@@ -149,7 +154,7 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
 	}
 	owed := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements)
-	commit.OwedPlacements = owed[:min(len(owed), max(0, int(l.Settings.Target)-len(factors)))]
+	commit.OwedPlacements = owed[:min(len(owed), max(0, int(u.Settings.Target)-len(factors)))]
 	for _, synced := range factors {
 		commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)
 	}
@@ -165,9 +170,29 @@ func (l *Leader) prepareCommit(request *wire.CommitUploadRequest) (preparedWrite
 			// The generation stays pending until its timeout.
 			return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsRepeated: true}}, nil
 		}
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		delete(l.uploads, uploadKey{request.VolumeId, request.Generation})
+		u.placer.mutex.Lock()
+		defer u.placer.mutex.Unlock()
+		delete(u.placer.uploads, uploadKey{request.VolumeId, request.Generation})
 		return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{Created: result.Changed}}, nil
 	}}, nil
+}
+
+// appendOfflinePeers adds those of candidateIDs that are not online, and are not in peerIDs.
+func (u *uploadService) appendOfflinePeers(peerIDs, candidateIDs []uint64) []uint64 {
+	for _, peerID := range candidateIDs {
+		if peer := u.Roster.GetPeer(peerID); !peer.IsOnline() && !slices.Contains(peerIDs, peerID) {
+			peerIDs = append(peerIDs, peerID)
+		}
+	}
+	return peerIDs
+}
+
+// appendOfflineHolders adds the peers that hold a volume, cannot be relied on now, and are not in peerIDs.
+func (u *uploadService) appendOfflineHolders(peerIDs []uint64, volumeID uint64) []uint64 {
+	for _, holder := range u.getVolume(volumeID).Holders {
+		if !slices.Contains(peerIDs, holder.PeerID) && !u.getClass(&holder).includes(classReliable) {
+			peerIDs = append(peerIDs, holder.PeerID)
+		}
+	}
+	return peerIDs
 }

@@ -47,15 +47,15 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 
 // planUpload chooses the holders that have the file, then those that the spread needs, and for new content others up
 // to the target count. It starts or renews the generation's timeout.
-func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
+func (u *uploadService) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
-	volume, getClass, plan := l.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	volume, getClass, plan := u.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
 	// file can be older than a delete. A dead generation has no slots, so nothing would count or remove a copy of it.
 	if !volume.Live.Contains(file.Generation) && !volume.Pending.Contains(file.Generation) {
 		plan.isUnwritable = true
 		return plan
 	}
-	plan.isUnwritable = l.listUnwritableFiles(table, volume).Contains(file.Generation)
+	plan.isUnwritable = u.slots.listUnwritableFiles(table, volume).Contains(file.Generation)
 	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
 	for index := range volume.Holders {
 		// An outdated holder can confirm its copy, but gets no write.
@@ -69,7 +69,7 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	}
 	if !isKnown {
 		plan.required = getRequiredSpread(table)
-		plan.vacancyCount = min(int(l.Settings.Target), table.Population.CountOnline()) - len(candidates)
+		plan.vacancyCount = min(int(u.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
 	candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
 		return !getClass(holder).includes(classReachable) || slices.Contains(failedPeerIDs, holder.PeerID)
@@ -84,7 +84,7 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 			if !hasCopy && plan.isUnwritable {
 				return false
 			}
-			l.unwrittenSlots.noteUpload(makeHolderKey(volume, holder), file.Generation)
+			u.slots.unwrittenSlots.noteUpload(makeHolderKey(volume, holder), file.Generation)
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
 				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable || !getClass(holder).includes(classWritable),
@@ -95,28 +95,28 @@ func (l *Leader) planUpload(table *roster.Table, file *catalogpb.FileRecord, fai
 	}
 	choose(func(hasCopy bool, _ policy.Factors) bool { return hasCopy })
 	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, plan.required) })
-	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(l.Settings.Target) })
+	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(u.Settings.Target) })
 	// A refused upload of known content must not keep the volume's empty holders from being dropped.
 	if !isKnown || plan.isComplete() {
-		l.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
+		u.placer.uploads[uploadKey{file.VolumeId, file.Generation}] = time.Now()
 	}
 	return plan
 }
 
 // growVolume gives a file further slots until its online holders have the required spread. At the copy limit, it replaces
 // copies to reach three churn groups. The file stays in its volume, because holders that failed may have a copy of it.
-func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (*uploadPlan, error) {
-	l.countGrowingUpload(file.VolumeId, 1)
-	defer l.countGrowingUpload(file.VolumeId, -1)
+func (u *uploadService) growVolume(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (*uploadPlan, error) {
+	u.placer.countGrowingUpload(file.VolumeId, 1)
+	defer u.placer.countGrowingUpload(file.VolumeId, -1)
 	for round := 0; ; round++ {
-		plan, isFull, err := l.addTargets(ctx, file, failedPeerIDs)
-		if !l.getVolume(file.VolumeId).ListFiles().Contains(file.Generation) {
+		plan, isFull, err := u.addTargets(ctx, file, failedPeerIDs)
+		if !u.getVolume(file.VolumeId).ListFiles().Contains(file.Generation) {
 			return nil, newDeadGenerationError(file.VolumeId, file.Generation)
 		}
 		if err != nil || plan.getSpread().covers(groupSpread) {
 			return plan, err
 		}
-		if !isFull && round < maxReplacementRounds && l.finishPendingOrders(ctx, file) {
+		if !isFull && round < maxReplacementRounds && u.finishPendingOrders(ctx, file) {
 			continue
 		}
 		groupCount, reason := plan.getSpread().groups, "no other suitable peer is online"
@@ -124,15 +124,15 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 			reason = "the file is at the copy limit"
 		}
 		if isFull && round < maxReplacementRounds {
-			slotCount := l.Settings.GetCopyLimit()
+			slotCount := u.Settings.GetCopyLimit()
 			if !plan.isUnwritable {
 				slotCount -= groupSpread.groups - groupCount
 			}
-			if err = l.replaceCopies(ctx, file, slotCount, failedPeerIDs); err == nil {
+			if err = u.replaceCopies(ctx, file, slotCount, failedPeerIDs); err == nil {
 				continue
 			}
 			// A concurrent repair may have added a group.
-			if l.planIntent(file, failedPeerIDs).getSpread().groups > groupCount {
+			if u.planIntent(file, failedPeerIDs).getSpread().groups > groupCount {
 				continue
 			}
 			reason += ": " + err.Error()
@@ -143,56 +143,48 @@ func (l *Leader) growVolume(ctx context.Context, file *catalogpb.FileRecord, fai
 }
 
 // finishPendingOrders reports whether an online holder confirmed an order that had kept it from being a target of file.
-func (l *Leader) finishPendingOrders(ctx context.Context, file *catalogpb.FileRecord) bool {
-	volume, job, orderCount := l.getVolume(file.VolumeId), &trimJob{Leader: l, volumeID: file.VolumeId}, 0
+func (u *uploadService) finishPendingOrders(ctx context.Context, file *catalogpb.FileRecord) bool {
+	volume, job, orderCount := u.getVolume(file.VolumeId), &trimJob{trimmer: u.trimmer, volumeID: file.VolumeId}, 0
 	for _, holder := range volume.Holders {
 		finishOrder := job.finishRemoval
 		if holder.State == catalog.HolderStaged {
-			finishOrder = l.fenceTransfer
+			finishOrder = u.slots.fenceTransfer
 		} else if !holder.Dropping && !holder.Unremoved.Contains(file.Generation) {
 			continue
 		}
-		if l.getClass(&holder).includes(classReachable) && ignoreConflict(finishOrder(ctx, volume, &holder)) == nil {
+		if u.getClass(&holder).includes(classReachable) && ignoreConflict(finishOrder(ctx, volume, &holder)) == nil {
 			orderCount++
 		}
 	}
 	return orderCount > len(job.unresponsivePeerIDs)
 }
 
-func (l *Leader) countGrowingUpload(volumeID uint64, delta int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.growingVolumes[volumeID] += delta; l.growingVolumes[volumeID] == 0 {
-		delete(l.growingVolumes, volumeID)
-	}
-}
-
 // addTargets reserves free slots for a file. isFull reports that the copy limit keeps the plan from being improved.
-func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan, isFull bool, err error) {
+func (u *uploadService) addTargets(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan, isFull bool, err error) {
 	select {
-	case l.growSemaphore <- struct{}{}:
-		defer func() { <-l.growSemaphore }()
+	case u.growSemaphore <- struct{}{}:
+		defer func() { <-u.growSemaphore }()
 	case <-ctx.Done():
 		return nil, false, ctx.Err()
 	}
 	for {
 		var peerIDs []uint64
-		l.plan(func(table *roster.Table) {
-			plan = l.planUpload(table, file, failedPeerIDs)
-			peerIDs = l.selectNewHolders(table, file, plan, failedPeerIDs)
+		u.placer.plan(func(table *roster.Table) {
+			plan = u.planUpload(table, file, failedPeerIDs)
+			peerIDs = u.selectNewHolders(table, file, plan, failedPeerIDs)
 		})
 		if plan.isUnwritable || len(peerIDs) == 0 {
 			return plan, plan.isUnwritable, nil
 		}
 		// A peer that departs keeps its slot, so none is reserved unless there are enough for three groups.
-		files, slotCount := seqset.Of(file.Generation), l.Settings.GetCopyLimit()-max(1, groupSpread.groups-plan.getSpread().groups)
-		if err := l.expireHolders(ctx, file.VolumeId, files, slotCount); err != nil {
+		files, slotCount := seqset.Of(file.Generation), u.Settings.GetCopyLimit()-max(1, groupSpread.groups-plan.getSpread().groups)
+		if err := u.slots.expireHolders(ctx, file.VolumeId, files, slotCount); err != nil {
 			return nil, false, err
 		}
-		if volume := l.getVolume(file.VolumeId); volume.ListExcess(slotCount, volume.ListSlots).Contains(file.Generation) {
+		if volume := u.getVolume(file.VolumeId); volume.ListExcess(slotCount, volume.ListSlots).Contains(file.Generation) {
 			return plan, true, nil
 		}
-		_, err = l.reserveSlots(ctx, file.VolumeId, peerIDs[0], files, false)
+		_, err = u.slots.reserveSlots(ctx, file.VolumeId, peerIDs[0], files, false)
 		if link.GetCode(err) == link.CodeFull {
 			return plan, true, nil
 		}
@@ -204,21 +196,21 @@ func (l *Leader) addTargets(ctx context.Context, file *catalogpb.FileRecord, fai
 
 // replaceCopies reduces a file's slots to slotCount. The work outlasts ctx, so that a file whose verification takes
 // longer than a request has its free slots at a retry.
-func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, slotCount int, failedPeerIDs []uint64) error {
-	results := l.replacements.DoChan(fmt.Sprint(file.VolumeId, file.Generation), func() (any, error) {
+func (u *uploadService) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, slotCount int, failedPeerIDs []uint64) error {
+	results := u.replacements.DoChan(fmt.Sprint(file.VolumeId, file.Generation), func() (any, error) {
 		// After the request's end, repair would otherwise refill each slot that the job frees.
-		l.countGrowingUpload(file.VolumeId, 1)
-		defer l.countGrowingUpload(file.VolumeId, -1)
-		term, volume := l.waitForTerm(), l.getVolume(file.VolumeId)
+		u.placer.countGrowingUpload(file.VolumeId, 1)
+		defer u.placer.countGrowingUpload(file.VolumeId, -1)
+		term, volume := u.term.waitForTerm(), u.getVolume(file.VolumeId)
 		for _, holder := range volume.Holders {
-			if peer := l.Roster.GetPeer(holder.PeerID); l.mayHaveReturned(&holder, &peer) {
-				if err := l.rejoinHolder(term, volume, &holder); err != nil {
+			if peer := u.Roster.GetPeer(holder.PeerID); u.slots.mayHaveReturned(&holder, &peer) {
+				if err := u.slots.rejoinHolder(term, volume, &holder); err != nil {
 					return nil, err
 				}
 			}
 		}
 		job := &trimJob{
-			Leader: l, volumeID: file.VolumeId, files: seqset.Of(file.Generation), slotCount: slotCount,
+			trimmer: u.trimmer, volumeID: file.VolumeId, files: seqset.Of(file.Generation), slotCount: slotCount,
 			isForUpload: true, failedPeerIDs: failedPeerIDs,
 		}
 		return nil, job.run(term)
@@ -233,8 +225,8 @@ func (l *Leader) replaceCopies(ctx context.Context, file *catalogpb.FileRecord, 
 
 // selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if
 // they would still not reach three groups, so that a refused upload uses no slot.
-func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
-	volume, factors := l.getVolume(file.VolumeId), slices.Clone(plan.factors)
+func (u *uploadService) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
+	volume, factors := u.getVolume(file.VolumeId), slices.Clone(plan.factors)
 	var indexes []policy.PeerIndex
 	for _, target := range plan.targets {
 		indexes = append(indexes, table.Find(target.PeerId).Index)
@@ -247,7 +239,7 @@ func (l *Leader) selectNewHolders(table *roster.Table, file *catalogpb.FileRecor
 		}
 		index, ok := findHolderWithoutSlot(table, volume, file.Generation, isUseful)
 		if !ok {
-			index, ok = l.planner.SelectAdditionalHolder(indexes, file.SealedSize, func(index policy.PeerIndex) bool {
+			index, ok = u.placer.planner.SelectAdditionalHolder(indexes, file.SealedSize, func(index policy.PeerIndex) bool {
 				return volume.FindPeer(table.Peers[index].ID) == nil && isUseful(index)
 			})
 		}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -20,19 +19,6 @@ const listedFilesPerVolume = 10
 type departureMeter struct {
 	incarnation uint64
 	bytes       int64
-}
-
-// recordDeparture counts the copies of a peer that has just left, except those of files that keep target reachable copies.
-func (m *maintenance) recordDeparture(previous *roster.Peer, peer *peerState) {
-	if !previous.IsOnline() || peer.State != policy.StateDeparted && peer.State != policy.StateExpired {
-		return
-	}
-	for _, state := range peer.volumes {
-		if holder := state.volume.FindPeer(peer.ID); holder != nil {
-			files := state.volume.ListCopies(holder).Subtract(state.reachable.listAtLeast(int(m.Settings.Target) + 1))
-			m.departures.bytes += estimateBytes(state.volume, files)
-		}
-	}
 }
 
 // estimateBytes returns the encrypted size of some live files of a volume: exact for all of them, else from the mean size.
@@ -50,14 +36,13 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 	if err != nil {
 		return nil, err
 	}
-	m := l.maintenance
 	usage := &wire.ShardUsage{Status: status, StoredBytes: map[uint64]int64{}, FilesAtRisk: map[uint64]int64{}, UnreachableFiles: map[uint64]int64{}}
 	l.Roster.Read(func(table *roster.Table) { usage.PolicyMs = table.Now.Milliseconds() })
-	err = m.inspectState(ctx, func() {
-		if m.departures.incarnation == 0 {
-			m.departures.incarnation = m.random.Uint64() | 1
+	err = l.maintenance.runner.inspectState(ctx, func() {
+		if l.maintenance.index.departures.incarnation == 0 {
+			l.maintenance.index.departures.incarnation = l.random.Uint64() | 1
 		}
-		usage.Incarnation, usage.DepartedBytes = m.departures.incarnation, m.departures.bytes
+		usage.Incarnation, usage.DepartedBytes = l.maintenance.index.departures.incarnation, l.maintenance.index.departures.bytes
 	})
 	type assessment struct {
 		volume    *catalog.Volume
@@ -66,8 +51,8 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 	var batch []assessment
 	for start, hasMore := 0, !request.TotalsOnly; hasMore && err == nil; start += usageBatchSize {
 		batch = batch[:0]
-		err = m.inspectState(ctx, func() {
-			states := m.volumeList[min(start, len(m.volumeList)):]
+		err = l.maintenance.runner.inspectState(ctx, func() {
+			states := l.maintenance.index.volumeList[min(start, len(l.maintenance.index.volumeList)):]
 			hasMore = len(states) > usageBatchSize
 			for _, state := range states[:min(len(states), usageBatchSize)] {
 				if state.assessed != nil {
@@ -103,11 +88,6 @@ func (l *Leader) addFilesAtRisk(risk *wire.VolumeAtRisk) error {
 		risk.Files = append(risk.Files, file)
 	}
 	return err
-}
-
-// FindNames returns a name in this shard for each of the request's files that has one.
-func (l *Leader) FindNames(ctx context.Context, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
-	return readCurrentState(ctx, l.Group, request, catalog.FindNames)
 }
 
 func addVolumeUsage(usage *wire.ShardUsage, volume *catalog.Volume, reachable coverage, floor int) {

@@ -35,10 +35,10 @@ func (w *waitingVolumes) addVolume(state *volumeState, dueTime time.Duration) {
 
 // markDueVolumes adds the waiting volumes that are due to dirty.
 func (m *maintenance) markDueVolumes() {
-	for len(m.waiting) > 0 && m.waiting[0].dueTime <= m.policyTime {
+	for len(m.index.waiting) > 0 && m.index.waiting[0].dueTime <= m.index.policyTime {
 		// A purged volume's state may be in freeStates.
-		if entry := heap.Pop(&m.waiting).(waitingVolume); entry.state.dueTime == entry.dueTime && !entry.state.isPurged {
-			entry.state.dueTime, m.dirty[entry.state] = 0, struct{}{}
+		if entry := heap.Pop(&m.index.waiting).(waitingVolume); entry.state.dueTime == entry.dueTime && !entry.state.isPurged {
+			entry.state.dueTime, m.index.dirty[entry.state] = 0, struct{}{}
 		}
 	}
 }

@@ -20,16 +20,16 @@ type preparedWrite struct {
 }
 
 // WriteBatch executes independent writes with at most one Raft entry. A write's failure affects no other.
-func (l *Leader) WriteBatch(_ context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
+func (u *uploadService) WriteBatch(_ context.Context, request *wire.WriteBatchRequest) (*wire.WriteBatchResponse, error) {
 	if len(request.Writes) > wire.MaxBatchItems {
 		return nil, link.Errorf(link.CodeInvalid, "batch has %d writes; the limit is %d", len(request.Writes), wire.MaxBatchItems)
 	}
-	l.waitForTerm() // Holders that are chosen before this wait may have departed by its end.
+	u.term.waitForTerm() // Holders that are chosen before this wait may have departed by its end.
 	results, writes := make([]*wire.ShardWriteResult, len(request.Writes)), make([]preparedWrite, len(request.Writes))
 	batch := &catalogpb.CommandBatch{}
 	for index, write := range request.Writes {
 		var err error
-		if writes[index], err = l.prepareWrite(write); err != nil {
+		if writes[index], err = u.prepareWrite(write); err != nil {
 			results[index] = &wire.ShardWriteResult{Status: wire.EncodeStatus(err)}
 		} else if command := writes[index].command; command != nil {
 			batch.Commands = append(batch.Commands, command)
@@ -38,7 +38,7 @@ func (l *Leader) WriteBatch(_ context.Context, request *wire.WriteBatchRequest) 
 	var outcome catalog.Result
 	var proposalErr error
 	if len(batch.Commands) > 0 {
-		outcome, proposalErr = l.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
+		outcome, proposalErr = u.term.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
 	}
 	for index, write := range writes {
 		if results[index] != nil {
@@ -59,32 +59,32 @@ func (l *Leader) WriteBatch(_ context.Context, request *wire.WriteBatchRequest) 
 	return &wire.WriteBatchResponse{Results: results}, nil
 }
 
-func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
+func (u *uploadService) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 	switch write := write.GetWrite().(type) {
 	case *wire.ShardWrite_BeginUpload:
 		if _, err := crypt.ParseFileID(write.BeginUpload.FileId); err != nil {
 			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
 		}
-		if isRepeated, err := l.isRepeatedUpload(write.BeginUpload); isRepeated || err != nil {
+		if isRepeated, err := u.isRepeatedUpload(write.BeginUpload); isRepeated || err != nil {
 			// Copies of a new generation would be served during an outage of the catalog.
 			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) {
 				return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsRepeated: true}}, nil
 			}}, err
 		}
-		if isDeleted, err := l.isDeletedInSilence(write.BeginUpload); isDeleted || err != nil {
+		if isDeleted, err := u.isDeletedInSilence(write.BeginUpload); isDeleted || err != nil {
 			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) {
 				return &wire.ShardWriteResult{CommitUpload: &wire.CommitUploadResponse{IsDeletedInSilence: true}}, nil
 			}}, err
 		}
-		if err := l.checkCapacity(write.BeginUpload); err != nil {
+		if err := u.checkCapacity(write.BeginUpload); err != nil {
 			return preparedWrite{}, err
 		}
-		if volume, err := l.findExcludedVolume(write.BeginUpload.FileId); err == nil && volume != nil {
+		if volume, err := u.findExcludedVolume(write.BeginUpload.FileId); err == nil && volume != nil {
 			// BeginUpload may first have to expire holders.
 			return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, nil
 		}
-		return l.prepareIntent(write.BeginUpload, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
-			if plan := l.planIntent(file, write.BeginUpload.FailedPeerIds); plan.isComplete() {
+		return u.prepareIntent(write.BeginUpload, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
+			if plan := u.planIntent(file, write.BeginUpload.FailedPeerIds); plan.isComplete() {
 				return &wire.ShardWriteResult{BeginUpload: plan.encode(file)}
 			}
 			return &wire.ShardWriteResult{}
@@ -93,58 +93,38 @@ func (l *Leader) prepareWrite(write *wire.ShardWrite) (preparedWrite, error) {
 		if _, err := crypt.ParseFileID(write.CommitUpload.FileId); err != nil {
 			return preparedWrite{}, link.Errorf(link.CodeInvalid, "%v", err)
 		}
-		return l.prepareCommit(write.CommitUpload)
+		return u.prepareCommit(write.CommitUpload)
 	case *wire.ShardWrite_ChangeName:
-		return l.prepareNameChange(write.ChangeName)
+		return u.nameService.prepareNameChange(write.ChangeName)
 	}
 	return preparedWrite{}, link.Errorf(link.CodeInvalid, "write has an unknown type; upgrade this coordinator")
 }
 
-// prepareNameChange leaves a change that must wait for gateways to ApplyName, so that it delays no other write.
-func (l *Leader) prepareNameChange(change *wire.ChangeName) (preparedWrite, error) {
-	needsRevocation, finish := false, func() {}
-	var err error
-	if change.IsObjectChange() {
-		_, needsRevocation, finish, err = l.beginObjectChange(change)
-	}
-	if err != nil || needsRevocation {
-		finish()
-		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return &wire.ShardWriteResult{}, nil }}, err
-	}
-	l.stampProposal(change)
-	name := &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}}
-	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: name}}
-	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
-		finish()
-		return &wire.ShardWriteResult{ChangeName: result.Name}, result.Err
-	}}, nil
-}
-
 // executeWrite commits a write with a Raft entry of its own.
-func (l *Leader) executeWrite(ctx context.Context, write preparedWrite) error {
+func (u *uploadService) executeWrite(ctx context.Context, write preparedWrite) error {
 	var result catalog.Result
 	if write.command != nil {
 		var err error
-		result, err = catalog.Propose(ctx, l.Group, write.command)
+		result, err = catalog.Propose(ctx, u.Group, write.command)
 		result.Err = err
 	}
 	_, err := write.finish(result)
 	return err
 }
 
-func (l *Leader) isRepeatedUpload(request *wire.BeginUploadRequest) (isRepeated bool, err error) {
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
+func (u *uploadService) isRepeatedUpload(request *wire.BeginUploadRequest) (isRepeated bool, err error) {
+	err = u.Group.View(func(reader pebble.Reader) (err error) {
 		isRepeated, err = catalog.IsRepeatedUpload(reader, request.RequestKey, request.FileId)
 		return err
 	})
 	return isRepeated, err
 }
 
-func (l *Leader) isDeletedInSilence(request *wire.BeginUploadRequest) (isDeleted bool, err error) {
+func (u *uploadService) isDeletedInSilence(request *wire.BeginUploadRequest) (isDeleted bool, err error) {
 	if request.SilentSinceMs == 0 {
 		return false, nil
 	}
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
+	err = u.Group.View(func(reader pebble.Reader) (err error) {
 		isDeleted, err = catalog.IsDeletedInSilence(reader, request.FileId, request.SilentSinceMs)
 		return err
 	})
@@ -153,8 +133,8 @@ func (l *Leader) isDeletedInSilence(request *wire.BeginUploadRequest) (isDeleted
 
 // checkRequestKey returns CodeAborted if the file was deleted after another attempt of the upload had succeeded, or in its
 // client's silence. The gateway then begins again, and its batch is answered with IsRepeated or IsDeletedInSilence.
-func (l *Leader) checkRequestKey(request *wire.BeginUploadRequest) error {
-	if isDeleted, err := l.isDeletedInSilence(request); err != nil {
+func (u *uploadService) checkRequestKey(request *wire.BeginUploadRequest) error {
+	if isDeleted, err := u.isDeletedInSilence(request); err != nil {
 		return err
 	} else if isDeleted {
 		return link.Errorf(link.CodeAborted, "the file was deleted after silent_since_ms %d", request.SilentSinceMs)
@@ -162,7 +142,7 @@ func (l *Leader) checkRequestKey(request *wire.BeginUploadRequest) error {
 	if len(request.RequestKey) == 0 {
 		return nil
 	}
-	if isRepeated, err := l.isRepeatedUpload(request); err != nil || !isRepeated {
+	if isRepeated, err := u.isRepeatedUpload(request); err != nil || !isRepeated {
 		return err
 	}
 	return link.Errorf(link.CodeAborted, "another attempt with this request key has stored the file, which was then deleted")

@@ -1,0 +1,248 @@
+package shardleader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// peerClient asks peers what they store. It changes nothing.
+type peerClient struct {
+	*shardAccess
+}
+
+// checkNoUnknownCopies fails if a holder has a generation that the catalog has no record of. Dropping the holder would
+// destroy a file that was acknowledged in a lost history.
+func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	unknown := c.Shard.ListUnknownGenerations(volume.ID)
+	if unknown.IsEmpty() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	response, err := wire.Inventory.Call(ctx, c.Network.Route(holder.PeerID), &wire.InventoryRequest{Shard: wire.GetVolumeShard(volume.ID)})
+	if err != nil {
+		return fmt.Errorf("inventory of peer %016x: %w", holder.PeerID, err)
+	}
+	for _, inventory := range response.Volumes {
+		if inventory.VolumeId != volume.ID {
+			continue
+		}
+		if listed, err := seqset.Parse(inventory.Generations); err != nil || !listed.Intersect(unknown).IsEmpty() {
+			return fmt.Errorf("peer %016x has files of volume %016x that holdfast recover has not recorded", holder.PeerID, volume.ID)
+		}
+	}
+	return nil
+}
+
+// visitListedFiles passes each page of a peer's intact copies in a volume to visit.
+func (c *peerClient) visitListedFiles(ctx context.Context, key holderKey, visit func([]*wire.FileEntry) error) error {
+	return c.visitRequestedPages(ctx, key.peerID, &wire.ListFilesRequest{VolumeId: key.volumeID}, func(page *wire.ListFilesResponse) error { return visit(page.Files) })
+}
+
+// visitRequestedPages advances request.AfterGeneration.
+func (c *peerClient) visitRequestedPages(ctx context.Context, peerID uint64, request *wire.ListFilesRequest, visit func(*wire.ListFilesResponse) error) error {
+	for {
+		page, err := wire.ListFiles.Call(ctx, c.Network.Route(peerID), request)
+		if err != nil {
+			return err
+		}
+		previous := request.AfterGeneration
+		for _, file := range slices.Concat(page.Files, page.RemovedFiles) {
+			request.AfterGeneration = max(request.AfterGeneration, file.Generation)
+		}
+		if err := visit(page); err != nil || !page.More || request.AfterGeneration == previous {
+			return err
+		}
+	}
+}
+
+// listIdenticalCopies returns those of entries that are in copies, and for each part of which the two peers of key give the
+// same proof under a fresh nonce. It stops at the first part that differs or fails.
+func (c *peerClient) listIdenticalCopies(ctx context.Context, volumeID uint64, key evictionKey, entries []*wire.FileEntry, copies seqset.Set) seqset.Set {
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.SetLimit(probeWindow)
+	nonce, equalBytes := wire.NewProofNonce(), make([]atomic.Int64, len(entries))
+	for index, file := range entries {
+		for offset := int64(0); offset < file.SealedSize && copies.Contains(file.Generation) && ctx.Err() == nil; offset += wire.PartSize {
+			request := &wire.ProveRequest{VolumeId: volumeID, File: file, Offset: offset, Length: min(wire.PartSize, file.SealedSize-offset), Nonce: nonce}
+			parts.Go(func() error {
+				err := c.compareProofs(ctx, key, request)
+				if err == nil {
+					equalBytes[index].Add(request.Length)
+				}
+				return err
+			})
+		}
+	}
+	if err := parts.Wait(); err != nil {
+		c.Logger.Debug("two copies were not shown to be equal", "error", err)
+	}
+	var identical []uint64
+	for index, file := range entries {
+		if equalBytes[index].Load() == file.SealedSize {
+			identical = append(identical, file.Generation)
+		}
+	}
+	return seqset.Of(identical...)
+}
+
+func (c *peerClient) compareProofs(ctx context.Context, key evictionKey, request *wire.ProveRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	var digests [2][]byte
+	for index, peerID := range [...]uint64{key.peerID, key.remainingPeerID} {
+		calls.Go(func() error {
+			response, err := wire.Prove.Call(ctx, c.Network.Route(peerID), request)
+			digests[index] = response.GetDigest()
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	if len(digests[0]) == 0 || !bytes.Equal(digests[0], digests[1]) {
+		return fmt.Errorf("peers %016x and %016x differ at offset %d of generation %d", key.peerID, key.remainingPeerID, request.Offset, request.File.Generation)
+	}
+	return nil
+}
+
+// fetchOrderToken fails for an outdated peer, whatever the roster says, so no order can wait there and then remove a last copy.
+func (c *peerClient) fetchOrderToken(ctx context.Context, key holderKey) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	response, err := wire.ListDamagedCopies.Call(ctx, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
+	if err == nil && response.OrderToken == 0 {
+		err = errors.New("the peer is outdated")
+	}
+	if err != nil {
+		return 0, fmt.Errorf("get an order token from peer %016x: %w: %w", key.peerID, errOrderFailed, err)
+	}
+	return response.GetOrderToken(), nil
+}
+
+// listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
+// volume's index.
+func (c *peerClient) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	addDamaged := func() error {
+		generations, err := c.fetchDamagedCopies(ctx, key)
+		damaged = damaged.Union(generations)
+		return err
+	}
+	addIntact := func() error {
+		return c.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
+			var generations []uint64
+			for _, file := range files {
+				if file.Generation < seqset.MaxValue {
+					generations = append(generations, file.Generation)
+				}
+			}
+			intact = intact.Union(seqset.Of(generations...))
+			return nil
+		})
+	}
+	// A copy can move between the two lists in either direction.
+	for _, addList := range []func() error{addDamaged, addIntact, addDamaged} {
+		if err := addList(); err != nil {
+			return "", "", fmt.Errorf("list volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errOrderFailed, err)
+		}
+	}
+	return intact, damaged, nil
+}
+
+func (c *peerClient) fetchDamagedCopies(ctx context.Context, key holderKey) (seqset.Set, error) {
+	response, err := wire.ListDamagedCopies.Call(ctx, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
+	if err != nil {
+		return "", err
+	}
+	return seqset.Parse(response.Generations)
+}
+
+// proveStorage asks a job's one source for a proof of the first live one of generations.
+func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations seqset.Set) error {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	for {
+		files, generation, err := c.readManifest(job.volumeID, generations.Intersect(c.getVolume(job.volumeID).Live), 1, unlimitedBytes)
+		if err == nil && len(files) > 0 {
+			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: wire.NewProofNonce()}
+			_, err = wire.Prove.Call(ctx, c.Network.Route(job.sourcePeerIDs[0]), request)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case len(files) == 0 || !generation.Intersect(c.getVolume(job.volumeID).Live).IsEmpty():
+			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)
+		}
+	}
+}
+
+// subtractAbsentFiles returns files without those for which a read from the holder key finds no bytes, so that a false
+// listing blocks no order. It stops after the first batch in which the holder has bytes.
+func (c *peerClient) subtractAbsentFiles(ctx context.Context, key holderKey, files seqset.Set) (seqset.Set, error) {
+	for !files.IsEmpty() {
+		entries, batch, err := c.readManifest(key.volumeID, files, probeWindow, unlimitedBytes)
+		if err != nil || len(entries) == 0 {
+			return files, err
+		}
+		absent := selectFilesConcurrently(entries, func(file *wire.FileEntry) bool {
+			ctx, cancel := context.WithTimeout(ctx, readProbeTimeout)
+			defer cancel()
+			request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: file.FileId, Length: 1}
+			_, _, err := wire.Read.CallWithPayload(ctx, c.Network.Route(key.peerID), request, nil)
+			return link.GetCode(err) == link.CodeNotFound
+		})
+		if files = files.Subtract(absent); absent != batch {
+			break
+		}
+	}
+	return files, nil
+}
+
+// probeRead asks a holder for up to maxLength bytes of a file, in the foreground. One byte overtakes all bulk data on a
+// link, and a chunk shares it with clients' reads. The result is errReadUnanswered only if the same route then answers a ping, which
+// rules out a stalled gateway or network. Any answer passes, because the copy job verifies the content.
+func (c *peerClient) probeRead(ctx context.Context, key holderKey, files seqset.Set, maxLength int64) error {
+	entries, _, err := c.readManifest(key.volumeID, files.Intersect(c.getVolume(key.volumeID).Live), 1, unlimitedBytes)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	route := c.Network.Route(key.peerID)
+	readContext, cancelRead := context.WithTimeout(ctx, readProbeTimeout)
+	defer cancelRead()
+	request := &wire.ReadRequest{VolumeId: key.volumeID, FileId: entries[0].FileId, Length: min(maxLength, entries[0].SealedSize)}
+	if _, _, err = wire.Read.CallWithPayload(readContext, route, request, nil); err == nil || readContext.Err() == nil {
+		return nil
+	}
+	pingContext, cancelPing := context.WithTimeout(ctx, readProbeTimeout)
+	defer cancelPing()
+	if _, err = wire.Ping.Call(pingContext, route, &wire.PingRequest{HeartbeatIntervalMs: c.Settings.HeartbeatIntervalMs}); err == nil {
+		err = errReadUnanswered
+	}
+	return fmt.Errorf("read %d bytes from peer %016x: %w", request.Length, key.peerID, err)
+}
+
+// listDamagedCopies asks the peer, whose findings may not be on record yet. A peer of release 1 does not answer.
+func (c *peerClient) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	damaged, err := c.fetchDamagedCopies(ctx, holderKey{volumeID, peerID})
+	if err != nil {
+		c.Logger.Debug("a peer did not list its damaged copies", "error", err)
+		return ""
+	}
+	return damaged
+}

@@ -1,0 +1,277 @@
+package shardleader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+)
+
+// volumeState is what maintenance knows about a volume.
+type volumeState struct {
+	volume *catalog.Volume
+	// assessed is the version that reachable, counted and excess describe.
+	assessed           *catalog.Volume
+	reachable, counted coverage
+	excess             seqset.Set
+	// work is nil while the volume needs nothing, as nearly all volumes do.
+	work *volumeWork
+	// dueTime is that of the volume's entry in maintenance.waiting, or 0.
+	dueTime time.Duration
+	// failedDestinations is keyed by peer ID, and nil for nearly all volumes.
+	failedDestinations map[uint64]destinationFailure
+	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
+	isPurged bool
+}
+
+// volumeWork is the state of a volume that has, or may need, a task.
+type volumeWork struct {
+	cleanup, trim, purge, transfer, completion taskSlot
+	reconstruction                             reconstruction
+	// blockedVersion is the version of the volume for which the last trim returned errNoSurplusCopy, or 0.
+	blockedVersion uint64
+	// excessTime is when the volume's excess was noticed, or zero without one.
+	excessTime time.Time
+	// orders is keyed by placement number.
+	orders map[uint32]*taskSlot
+	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
+	belowFloor seqset.Set
+	// atRisk is those of them that are below the urgent floor.
+	atRisk seqset.Set
+	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
+	waitUntil time.Duration
+	// repair is the running repair, or nil.
+	repair   *copyJob
+	delivery *delivery
+	// owed is the generations that were owed to some holder at owedTime.
+	owed     seqset.Set
+	owedTime time.Time
+	// urgentTime is since when files at risk have been owed, or zero. isUrgentOverdue is set maxDeliveryTime later.
+	urgentTime      time.Time
+	isUrgentOverdue bool
+}
+
+// peerState is what maintenance knows about a peer.
+type peerState struct {
+	roster.Peer
+	volumes               []*volumeState
+	inventory, trustProbe taskSlot
+	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
+	isInventoried bool
+	nextInventory time.Time
+	// nextAudit is when the peer's last random audit is paid for.
+	nextAudit time.Time
+}
+
+// stateIndex has maintenance's view of the volumes and peers. Only the maintenance goroutine may use it.
+type stateIndex struct {
+	*shardAccess
+
+	policyTime time.Duration
+	volumes    map[uint64]*volumeState
+	// volumeList holds the same volumes in a stable order, and peerList the same peers.
+	volumeList []*volumeState
+	peers      map[uint64]*peerState
+	peerList   []*peerState
+	// freeStates are the elements of volumeList whose volumes were purged.
+	freeStates []*volumeState
+	// dirty holds the volumes to assess, and working those whose work is not nil.
+	dirty, working map[*volumeState]struct{}
+	waiting        waitingVolumes
+	inventoryQueue map[*peerState]struct{}
+	releases       releaseTable
+	departures     departureMeter
+}
+
+// isReleasing reports whether a peer asks, or may be about to ask, for the release of a volume.
+func (x *stateIndex) isReleasing(peer *peerState, volumeID uint64) bool {
+	release := x.releases[peer.ID]
+	return peer.Releasing && (release == nil || release.volumeIDs == nil || release.allVolumes || release.volumeIDs[volumeID])
+}
+
+// listOwed returns the initial copies that online holders still wait for.
+func (x *stateIndex) listOwed(volume *catalog.Volume) (owed seqset.Set) {
+	for index := range volume.Holders {
+		if holder := &volume.Holders[index]; !holder.Owed.IsEmpty() && x.peers[holder.PeerID].IsOnline() {
+			owed = owed.Union(holder.Owed)
+		}
+	}
+	return owed
+}
+
+// listArrivingFiles returns the owed copies on which repair and releases may count.
+func (x *stateIndex) listArrivingFiles(state *volumeState, holder *catalog.Holder) seqset.Set {
+	if holder.Owed.IsEmpty() || x.peers[holder.PeerID].IsOutdated() || state.failedDestinations[holder.PeerID].isPersistent() {
+		return ""
+	}
+	return holder.SelectReserved(holder.Owed)
+}
+
+// getPeer returns a peer's state, and adds the peer to the roster if necessary.
+func (x *stateIndex) getPeer(peerID uint64) *peerState {
+	if x.peers[peerID] == nil {
+		x.Roster.AddPeer(peerID)
+		x.putPeer(x.Roster.GetPeer(peerID))
+	}
+	return x.peers[peerID]
+}
+
+func (x *stateIndex) putPeer(peer roster.Peer) {
+	state := x.peers[peer.ID]
+	if state == nil {
+		state = &peerState{}
+		x.peers[peer.ID], x.peerList = state, append(x.peerList, state)
+	}
+	previous := state.Peer
+	state.Peer = peer
+	if peer.Accepting && (!previous.Accepting || previous.BootID != peer.BootID || previous.Spec.GetQuotaBytes() != peer.Spec.GetQuotaBytes()) {
+		for _, volume := range state.volumes {
+			delete(volume.failedDestinations, peer.ID)
+		}
+	}
+	x.recordDeparture(&previous, state)
+	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID ||
+		previous.ConnectionID != peer.ConnectionID || previous.InventoryVersion != peer.InventoryVersion {
+		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
+		x.queueInventory(state)
+		x.markVolumesDirty(state)
+	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(&previous) != isTooSlow(&peer) || !peer.IsOnline() {
+		x.markVolumesDirty(state)
+	}
+}
+
+func (x *stateIndex) markVolumesDirty(peer *peerState) {
+	for _, volume := range peer.volumes {
+		x.dirty[volume] = struct{}{}
+		if volume.work != nil {
+			// The change may be what a failed cleanup was waiting for.
+			volume.work.cleanup.retryTime = time.Time{}
+			volume.work.trim.resetBackoff()
+			for _, slot := range volume.work.orders {
+				slot.resetBackoff()
+			}
+		}
+	}
+}
+
+func (x *stateIndex) queueInventory(peer *peerState) {
+	peer.isInventoried = false
+	if peer.IsOnline() {
+		x.inventoryQueue[peer] = struct{}{}
+	} else {
+		delete(x.inventoryQueue, peer)
+	}
+}
+
+// listSources returns the online holders that have some of the files.
+func (x *stateIndex) listSources(volume *catalog.Volume, files seqset.Set, destinationID uint64) []uint64 {
+	return x.orderSources(volume, x.getAssessedClass, files, destinationID)
+}
+
+// listFilesWithFreeSlot returns the live files that have a free slot, or one that expireHolders would free.
+func (x *stateIndex) listFilesWithFreeSlot(volume *catalog.Volume) seqset.Set {
+	return volume.Live.Subtract(x.listUnexpirableExcess(volume, x.Settings.GetCopyLimit()-1))
+}
+
+// listUnexpirableExcess returns the files that have more than slotCount slots, without those that expireHolders would free.
+func (x *stateIndex) listUnexpirableExcess(volume *catalog.Volume, slotCount int) seqset.Set {
+	return volume.ListExcess(slotCount, func(holder *catalog.Holder) seqset.Set {
+		if x.getAssessedClass(holder).includes(classExpirable) {
+			return ""
+		}
+		return volume.ListSlots(holder)
+	})
+}
+
+// listReceivableFiles returns the files that a holder lacks, and of which it has or can get a slot for a write.
+func (x *stateIndex) listReceivableFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
+	if !x.getAssessedClass(holder).includes(classWritable) {
+		return ""
+	}
+	files := holder.SelectReserved(holder.Missing).Subtract(x.listExcess(volume))
+	if !holder.Unreserved.IsEmpty() {
+		files = files.Union(holder.Unreserved.Subtract(holder.Refused).Intersect(x.listFilesWithFreeSlot(volume)))
+	}
+	return files
+}
+
+// getAssessedClass classifies a holder by the last row that maintenance has taken in.
+func (x *stateIndex) getAssessedClass(holder *catalog.Holder) holderClass {
+	return classifyHolder(holder, &x.peers[holder.PeerID].Peer)
+}
+
+// recordDeparture counts the copies of a peer that has just left, except those of files that keep target reachable copies.
+func (x *stateIndex) recordDeparture(previous *roster.Peer, peer *peerState) {
+	if !previous.IsOnline() || peer.State != policy.StateDeparted && peer.State != policy.StateExpired {
+		return
+	}
+	for _, state := range peer.volumes {
+		if holder := state.volume.FindPeer(peer.ID); holder != nil {
+			files := state.volume.ListCopies(holder).Subtract(state.reachable.listAtLeast(int(x.Settings.Target) + 1))
+			x.departures.bytes += estimateBytes(state.volume, files)
+		}
+	}
+}
+
+// putVolume records a new version of a volume, and updates the index of volumes by peer.
+func (x *stateIndex) putVolume(volume *catalog.Volume) {
+	state := x.volumes[volume.ID]
+	if state == nil {
+		if last := len(x.freeStates) - 1; last >= 0 {
+			state, x.freeStates = x.freeStates[last], x.freeStates[:last]
+		} else {
+			state = &volumeState{}
+			x.volumeList = append(x.volumeList, state)
+		}
+		*state, x.volumes[volume.ID] = volumeState{volume: &catalog.Volume{}}, state
+	}
+	for _, holder := range state.volume.Holders {
+		if volume.FindPeer(holder.PeerID) == nil {
+			peer := x.getPeer(holder.PeerID)
+			peer.volumes = slices.DeleteFunc(peer.volumes, func(other *volumeState) bool { return other == state })
+		}
+	}
+	for _, holder := range volume.Holders {
+		if previous := state.volume.FindPeer(holder.PeerID); previous == nil {
+			peer := x.getPeer(holder.PeerID)
+			peer.volumes = append(peer.volumes, state)
+		} else if previous.Placement != holder.Placement {
+			// Updates that name the previous placement are ignored.
+			x.queueInventory(x.getPeer(holder.PeerID))
+		}
+	}
+	state.volume = volume
+	x.dirty[state] = struct{}{}
+}
+
+// getWork returns a volume's work, which it creates if necessary.
+func (x *stateIndex) getWork(state *volumeState) *volumeWork {
+	if state.work == nil {
+		state.work = &volumeWork{}
+		x.working[state] = struct{}{}
+	}
+	return state.work
+}
+
+// listReadableFiles returns the files that have a copy on record on an online holder.
+func (x *stateIndex) listReadableFiles(volume *catalog.Volume) seqset.Set {
+	return countCopies(volume, x.getAssessedClass, classOnline).listAtLeast(1)
+}
+
+// listRemainingHolders returns the holders that are presumed reachable and not behind a partition, in random order.
+// Those that release the volume are omitted unless includesLeaving is set.
+func (x *stateIndex) listRemainingHolders(volume *catalog.Volume, includesLeaving bool) (holders []remainingHolder) {
+	x.Roster.Read(func(table *roster.Table) {
+		for _, index := range x.random.Perm(len(volume.Holders)) {
+			holder := &volume.Holders[index]
+			peer := x.peers[holder.PeerID]
+			if x.getAssessedClass(holder).includes(classWritable|classPresumed) && !peer.IsPartitioned && (includesLeaving || !x.isReleasing(peer, volume.ID)) {
+				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
+			}
+		}
+	})
+	return holders
+}
