@@ -33,6 +33,9 @@ type CatalogLog struct {
 	Limits   []string `json:"limits"`
 }
 
+// IsStopped reports whether any group answers no requests.
+func (l CatalogLog) IsStopped() bool { return l.State == LogWaiting || l.State == LogHalted }
+
 // LogGroup is the root group, whose ID is 0, or a shard.
 type LogGroup struct {
 	ID    uint32 `json:"id"`

@@ -15,6 +15,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
 )
 
+const gatewayStoreTimeout = 20 * time.Second
+
 func newLogStoreCommand() *cobra.Command {
 	var server serverFlags
 	var config storehost.StandaloneConfig
@@ -122,4 +124,11 @@ func formatCatalogLog(log client.CatalogLog) string {
 		fmt.Fprintf(&text, "Limit:    %s\n", limit)
 	}
 	return text.String()
+}
+
+// retireGatewayStore moves the groups of a removed gateway now, and not after selection.ReplacementTimeout.
+func retireGatewayStore(ctx context.Context, run *operatorRun, address string) {
+	if err := run.RetireLogStores(ctx, &logstorepb.RetireRequest{Addresses: []string{address}}, gatewayStoreTimeout); err != nil {
+		run.command.PrintErrf("The gateway is removed, but its log store is still in use %v\nTo wait for that, run 'holdfast log-stores remove %s'.\n", err, address)
+	}
 }

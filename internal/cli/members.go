@@ -127,6 +127,7 @@ func removeGateway(ctx context.Context, run *operatorRun, isConfirmedStopped boo
 		// The gateway may have registered again since the check.
 		directory, err = run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RemoveGateway: address, ExpectedVersion: directory.Version})
 		if err == nil {
+			retireGatewayStore(ctx, run, address)
 			return printGateways(ctx, run, directory)
 		}
 		if link.GetCode(err) != link.CodeAborted {

@@ -23,7 +23,7 @@ func newSettingsCommand() *cobra.Command {
 		}
 		return printSettings(run.command, directory)
 	})
-	return newParentCommand("settings", "Show or change the numbers of copies and the retention", show, newRaiseCommand(), newRetentionCommand())
+	return newParentCommand("settings", "Show or change the numbers of copies and the retention", show, newRaiseCommand(), newRetentionCommand(), newTrialCommand())
 }
 
 func newRaiseCommand() *cobra.Command {
@@ -102,8 +102,11 @@ func printSettings(command *cobra.Command, directory *wire.Directory) error {
 		bucketSeconds[bucket] = directory.GetRetention(bucket).Seconds()
 		fmt.Fprintf(&text, "retention %v in bucket %s\n", cliutil.Retention(directory.GetRetention(bucket)), bucket)
 	}
+	if settings.GetIsTrial() {
+		text.WriteString("trial cluster\n")
+	}
 	return cliutil.PrintResult(command, map[string]any{
-		"target": settings.Target, "spare": settings.Spare, "floor": settings.Floor,
+		"target": settings.Target, "spare": settings.Spare, "floor": settings.Floor, "trial": settings.GetIsTrial(),
 		"retention_s": settings.GetRetention().Seconds(), "bucket_retention_s": bucketSeconds,
 	}, text.String())
 }

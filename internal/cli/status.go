@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,12 +27,30 @@ func newStatusCommand() *cobra.Command {
 			}
 			return cliutil.PrintResult(command, list, formatCopies(list))
 		}
-		status, err := cluster.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		return cliutil.PrintResult(command, status, formatStatus(status))
+		return printClusterStatus(ctx, command, cluster)
 	})
+}
+
+// printClusterStatus asks for the log first, because that needs no quorum and says why the rest may be unavailable.
+func printClusterStatus(ctx context.Context, command *cobra.Command, cluster *client.Client) error {
+	var result struct {
+		client.Status
+		CatalogLog *client.CatalogLog `json:"catalog_log,omitempty"`
+	}
+	var logText string
+	log, err := cluster.GetCatalogLog(ctx)
+	if err == nil {
+		result.CatalogLog, logText = &log, formatCatalogLog(log)
+	} else if !errors.Is(err, client.ErrNotFound) { // A client may be newer than the gateway.
+		return err
+	}
+	if log.IsStopped() {
+		command.PrintErr(logText)
+	}
+	if result.Status, err = cluster.GetStatus(ctx); err != nil {
+		return err
+	}
+	return cliutil.PrintResult(command, result, formatStatus(result.Status)+logText)
 }
 
 func formatStatus(status client.Status) string {

@@ -78,7 +78,7 @@ func (s *Session) RetireLogStores(ctx context.Context, request *logstorepb.Retir
 			}
 		}
 		log := views.Summarize()
-		if log.State == client.LogWaiting || log.State == client.LogHalted {
+		if log.IsStopped() {
 			return errors.New(strings.Join(log.Problems, "; "))
 		}
 		for _, store := range log.Stores {

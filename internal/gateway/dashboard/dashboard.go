@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -57,14 +58,15 @@ type Config struct {
 
 // Dashboard is safe for concurrent use.
 type Dashboard struct {
-	config    Config
-	samples   sampleLog
-	snapshot  cache[*snapshot]
-	history   cache[*history]
-	reads     cache[*Reads]
-	risks     cache[*Risks]
-	readLog   readLog
-	peerReads cache[*peerReads]
+	config     Config
+	samples    sampleLog
+	snapshot   cache[*snapshot]
+	history    cache[*history]
+	reads      cache[*Reads]
+	risks      cache[*Risks]
+	readLog    readLog
+	peerReads  cache[*peerReads]
+	catalogLog cache[client.CatalogLog]
 	// metricsSnapshot lacks the reads of peers, whose cost at each scrape would be gateways times peers.
 	metricsSnapshot cache[*snapshot]
 }
@@ -74,6 +76,7 @@ func New(config Config) *Dashboard {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	d := &Dashboard{config: config}
 	d.history.load, d.reads.load, d.risks.load = d.loadHistory, d.loadReads, d.loadRisks
+	d.catalogLog.load, d.catalogLog.getMaxAge = d.loadCatalogLog, func(client.CatalogLog) time.Duration { return minCacheAge }
 	d.reads.getMaxAge = func(*Reads) time.Duration { return minCacheAge }
 	d.risks.getMinAge, d.risks.getMaxAge = (*Risks).getLifetime, (*Risks).getLifetime
 	d.peerReads.load, d.peerReads.getMinAge, d.peerReads.getMaxAge = d.loadPeerReads, (*peerReads).getLifetime, (*peerReads).getLifetime

@@ -116,6 +116,8 @@ func (s *holdfastSystem) runInit(ctx context.Context) (string, error) {
 		fmt.Sprint("--shards=", settings.ShardCount), fmt.Sprint("--replicas=", settings.ReplicaCount), fmt.Sprint("--max-volume-bytes=", settings.MaxVolumeBytes),
 		fmt.Sprint("--target=", settings.Target), fmt.Sprint("--spare=", settings.Spare), fmt.Sprint("--floor=", settings.Floor),
 		fmt.Sprint("--departure-timeout=", settings.GetDepartureTimeout()), fmt.Sprint("--heartbeat-interval=", settings.GetHeartbeatInterval()))
+	// Earlier releases would refuse --trial.
+	command.Env = append(command.Environ(), "HOLDFAST_TRIAL=1")
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()

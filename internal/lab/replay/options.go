@@ -64,6 +64,7 @@ type Options struct {
 // NewDefaultOptions returns the defaults of the replay command, apart from the directory, port and volume size.
 func NewDefaultOptions() Options {
 	settings := wire.NewDefaultSettings()
+	settings.IsTrial = new(true)
 	settings.HeartbeatIntervalMs = 250
 	return Options{
 		WarmupDays: 7, Hours: 24, TimeScale: 720, UplinkScale: 1, GatewayCount: 2, CoordinatorCount: 1,

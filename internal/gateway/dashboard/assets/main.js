@@ -1,6 +1,7 @@
 // Sign-in, polling and controls. The token is kept in this page's history entry, which survives a reload. No cookie,
 // storage or URL holds it, so other pages of the gateway's origin do not receive it. A page cannot change its tab's other
 // entries, so the tab counts its sign-outs, and an entry from before the latest one is discarded.
+import { listCatalogConditions, renderCatalogGroups, renderCatalogNotes } from "./catalog.js";
 import { createEmpty, createHTML, formatCount, formatTime } from "./dom.js";
 import * as panels from "./panels.js";
 import { listReadConditions, renderGateways, renderReadChart, renderReadTiles } from "./reads.js";
@@ -54,10 +55,11 @@ function drawRisks() {
 
 // Shows every condition, the critical ones first. "Healthy" needs both the reads and the overview.
 function drawHealth() {
-  const { reads, overview } = results;
+  const { reads, overview, catalog } = results;
   const conditions = [
     ...(reads?.error ? [["critical", `Figures may be out of date: ${reads.error.message}`]] : reads ? listReadConditions(reads.data, overview?.data) : []),
     ...(overview?.error ? [["critical", "The state of the files is not available"]] : overview ? panels.listStorageConditions(overview.data) : []),
+    ...(catalog?.data ? listCatalogConditions(catalog.data) : []),
   ].sort(([a], [b]) => (b === "critical") - (a === "critical"));
   if (!conditions.length) conditions.push(reads && overview ? ["good", "Healthy: reads in time, all files readable, uploads accepted"] : ["", "Loading…"]);
   getElement("health").replaceChildren(...conditions.map(([tone, text]) => createHTML("p", { class: tone }, text)));
@@ -85,6 +87,14 @@ const resources = {
       drawPanel("counted-copies", "overview", panels.renderCountedCopies);
       drawPanel("load", "overview", panels.renderLoad);
       drawRisks();
+    },
+  },
+  catalog: {
+    getRequest: () => ["catalog", {}],
+    draw() {
+      drawHealth();
+      drawPanel("catalog-groups", "catalog", renderCatalogGroups);
+      drawPanel("catalog-notes", "catalog", renderCatalogNotes);
     },
   },
   risks: {
@@ -137,7 +147,8 @@ function refreshResource(name) {
 
 // A browser opens six HTTP/1.1 connections to a host. At most five are used here, so that the reads never wait for one.
 function refreshResources() {
-  ["reads", "online", "repair", "peers", "uptime"].forEach(refreshResource);
+  ["reads", "online", "peers", "uptime"].forEach(refreshResource);
+  refreshResource("catalog")?.then(() => refreshResource("repair"));
   refreshResource("overview")?.then(() => refreshResource("risks"));
 }
 
