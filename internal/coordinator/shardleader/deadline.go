@@ -11,7 +11,7 @@ import (
 var processStartTime = time.Now()
 
 func (t *leaderTerm) readClock() *wire.LeaderTime {
-	return &wire.LeaderTime{TermId: t.termID, ElapsedMs: time.Since(processStartTime).Milliseconds()}
+	return &wire.LeaderTime{TermId: t.leaseID, ElapsedMs: time.Since(processStartTime).Milliseconds()}
 }
 
 // checkDeadline returns CodeAborted for a change whose gateway may have answered its client. deadline may be nil.

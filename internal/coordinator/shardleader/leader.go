@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -76,10 +77,10 @@ type Leader struct {
 func New(config Config) *Leader {
 	config.Settings = adoptCopyLimit(config.Settings, config.Shard.GetMeta().CopyLimit)
 	access := &shardAccess{config, newRandom(config.Seed)}
-	term := &leaderTerm{shardAccess: access, hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64)}
+	term := &leaderTerm{shardAccess: access, leaseID: rand.Uint64() | 1, hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64)}
 	parts := newSharedParts(access, term)
 	term.termID = max(access.random.Uint64(), 1)
-	names := &nameService{shardAccess: access, term: term, names: newNameLeases(term.termID), retentionClock: newRetentionClock(config.Shard)}
+	names := &nameService{shardAccess: access, term: term, names: newNameLeases(term.leaseID), retentionClock: newRetentionClock(config.Shard)}
 	return &Leader{
 		shardAccess: access, term: term, history: parts.history, maintenance: newMaintenance(access, parts), nameService: names,
 		deleteService: &deleteService{shardAccess: access, term: term, leases: newLeaseTable(leaseDuration)},

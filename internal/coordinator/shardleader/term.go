@@ -19,6 +19,8 @@ type leaderTerm struct {
 
 	// termID is random, and identifies this Leader in the catalog.
 	termID uint64
+	// leaseID identifies this Leader in name leases and deadlines. Unlike termID, it does not depend on Config.Seed.
+	leaseID uint64
 	// ctx is the context of Run, and is set before hasStarted is closed.
 	ctx        context.Context
 	hasStarted chan struct{}
