@@ -61,6 +61,8 @@ func startFakeGateway(t *testing.T) (url string) {
 			fmt.Fprintf(writer, `{"sha256":"%x","size":%d}`, sha256.Sum256(body), len(body))
 		case request.Method == http.MethodDelete && strings.HasSuffix(request.URL.Path, corruptHash):
 			writer.WriteHeader(http.StatusConflict)
+		case request.URL.Path == "/v1/catalog-log":
+			_, _ = writer.Write([]byte(`{"state": "healthy"}`))
 		case request.URL.Path == "/v1/status":
 			fmt.Fprint(writer, `{"peers_online":7}`)
 		case strings.HasSuffix(request.URL.Path, "/copies"):
