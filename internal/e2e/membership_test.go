@@ -81,7 +81,7 @@ func startDeployment(t *testing.T, coordinatorCount int) (*deployment, []string)
 	initialized := make(chan error, 1)
 	go func() {
 		initialized <- clustertest.RunOperatorCommand(t.Context(), d.clusterFile, cliutil.ExitSuccess, &credential,
-			"init", "--coordinators", strings.Join(addresses, ","), "--shards=3", "--target=4", "--heartbeat-interval=1s")
+			"init", "--trial", "--coordinators", strings.Join(addresses, ","), "--shards=3", "--target=4", "--heartbeat-interval=1s")
 	}()
 	d.WaitUntil(func() error { _, err := os.Stat(d.clusterFile); return err })
 	for _, address := range addresses {

@@ -110,7 +110,7 @@ func BuildSpecFlags(spec *wire.PeerSpec) []string {
 
 func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 	flags := append([]string{"--invitation-file=" + c.getInvitationPath(spec.Name)}, BuildSpecFlags(spec)...)
-	if isTrial := c.layout.Settings.IsTrial; isTrial != nil && !*isTrial {
+	if settings := c.layout.Settings; settings != nil && settings.IsTrial != nil && !*settings.IsTrial {
 		// Otherwise all peers would be one churn group.
 		flags = append(flags, "--computer-name="+spec.Name)
 	}
