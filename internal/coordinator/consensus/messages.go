@@ -81,9 +81,10 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	if ballot == r.member.Ballot {
 		r.durableIndex = max(r.durableIndex, envelope.DurableIndex)
 	}
+	r.member.CorrectInbound(message, r.log.last)
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
-		message.Commit, sender.acknowledged = new(recovery.LimitHeartbeatCommit(message, r.log.last)), entryID{}
+		sender.acknowledged = entryID{}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
 		if r.gate == nil || message.GetTerm() != r.gate.term {
 			break

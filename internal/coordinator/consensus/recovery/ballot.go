@@ -2,7 +2,7 @@
 // the cold start, and the gate that log stores put before the state machine. docs/consensus.md gives their reasons.
 //
 // The package does no I/O and reads no clock or random number, so a replica and the simulation run the same code.
-// Nothing in it is safe for concurrent use, and it modifies none of the messages that it is given.
+// Nothing in it is safe for concurrent use.
 package recovery
 
 import (

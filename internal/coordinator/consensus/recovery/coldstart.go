@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
@@ -28,8 +30,9 @@ type reportedLog struct {
 	address       string
 	isStore       bool
 	last, applied EntryID
-	// configuration is the last one in the log.
-	configuration *Configuration
+	// configurations has the applied configuration and the later ones, of which configuration is the last.
+	configurations []*Configuration
+	configuration  *Configuration
 }
 
 func getLast(configurations []*Configuration) *Configuration {
@@ -43,12 +46,12 @@ func getLast(configurations []*Configuration) *Configuration {
 func (r reports) listLogs() (logs []reportedLog) {
 	for _, address := range slices.Sorted(maps.Keys(r.replicas)) {
 		if answer := r.replicas[address]; answer.LastEntry.GetIndex() > 0 {
-			logs = append(logs, reportedLog{address, false, GetEntryID(answer.LastEntry), GetEntryID(answer.AppliedEntry), getLast(listConfigurations(answer))})
+			logs = append(logs, reportedLog{address, false, GetEntryID(answer.LastEntry), GetEntryID(answer.AppliedEntry), listConfigurations(answer), getLast(listConfigurations(answer))})
 		}
 	}
 	for _, address := range slices.Sorted(maps.Keys(r.stores)) {
 		if state := r.stores[address]; logstore.IsFilled(state) {
-			logs = append(logs, reportedLog{address, true, GetEntryID(state.Last), GetEntryID(state.Applied), getLast(state.Configurations)})
+			logs = append(logs, reportedLog{address, true, GetEntryID(state.Last), GetEntryID(state.Applied), state.Configurations, getLast(state.Configurations)})
 		}
 	}
 	return logs
@@ -91,6 +94,14 @@ func (o Options) checkWinner(r reports, winner reportedLog) error {
 
 // checkHistories refuses a winner against which the reports are evidence.
 func checkHistories(r reports, winner reportedLog) error {
+	// A removed voter has deleted entries that it acknowledged, so it is no ordinary empty member of a log that lacks its removal.
+	for _, address := range slices.Sorted(maps.Keys(r.replicas)) {
+		applied := r.replicas[address].GetMembership()
+		isEqual := func(configuration *Configuration) bool { return proto.Equal(configuration, applied) }
+		if applied.GetIndex() > winner.configurations[0].Index && applied.LossBallot == winner.configuration.LossBallot && !slices.ContainsFunc(winner.configurations, isEqual) {
+			return fmt.Errorf("%s knows that the voters became %v, but no voter or log store that answered has that entry", address, applied.Voters)
+		}
+	}
 	var otherReplicas, otherStores []string
 	isStored := false
 	for _, log := range r.listLogs() {

@@ -47,6 +47,27 @@ func (m *Member) AllowsInbound(message *raftpb.Message) bool {
 	}
 }
 
+// hasLosingTail reports whether the log ends after the winning one of a cold start, which a log does if its replica could not campaign.
+func (m *Member) hasLosingTail(last EntryID) bool {
+	return last.Term < m.Ballot && m.logFloor.IsBefore(last)
+}
+
+// CorrectInbound modifies an allowed message where Raft would wrongly trust this replica's log, which ends at last.
+func (m *Member) CorrectInbound(message *raftpb.Message, last EntryID) {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		// The commit index may rest on an acknowledgement made before the disk was replaced. A log that ends in the leader's
+		// term is a prefix of the leader's; any other learns the commit index from appends.
+		if message.Commit = new(min(message.GetCommit(), last.Index)); last.Term != message.GetTerm() {
+			message.Commit = nil
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if m.hasLosingTail(last) {
+			message.LogTerm, message.Index = &last.Term, &last.Index
+		}
+	}
+}
+
 // RecordOutbound notes the campaigns that message allows, and reports whether it may be sent.
 func (m *Member) RecordOutbound(message *raftpb.Message) bool {
 	switch message.GetType() {
@@ -85,7 +106,7 @@ func (m *Member) AcceptDecision(decision *consensuspb.Decision) bool {
 
 // CompleteIfCaughtUp sets IsComplete once the log, which ends at last, is sufficient, and reports whether this call set it.
 func (m *Member) CompleteIfCaughtUp(last EntryID) bool {
-	if m.IsComplete || last.Index == 0 || !m.isLogSufficient(last) {
+	if m.IsComplete || last.Index == 0 || !m.isLogSufficient(last) || m.hasLosingTail(last) {
 		return false
 	}
 	m.IsComplete = true
@@ -127,14 +148,4 @@ func canCampaign(address string, answer *Answer) bool {
 
 func listConfigurations(answer *Answer) []*Configuration {
 	return append([]*Configuration{answer.GetMembership()}, answer.GetPendingMemberships()...)
-}
-
-// LimitHeartbeatCommit returns the part of a heartbeat's commit index that is known to match the leader's log. Raft applies
-// the index unchecked, although it may rest on an acknowledgement made before this replica's disk was replaced. A log that
-// ends in the leader's term is a prefix of the leader's; any other learns the commit index from appends.
-func LimitHeartbeatCommit(heartbeat *raftpb.Message, last EntryID) uint64 {
-	if last.Term != heartbeat.GetTerm() {
-		return 0
-	}
-	return min(heartbeat.GetCommit(), last.Index)
 }

@@ -309,9 +309,7 @@ func (r *simulatedReplica) handleMessage(received envelope) {
 		if ballot == r.member.Ballot {
 			r.durableIndex = max(r.durableIndex, received.durableIndex)
 		}
-		if message.GetType() == raftpb.MsgHeartbeat {
-			message.Commit = new(LimitHeartbeatCommit(message, r.log.getLast()))
-		}
+		r.member.CorrectInbound(message, r.log.getLast())
 		r.hasHeardLeader = r.hasHeardLeader || isFromLeader && message.GetTerm() >= r.term
 		r.stepMessage(message, received.snapshot)
 	}

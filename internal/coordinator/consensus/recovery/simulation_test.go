@@ -380,6 +380,15 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// Each of these seeds needs a rule that few seeds need. They are valid only while the simulation draws the same numbers.
+func TestSimulationOfRareCases(t *testing.T) {
+	for name, seed := range map[string]uint64{"a removed voter is no empty member": 43587, "a learner's log ends after the winner": 19183} {
+		if err := newWorld(seed, map[string]int{}).run(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestSimulationFindsLossBeyondFaultModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(500) {
