@@ -161,6 +161,6 @@ func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, r
 		return nil
 	}
 	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: reference}}
-	_, err := wire.ApplyName.Call(ctx, c.getShardLeader(fileShard), &wire.ApplyNameRequest{Shard: fileShard, Command: command, IsRepair: true})
+	_, err := wire.ApplyName.Call(ctx, c.getShardLeader(fileShard), &wire.ApplyNameRequest{Shard: fileShard, Command: command})
 	return err
 }

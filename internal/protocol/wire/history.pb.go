@@ -103,133 +103,6 @@ func (x *HistoryPosition) GetPlacementBase() uint32 {
 	return 0
 }
 
-// WitnessFields extends every request that a gateway sends to a shard's leader, and its response. The encoding is
-// appended to that of the message, so no such message may use this field number. Earlier releases ignore it.
-type WitnessFields struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *WitnessReport         `protobuf:"bytes,2047,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WitnessFields) Reset() {
-	*x = WitnessFields{}
-	mi := &file_wire_history_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WitnessFields) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WitnessFields) ProtoMessage() {}
-
-func (x *WitnessFields) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WitnessFields.ProtoReflect.Descriptor instead.
-func (*WitnessFields) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *WitnessFields) GetReport() *WitnessReport {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-type WitnessReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In a request, the latest position that the gateway knows, if any. In a response, the shard's position.
-	Position *HistoryPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// In a request, the gateway's address and the epoch of its directory. A leader of another epoch refuses the request.
-	GatewayAddress string `protobuf:"bytes,2,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
-	Epoch          uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// In a request, the shard that it addresses.
-	Shard uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
-	// In a response, that the leader's history is confirmed and awaits no witness. In a request, that the gateway has had
-	// such a response since its start, so that its position is not merely that of a disk which may be old too.
-	IsConfirmed   bool `protobuf:"varint,5,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WitnessReport) Reset() {
-	*x = WitnessReport{}
-	mi := &file_wire_history_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WitnessReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WitnessReport) ProtoMessage() {}
-
-func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
-func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *WitnessReport) GetPosition() *HistoryPosition {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *WitnessReport) GetGatewayAddress() string {
-	if x != nil {
-		return x.GatewayAddress
-	}
-	return ""
-}
-
-func (x *WitnessReport) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *WitnessReport) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *WitnessReport) GetIsConfirmed() bool {
-	if x != nil {
-		return x.IsConfirmed
-	}
-	return false
-}
-
 // PeerPosition reads or replaces the position that a peer keeps for a Raft group.
 type PeerPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +116,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +128,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +141,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_wire_history_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PeerPosition) GetRecordIndex() uint32 {
@@ -298,7 +171,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +183,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +196,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_wire_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -347,122 +220,6 @@ func (x *LogPosition) GetHash() []byte {
 	return nil
 }
 
-// ShareConfirmationRequest asks a voter whether its process has known the shard's history to be confirmed.
-type ShareConfirmationRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The leader's term if that is confirmed, or zero.
-	ConfirmedTermId uint64 `protobuf:"fixed64,2,opt,name=confirmed_term_id,json=confirmedTermId,proto3" json:"confirmed_term_id,omitempty"`
-	// With confirmed_term_id, whether the leader keeps files for a witness that has not reported.
-	IsRetaining   bool `protobuf:"varint,3,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShareConfirmationRequest) Reset() {
-	*x = ShareConfirmationRequest{}
-	mi := &file_wire_history_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShareConfirmationRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShareConfirmationRequest) ProtoMessage() {}
-
-func (x *ShareConfirmationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShareConfirmationRequest.ProtoReflect.Descriptor instead.
-func (*ShareConfirmationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ShareConfirmationRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ShareConfirmationRequest) GetConfirmedTermId() uint64 {
-	if x != nil {
-		return x.ConfirmedTermId
-	}
-	return 0
-}
-
-func (x *ShareConfirmationRequest) GetIsRetaining() bool {
-	if x != nil {
-		return x.IsRetaining
-	}
-	return false
-}
-
-type ShareConfirmationResponse struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	HasConfirmedHistory bool                   `protobuf:"varint,1,opt,name=has_confirmed_history,json=hasConfirmedHistory,proto3" json:"has_confirmed_history,omitempty"`
-	// The is_retaining that the voter last received.
-	IsRetaining   bool `protobuf:"varint,2,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShareConfirmationResponse) Reset() {
-	*x = ShareConfirmationResponse{}
-	mi := &file_wire_history_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShareConfirmationResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShareConfirmationResponse) ProtoMessage() {}
-
-func (x *ShareConfirmationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShareConfirmationResponse.ProtoReflect.Descriptor instead.
-func (*ShareConfirmationResponse) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ShareConfirmationResponse) GetHasConfirmedHistory() bool {
-	if x != nil {
-		return x.HasConfirmedHistory
-	}
-	return false
-}
-
-func (x *ShareConfirmationResponse) GetIsRetaining() bool {
-	if x != nil {
-		return x.IsRetaining
-	}
-	return false
-}
-
 // ShardHistory is a shard's position, and the state of its last rollback: a restore, or a majority of old disks.
 type ShardHistory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +237,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +249,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +262,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_wire_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardHistory) GetTermId() uint64 {
@@ -562,7 +319,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +331,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +344,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_wire_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryCommand) GetTimeMs() int64 {
@@ -696,7 +453,7 @@ type BeginRollback struct {
 
 func (x *BeginRollback) Reset() {
 	*x = BeginRollback{}
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +465,7 @@ func (x *BeginRollback) String() string {
 func (*BeginRollback) ProtoMessage() {}
 
 func (x *BeginRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +478,7 @@ func (x *BeginRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRollback.ProtoReflect.Descriptor instead.
 func (*BeginRollback) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BeginRollback) GetLostPosition() *HistoryPosition {
@@ -756,7 +513,7 @@ type RecoveryProgress struct {
 
 func (x *RecoveryProgress) Reset() {
 	*x = RecoveryProgress{}
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +525,7 @@ func (x *RecoveryProgress) String() string {
 func (*RecoveryProgress) ProtoMessage() {}
 
 func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +538,7 @@ func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProgress.ProtoReflect.Descriptor instead.
 func (*RecoveryProgress) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{10}
+	return file_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryProgress) GetShard() uint32 {
@@ -835,7 +592,7 @@ type ListSeenPeersRequest struct {
 
 func (x *ListSeenPeersRequest) Reset() {
 	*x = ListSeenPeersRequest{}
-	mi := &file_wire_history_proto_msgTypes[11]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +604,7 @@ func (x *ListSeenPeersRequest) String() string {
 func (*ListSeenPeersRequest) ProtoMessage() {}
 
 func (x *ListSeenPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[11]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +617,7 @@ func (x *ListSeenPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSeenPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListSeenPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{11}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListSeenPeersRequest) GetAfterPeerId() uint64 {
@@ -880,7 +637,7 @@ type ListSeenPeersResponse struct {
 
 func (x *ListSeenPeersResponse) Reset() {
 	*x = ListSeenPeersResponse{}
-	mi := &file_wire_history_proto_msgTypes[12]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +649,7 @@ func (x *ListSeenPeersResponse) String() string {
 func (*ListSeenPeersResponse) ProtoMessage() {}
 
 func (x *ListSeenPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[12]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +662,7 @@ func (x *ListSeenPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSeenPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListSeenPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{12}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListSeenPeersResponse) GetPeerIds() []uint64 {
@@ -926,7 +683,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[13]
+	mi := &file_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +695,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[13]
+	mi := &file_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +708,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{13}
+	return file_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -981,7 +738,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[14]
+	mi := &file_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +750,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[14]
+	mi := &file_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +763,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{14}
+	return file_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -1040,29 +797,14 @@ const file_wire_history_proto_rawDesc = "" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12'\n" +
 	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\x12%\n" +
-	"\x0eplacement_base\x18\x05 \x01(\rR\rplacementBase\"F\n" +
-	"\rWitnessFields\x125\n" +
-	"\x06report\x18\xff\x0f \x01(\v2\x1c.holdfast.wire.WitnessReportR\x06report\"\xc3\x01\n" +
-	"\rWitnessReport\x12:\n" +
-	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\x12'\n" +
-	"\x0fgateway_address\x18\x02 \x01(\tR\x0egatewayAddress\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\x12!\n" +
-	"\fis_confirmed\x18\x05 \x01(\bR\visConfirmed\"I\n" +
+	"\x0eplacement_base\x18\x05 \x01(\rR\rplacementBase\"I\n" +
 	"\fPeerPosition\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\rR\vrecordIndex\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"K\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x7f\n" +
-	"\x18ShareConfirmationRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
-	"\x11confirmed_term_id\x18\x02 \x01(\x06R\x0fconfirmedTermId\x12!\n" +
-	"\fis_retaining\x18\x03 \x01(\bR\visRetaining\"r\n" +
-	"\x19ShareConfirmationResponse\x122\n" +
-	"\x15has_confirmed_history\x18\x01 \x01(\bR\x13hasConfirmedHistory\x12!\n" +
-	"\fis_retaining\x18\x02 \x01(\bR\visRetaining\"\xc0\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
@@ -1114,40 +856,34 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_history_proto_goTypes = []any{
-	(*HistoryPosition)(nil),           // 0: holdfast.wire.HistoryPosition
-	(*WitnessFields)(nil),             // 1: holdfast.wire.WitnessFields
-	(*WitnessReport)(nil),             // 2: holdfast.wire.WitnessReport
-	(*PeerPosition)(nil),              // 3: holdfast.wire.PeerPosition
-	(*LogPosition)(nil),               // 4: holdfast.wire.LogPosition
-	(*ShareConfirmationRequest)(nil),  // 5: holdfast.wire.ShareConfirmationRequest
-	(*ShareConfirmationResponse)(nil), // 6: holdfast.wire.ShareConfirmationResponse
-	(*ShardHistory)(nil),              // 7: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),            // 8: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),             // 9: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil),          // 10: holdfast.wire.RecoveryProgress
-	(*ListSeenPeersRequest)(nil),      // 11: holdfast.wire.ListSeenPeersRequest
-	(*ListSeenPeersResponse)(nil),     // 12: holdfast.wire.ListSeenPeersResponse
-	(*PinFilesRequest)(nil),           // 13: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),            // 14: holdfast.wire.RecoveryStatus
-	nil,                               // 15: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*HistoryPosition)(nil),       // 0: holdfast.wire.HistoryPosition
+	(*PeerPosition)(nil),          // 1: holdfast.wire.PeerPosition
+	(*LogPosition)(nil),           // 2: holdfast.wire.LogPosition
+	(*ShardHistory)(nil),          // 3: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),        // 4: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),         // 5: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil),      // 6: holdfast.wire.RecoveryProgress
+	(*ListSeenPeersRequest)(nil),  // 7: holdfast.wire.ListSeenPeersRequest
+	(*ListSeenPeersResponse)(nil), // 8: holdfast.wire.ListSeenPeersResponse
+	(*PinFilesRequest)(nil),       // 9: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),        // 10: holdfast.wire.RecoveryStatus
+	nil,                           // 11: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
-	2,  // 0: holdfast.wire.WitnessFields.report:type_name -> holdfast.wire.WitnessReport
-	0,  // 1: holdfast.wire.WitnessReport.position:type_name -> holdfast.wire.HistoryPosition
-	9,  // 2: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	10, // 3: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	13, // 4: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0,  // 5: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
-	0,  // 6: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	7,  // 7: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	15, // 8: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 0: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	6,  // 1: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	9,  // 2: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0,  // 3: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
+	0,  // 4: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	3,  // 5: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	11, // 6: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -1155,7 +891,7 @@ func file_wire_history_proto_init() {
 	if File_wire_history_proto != nil {
 		return
 	}
-	file_wire_history_proto_msgTypes[8].OneofWrappers = []any{
+	file_wire_history_proto_msgTypes[4].OneofWrappers = []any{
 		(*HistoryCommand_BeginTermId)(nil),
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
@@ -1168,7 +904,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

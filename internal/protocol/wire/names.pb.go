@@ -1767,9 +1767,7 @@ type NameResult struct {
 	// Set if a purge has left versions, because one command removes a bounded number. Their IDs are at most this.
 	UnpurgedVersionId *uint64 `protobuf:"fixed64,150,opt,name=unpurged_version_id,json=unpurgedVersionId,proto3,oneof" json:"unpurged_version_id,omitempty"`
 	// That of the object that a put has committed.
-	VersionId uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
-	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
+	VersionId     uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,19 +1893,10 @@ func (x *NameResult) GetVersionId() uint64 {
 	return 0
 }
 
-func (x *NameResult) GetMayLackNames() bool {
-	if x != nil {
-		return x.MayLackNames
-	}
-	return false
-}
-
 type ApplyNameRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Command *NameCommand           `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	// The command restores the reference of an existing name, so it succeeds without a reachable holder.
-	IsRepair      bool `protobuf:"varint,20,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Command       *NameCommand           `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1954,13 +1943,6 @@ func (x *ApplyNameRequest) GetCommand() *NameCommand {
 		return x.Command
 	}
 	return nil
-}
-
-func (x *ApplyNameRequest) GetIsRepair() bool {
-	if x != nil {
-		return x.IsRepair
-	}
-	return false
 }
 
 // GetNamesRequest reads records from the shard's current state.
@@ -2027,10 +2009,8 @@ type GetNamesResponse struct {
 	LeaderTime *LeaderTime `protobuf:"bytes,3,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// The version of the coordinator's directory. A gateway checks a change's credential against one that is as new.
 	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// True from a rollback of the shard until holdfast recover: an absent key proves nothing.
-	MayLackNames  bool `protobuf:"varint,40,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetNamesResponse) Reset() {
@@ -2091,13 +2071,6 @@ func (x *GetNamesResponse) GetDirectoryVersion() uint64 {
 	return 0
 }
 
-func (x *GetNamesResponse) GetMayLackNames() bool {
-	if x != nil {
-		return x.MayLackNames
-	}
-	return false
-}
-
 // ScanNamesRequest lists the keys with a prefix from the shard's current state, in ascending order.
 type ScanNamesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2107,10 +2080,8 @@ type ScanNamesRequest struct {
 	// The smallest key to consider.
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Keys that contain delimiter after prefix are reported once, up to and including it, with an empty value.
-	Delimiter []byte `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
-	Limit     uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	// True asks for may_lack_names, which can wait for the shard's witnesses.
-	ChecksHistory bool `protobuf:"varint,6,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
+	Delimiter     []byte `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,20 +2151,11 @@ func (x *ScanNamesRequest) GetLimit() uint32 {
 	return 0
 }
 
-func (x *ScanNamesRequest) GetChecksHistory() bool {
-	if x != nil {
-		return x.ChecksHistory
-	}
-	return false
-}
-
 type ScanNamesResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Keys        [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values      [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
-	IsTruncated bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	// As in GetNamesResponse.
-	MayLackNames  bool `protobuf:"varint,4,opt,name=may_lack_names,json=mayLackNames,proto3" json:"may_lack_names,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	IsTruncated   bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2245,13 +2207,6 @@ func (x *ScanNamesResponse) GetValues() [][]byte {
 func (x *ScanNamesResponse) GetIsTruncated() bool {
 	if x != nil {
 		return x.IsTruncated
-	}
-	return false
-}
-
-func (x *ScanNamesResponse) GetMayLackNames() bool {
-	if x != nil {
-		return x.MayLackNames
 	}
 	return false
 }
@@ -2655,7 +2610,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x95\a\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf5\x06\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2676,8 +2631,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x124\n" +
 	"\x13unpurged_version_id\x18\x96\x01 \x01(\x06H\x00R\x11unpurgedVersionId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"version_id\x18\x97\x01 \x01(\x06R\tversionId\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\x8d\x02\n" +
+	"version_id\x18\x97\x01 \x01(\x06R\tversionId\"\x8d\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -2691,33 +2645,29 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x19STATUS_CHANGED_IN_SILENCE\x10\t\x12\x15\n" +
 	"\x11STATUS_NO_VERSION\x10\n" +
 	"B\x16\n" +
-	"\x14_unpurged_version_id\"{\n" +
+	"\x14_unpurged_version_idJ\x04\b(\x10)\"d\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
-	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommand\x12\x1b\n" +
-	"\tis_repair\x18\x14 \x01(\bR\bisRepair\";\n" +
+	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\";\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xec\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xcc\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12$\n" +
-	"\x0emay_lack_names\x18( \x01(\bR\fmayLackNames\"\xb1\x01\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\x90\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\x12%\n" +
-	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\"\x88\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limitJ\x04\b\x06\x10\a\"h\n" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12$\n" +
-	"\x0emay_lack_names\x18\x04 \x01(\bR\fmayLackNames\"P\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncatedJ\x04\b\x04\x10\x05\"P\n" +
 	"\n" +
 	"NameCursor\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12)\n" +

@@ -1112,8 +1112,6 @@ type DeleteFileRequest struct {
 	Deadline   *LeaderTime `protobuf:"bytes,21,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// In a delete by hash, LookupResponse.pending. The leader aborts that generation unless it is committed soon.
 	Pending *FileVersion `protobuf:"bytes,60,opt,name=pending,proto3" json:"pending,omitempty"`
-	// With reference, that its name has released it and a client is deleting the file by hash. No retention then applies.
-	PrecedesHashDelete bool `protobuf:"varint,61,opt,name=precedes_hash_delete,json=precedesHashDelete,proto3" json:"precedes_hash_delete,omitempty"`
 	// In a delete by hash, the gateway's Unix time. It needs catalog version 3.
 	OperationMs   int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1197,13 +1195,6 @@ func (x *DeleteFileRequest) GetPending() *FileVersion {
 		return x.Pending
 	}
 	return nil
-}
-
-func (x *DeleteFileRequest) GetPrecedesHashDelete() bool {
-	if x != nil {
-		return x.PrecedesHashDelete
-	}
-	return false
 }
 
 func (x *DeleteFileRequest) GetOperationMs() int64 {
@@ -1951,7 +1942,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
 	"\fKIND_MISSING\x10\x02\x12\x10\n" +
-	"\fKIND_CORRUPT\x10\x03\"\xfb\x02\n" +
+	"\fKIND_CORRUPT\x10\x03\"\xcf\x02\n" +
 	"\x11DeleteFileRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -1960,9 +1951,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x125\n" +
 	"\bdeadline\x18\x15 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x124\n" +
-	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\x120\n" +
-	"\x14precedes_hash_delete\x18= \x01(\bR\x12precedesHashDelete\x12!\n" +
-	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\"\xb2\x01\n" +
+	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\x12!\n" +
+	"\foperation_ms\x18\x16 \x01(\x03R\voperationMsJ\x04\b=\x10>\"\xb2\x01\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +
