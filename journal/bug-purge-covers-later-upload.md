@@ -5,7 +5,7 @@
 **How it showed.** A file was deleted, its volume purged, and a backup taken. After a rollback to before the delete, with one holder offline, a client deleted the file by hash and
 uploaded it again. Once that backup was restored, the leader removed all copies, and `recover` and `fsck` exited with 0.
 
-**Cause.** Content returns to its volume while a holder has yet to remove its last generation. A purge covers every generation of a volume, so only a [mark](../docs/design.md#deletes-and-rollbacks)
+**Cause.** Content returns to its volume while a holder has yet to remove its last generation. A purge covers every generation of a volume, so only a mark
 protects a copy from another history's purge. A generation got none in the term that issued it.
 
 **Fix.** `NeedsAcknowledgement` depends on the volume's term alone, so every acknowledgement in an earlier term's volume is marked. A volume of the current term needs none, because no history has purged it yet.
