@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/selection"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const storeSelectionInterval = 100 * time.Millisecond
@@ -41,14 +42,15 @@ func (c *coordinator) retireStores(_ context.Context, request *logstorepb.Retire
 }
 
 // listPossibleStores implements consensus.Config.ListPossibleStores. Without a directory it names none, so a cold start waits.
-func (c *coordinator) listPossibleStores(uint32) []string {
+// A shard also waits until the directory is current, because an old one may lack the gateways that are its stores.
+func (c *coordinator) listPossibleStores(groupID uint32) []string {
 	select {
 	case <-c.opened:
 	default:
 		return nil
 	}
 	group, root := c.getRoot()
-	if root.Directory == nil {
+	if root.Directory == nil || groupID != wire.RootGroup && !group.IsConfirmed() {
 		return nil
 	}
 	addresses := slices.Concat(root.Directory.GatewayAddresses, group.GetStatus().Stores)

@@ -27,7 +27,8 @@ var errIncarnationEnded = errors.New("the replica has seen a higher ballot")
 
 // runAttempt makes the calls of one attempt to recover. It runs outside the Raft loop.
 func (g *Group) runAttempt(options recovery.Options) *recovery.Attempt {
-	if !options.IsStoreless {
+	// The delay lets the stores that an old disk does not know announce themselves.
+	if !options.IsStoreless && (options.MayPreempt || options.Own.IsNew) {
 		options.PossibleStores = g.host.config.ListPossibleStores(g.id)
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
