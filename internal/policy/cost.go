@@ -5,8 +5,8 @@ import "slices"
 const (
 	// These weigh an outage of all peers of one zone, or of one network. They exceed the outages' probabilities, because
 	// an outage concentrates its unreachable time in the worst hour.
-	zoneOutageProbability    = 0.008
-	networkOutageProbability = 0.05
+	zoneOutageProbability    = 0.2
+	networkOutageProbability = 0.25
 	// minCost keeps the reciprocal of a cost finite when the product of many weights underflows.
 	minCost = 1e-20
 )

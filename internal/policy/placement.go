@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A search scores sampleCount eligible peers, and draws at most maxDrawCount peers to find them.
-	sampleCount  = 48
-	maxDrawCount = 4 * sampleCount
+	// A search scores sampleCount eligible peers, and draws at most drawsPerSample peers for each of them.
+	sampleCount    = 48
+	drawsPerSample = 4
 	// swapPassCount is the number of times that each holder of a new volume competes with a sample.
 	swapPassCount = 2
 	// gapWeight is the score, as a multiple of a typical set's cost, of a destination's departure before a holder returns.
@@ -20,6 +20,8 @@ const (
 	// For a further holder, prices are relative to at least additionCostShare of the set's own cost. Otherwise they would
 	// be negligible for the weak sets that need repair, which in time place every copy.
 	additionCostShare = 0.1
+	// additionCoverageShare scales the coverage price of a further holder, whose availability matters more.
+	additionCoverageShare = 0.6
 	// typicalCostWindow is the number of selections over which typicalCost is averaged.
 	typicalCostWindow = 100
 )
@@ -150,7 +152,7 @@ func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search
 	p.set.loadHolders(p.population, holders)
 	referenceCost := max(p.typicalCost, additionCostShare*p.set.computeCost(), negligibleCost)
 	s := search{pricing: p.newPricing(volumeBytes), costScale: 1 / referenceCost, best: noPeer, bestScore: math.Inf(1)}
-	s.unservedShare = p.computeUnservedShare(&s.pricing)
+	s.unservedShare = additionCoverageShare * p.computeUnservedShare(&s.pricing)
 	return s
 }
 
@@ -187,9 +189,9 @@ func (p *Planner) sampleCandidates(s *search, count int) {
 		return
 	}
 	var buffer [sampleCount]PeerIndex
-	for drawCount := 0; drawCount < maxDrawCount && count > 0; {
-		batch := buffer[:count]
-		drawCount += len(batch)
+	for remainingDraws := drawsPerSample * count; remainingDraws > 0 && count > 0; {
+		batch := buffer[:min(count, len(buffer))]
+		remainingDraws -= len(batch)
 		for position := range batch {
 			batch[position] = candidates[p.random.IntN(len(candidates))]
 		}

@@ -10,14 +10,14 @@ import (
 const (
 	// repairPrice is the number of unreachable hours that one repair is worth. It grows by a factor of slotPriceGrowth
 	// with each occupied slot, because a volume at the copy limit cannot be repaired at all.
-	repairPrice     = 0.0012
-	slotPriceGrowth = 1.3
+	repairPrice     = 0.0004
+	slotPriceGrowth = 2
 	maxPricedSpares = 3
-	// A weak set needs a further copy soon in any case, so waiting saves less. The price falls in proportion to the set's
-	// cost, down to minPriceShare. It would reach 0 at weakSetCost, or at weakSetMultiple times a new set's cost if higher.
-	weakSetCost     = 0.08
-	weakSetMultiple = 6
-	minPriceShare   = 0.1
+	// The weight of the set's cost in a destination's score grows by a factor of slotCostGrowth with each spare slot, so
+	// that the last slots go to the most available peers, whatever their prices.
+	slotCostGrowth = 3
+	// A repair scores repairSampleCount peers, because it has no later pass in which to improve its choice.
+	repairSampleCount = 4 * sampleCount
 	// A volume waits below the urgent floor for at most maxRepairDelay, and at most DepartureTimeout/repairDelayDivisor.
 	maxRepairDelay     = 12 * time.Hour
 	repairDelayDivisor = 4
@@ -216,14 +216,7 @@ func (p *Planner) postponeVolume(volume *Volume, wait time.Duration) {
 // estimateRisk returns the cost of waiting divided by the price of a repair.
 func (p *Planner) estimateRisk(volume *Volume, usedSpares int) float32 {
 	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
-	risk := float64(p.estimateWaitingCost(volume)) / price
-	// Most volumes are so far from a repair that the set's cost cannot matter.
-	if risk < minPriceShare/2 {
-		return float32(risk)
-	}
-	p.set.loadHolders(p.population, volume.Holders)
-	weakness := p.set.computeCost() / max(weakSetCost, weakSetMultiple*p.typicalCost)
-	return float32(risk / max(1-weakness, minPriceShare))
+	return float32(float64(p.estimateWaitingCost(volume)) / price)
 }
 
 // selectSource returns the online holder within its budget that would finish the transfer first, or noPeer.
@@ -256,6 +249,7 @@ func (p *Planner) selectDestination(volume *Volume, hasFreeSlot bool) PeerIndex 
 	returnRates := p.forecastReturnRates(volume.Holders)
 	gap := forecastWait(&returnRates)
 	s.gap = &gap
+	s.costScale *= math.Pow(slotCostGrowth, float64(min(max(population.countSlots(volume)+1-population.settings.Target, 0), maxPricedSpares+1)))
 	required := diversity{group: p.set.findMissingDiversity(population).group}
 	for {
 		if partialHolder, exists := p.selectPartialHolder(volume, volume.PartialHolders, required); exists {
@@ -270,7 +264,7 @@ func (p *Planner) selectDestination(volume *Volume, hasFreeSlot bool) PeerIndex 
 				return p.budgets[index].incomingCount < maxPeerTransfers &&
 					!slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
 			}
-			if p.findCandidate(&s, sampleCount) {
+			if p.findCandidate(&s, repairSampleCount) {
 				return s.best
 			}
 		}
