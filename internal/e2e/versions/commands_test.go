@@ -5,12 +5,14 @@ package versions
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
 
 func TestUndeleteBringsBackRemovedAlbumAndItsBucket(t *testing.T) {
@@ -150,4 +152,18 @@ func TestManyVersionsAreListedRestoredAndPurged(t *testing.T) {
 	c.RequireCommand(cliutil.ExitUsage, "rm", "--purge", "family/album")
 	c.requireSummary(keyCount+1, 0, "rm", "-r", "--purge", "family")
 	c.waitForCounts(0, 0)
+}
+
+func TestFsckNamesVersionOfUnreachableFile(t *testing.T) {
+	c := startCluster(t, nil)
+	content := c.putNewContent("family/key")
+	c.deleteObject("family/key")
+	expected := "retained version " + c.requireVersions("family/key", content)[0].VersionID + " of family/key"
+	c.ApplyToNodes(c.KillNode, c.ListNodes("peer")...)
+	c.WaitForPeersOnline(0)
+	var report operator.CheckReport
+	c.RequireOperatorCommand(cliutil.ExitUnreadable, &report, "fsck", "--names")
+	if len(report.Findings) != 1 || !slices.Equal(report.Findings[0].Names, []string{expected}) {
+		t.Errorf("the findings are %+v; expected one for the %s", report.Findings, expected)
+	}
 }
