@@ -168,7 +168,7 @@ func checkStoredCluster(t *testing.T, path string) {
 	c.WaitForPeersOnline(storedPeerCount)
 	c.waitUntilReadable(append([]clustertest.File{storedPhoto, storedMultipart}, storedFiles...)...)
 	var restoredKeys []string
-	for object, err := range c.API.ListObjects(client.AllowIncompleteListings(t.Context()), client.Name{Bucket: *s3Bucket}) {
+	for object, err := range c.API.ListObjects(t.Context(), client.Name{Bucket: *s3Bucket}) {
 		c.Require(err)
 		restoredKeys = append(restoredKeys, object.Key)
 	}
