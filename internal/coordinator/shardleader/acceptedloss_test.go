@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func (s *simulation) moveAllCopies(file *simulatedFile) {
@@ -67,6 +68,26 @@ func TestRepairPassesOverHoldersWithTombstones(t *testing.T) {
 		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, s.listDiskCopies(file)[1:]...)
 		s.acceptLoss(s.saveShard())
 		time.Sleep(5 * time.Minute)
+		s.requireReadable(3, file)
+	})
+}
+
+func TestFileWhoseDeleteWasLostCanBeUploadedToOtherPeers(t *testing.T) {
+	runSimulation(t, layout{peerCount: 12, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		refusingIDs := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, refusingIDs...)
+		s.acceptLoss(s.saveShard())
+		time.Sleep(time.Minute)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: refusingIDs}
+		response, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		file.placements = nil
+		for _, target := range response.Targets {
+			s.withLock(func() { s.appendFile(target.PeerId, file.volumeID, target.Placement, file.generation, false) })
+			file.placements = append(file.placements, target.Placement)
+		}
+		s.require(s.commitFile(file))
 		s.requireReadable(3, file)
 	})
 }

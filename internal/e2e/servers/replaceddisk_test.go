@@ -3,29 +3,24 @@
 package servers
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
-	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-func TestOldDiskOfReplacedCoordinatorCausesNoRollback(t *testing.T) {
+func TestOldDiskOfReplacedCoordinatorHaltsNothing(t *testing.T) {
 	c := startCluster(t, 1)
 	oldAddress, newAddress, dataDirectory := c.getFlag("coordinator-0", "--link-address"), c.getSpareAddress(), t.TempDir()
 	startSuccessor := func() (kill func()) {
 		return c.startProcess("coordinator", "--cluster-file", c.Manifest().ClusterFile, "--data-directory", dataDirectory, "--link-address", newAddress)
-	}
-	hasRollback := func(address string) (bool, error) {
-		status, err := wire.GetRecoveryStatus.Call(t.Context(), c.GetPool().Get(address), &wire.ShardRequest{})
-		return status.GetHistory().GetMayLackNames(), err
 	}
 	c.Require(c.KillNode("coordinator-0"))
 	restoreDisk := c.CopyDisks("coordinator-0")
@@ -42,30 +37,28 @@ func TestOldDiskOfReplacedCoordinatorCausesNoRollback(t *testing.T) {
 	c.Require(c.StartNode("coordinator-0"))
 
 	// The successor reads the peers' positions when it starts. The replaced coordinator could store its own at any time.
-	var symptom error
-	_ = clustertest.Poll(20*time.Second, func() error {
+	positionsPath := filepath.Join(c.GetNode(c.ListNodes(localcluster.RolePeer)[0]).DataDirectory, "holdfast-positions")
+	for range 3 {
 		killSuccessor()
+		previous, _ := os.ReadFile(positionsPath)
 		killSuccessor = startSuccessor()
-		var isRecorded bool
-		c.WaitUntil(func() (err error) {
-			isRecorded, err = hasRollback(newAddress)
+		c.WaitUntil(func() error {
+			// A leader replaces a position only after it has checked it.
+			if current, err := os.ReadFile(positionsPath); err != nil || bytes.Equal(current, previous) {
+				return errors.Join(err, errors.New("the peer has no new position"))
+			}
+			_, err := wire.GetShardStatus.Call(t.Context(), c.GetPool().Get(newAddress), &wire.ShardRequest{})
 			return err
 		})
-		if !isRecorded {
-			return errors.New("no rollback is recorded")
-		}
-		symptom = fmt.Errorf("coordinator %s recorded a rollback, although its disk is current", newAddress)
-		return nil
-	})
+	}
 	c.Require(c.KillNode("coordinator-0"))
 	if response := c.WaitForAnswer(0, http.MethodGet, path, nil); string(response.Body) != "content" {
 		t.Fatalf("GET %s returned %q; expected the object", path, response.Body)
 	}
-	c.Require(symptom)
 }
 
-// Only the peers' positions show that the old disk lacks the bucket.
-func TestReturnToReplacedCoordinatorRecordsRollback(t *testing.T) {
+// The old disk lacks the bucket, and its only log store is wiped.
+func TestReturnToReplacedCoordinatorServesNothing(t *testing.T) {
 	c := startCluster(t, 1)
 	oldAddress, newAddress := c.getFlag("coordinator-0", "--link-address"), c.getSpareAddress()
 	oldClusterFile, err := os.ReadFile(c.Manifest().ClusterFile)
@@ -90,20 +83,15 @@ func TestReturnToReplacedCoordinatorRecordsRollback(t *testing.T) {
 	restoreDisk()
 	c.Require(os.WriteFile(c.Manifest().ClusterFile, oldClusterFile, 0o600))
 	c.Require(c.StartNode("coordinator-0"))
-	c.WaitUntil(func() error {
-		status, err := wire.GetCoordinatorStatus.Call(t.Context(), c.GetPool().Get(oldAddress), &wire.Empty{})
-		if err == nil && (!status.HasRoster || status.GetUnreachedGatewayCount() == 0) {
-			return fmt.Errorf("coordinator %s has the status {%v}; expected that the gateway refuses it", oldAddress, status)
-		}
-		return err
-	})
-
 	c.Require(c.WipeNode("gateway-0"))
 	c.Require(c.StartNode("gateway-0"))
 	c.WaitUntil(func() error {
-		status, err := wire.GetRecoveryStatus.Call(t.Context(), c.GetPool().Get(oldAddress), &wire.ShardRequest{})
-		if err == nil && !status.History.GetMayLackNames() {
-			return fmt.Errorf("the shard's history is {%v}; expected a rollback", status.History)
+		if response, err := c.SendRequest(0, http.MethodGet, "/v1/buckets", nil); err == nil && response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("the list of buckets has status %d and body %s; expected 503", response.StatusCode, response.Body)
+		}
+		log, err := os.ReadFile(filepath.Join(c.Options.Directory, "logs", "coordinator-0.log"))
+		if err == nil && !bytes.Contains(log, []byte("the group is halted")) {
+			return errors.New("no group is halted")
 		}
 		return err
 	})
