@@ -36,10 +36,32 @@ func TestExtraInitialCopiesCountAsRepairAndBaselinesKeepTheirTarget(t *testing.T
 	}
 }
 
+func TestEachDisasterChangesTheResult(t *testing.T) {
+	options := newSmallOptions()
+	options.Scenarios, options.Populations, options.Disasters, options.Baselines = []string{"60-days"}, []string{"online-70"}, ListDisasters(), nil
+	options.Model.ReadBytesPerSecond = 0
+	report, err := Run(t.Context(), options)
+	testutil.RequireNoError(t, err)
+	var summary strings.Builder
+	testutil.RequireNoError(t, report.WriteSummary(&summary))
+	repairBytes := map[int64]bool{}
+	for _, c := range report.Cases {
+		repairBytes[c.Holdfast.RepairBytes] = true
+	}
+	if len(repairBytes) != len(options.Disasters) || strings.Count(summary.String(), "holdfast") != 2*len(options.Disasters) {
+		t.Errorf("got %d distinct amounts of repair, and the summary\n%s\nexpected %d, each with two rows", len(repairBytes), summary.String(), len(options.Disasters))
+	}
+}
+
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, modify := range map[string]func(*Options){
 		`scenario is "other"`: func(o *Options) { o.Scenarios = []string{"other"} },
 		"scenarios is empty":  func(o *Options) { o.Scenarios = nil },
+		`population is "x"`:   func(o *Options) { o.Populations = []string{"x"} },
+		`disaster is "x"`:     func(o *Options) { o.Disasters = []string{"x"} },
+		`baseline is "x"`:     func(o *Options) { o.Baselines = []string{"x"} },
+		"storage scale is 0":  func(o *Options) { o.StorageScale = 0 },
+		"floor is 9":          func(o *Options) { o.BaselineFloor = 9 },
 		"seed count is 91":    func(o *Options) { o.SeedCount = maxSeedCount + 1 },
 		"peers is -1":         func(o *Options) { o.PeerCount = -1 },
 	} {
