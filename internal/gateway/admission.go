@@ -9,7 +9,9 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 )
 
 // journal/overload.md has the measurements behind these values.
@@ -109,8 +111,8 @@ func (g *Gateway) admitRead(ctx context.Context, ticket *admission.Ticket, reque
 func (g *Gateway) admitUpload(ctx context.Context, size int64) (release func(), err error) {
 	a, uploads := g.admission, g.admission.uploads
 	ticket := &admission.Ticket{IsExpedited: a.downlinks.CountWaiting() > 0 && a.uploadShares.AddDemand(admission.GetClientID(ctx), size)}
-	maxWait := maxUploadWait + g.reader.ComputeDeadline(min(size, maxBufferedBytes))
-	waitTime, err := a.downlinks.Admit(ctx, ticket, int(min(size, partWindow*partBytes)), maxWait)
+	maxWait := maxUploadWait + g.reader.ComputeDeadline(min(size, upload.MaxBufferedBytes))
+	waitTime, err := a.downlinks.Admit(ctx, ticket, int(min(size, peerwrite.PartWindow*peerwrite.PartBytes)), maxWait)
 	if errors.Is(err, admission.ErrDeadline) || errors.Is(err, admission.ErrQueueFull) {
 		a.isRefusingEarly.Renew(time.Now().Add(earlyRefusalTime))
 		err = fmt.Errorf("%w: %w", errDownlinksSaturated, err)
@@ -120,7 +122,7 @@ func (g *Gateway) admitUpload(ctx context.Context, size int64) (release func(), 
 		waitTime += slotWaitTime
 	}
 	if err = g.recordAdmission("upload", waitTime, err); err != nil {
-		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		g.metrics.uploads.CountRefusal(ctx, err)
 		return nil, err
 	}
 	timer := time.AfterFunc(maxUploadSlotTime, func() { uploads.Release(1) })

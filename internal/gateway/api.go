@@ -1,4 +1,4 @@
-// Package gateway implements the read, upload, delete and copy paths.
+// Package gateway connects the read, upload and copy paths, and implements deletes by hash.
 //
 // Invariants:
 //   - No byte leaves the package before every byte of its response is verified.
@@ -6,7 +6,6 @@
 //     join a fetch, so neither can reveal a deleted file.
 //   - A read fails for lack of holders only after a current location has failed, or every online peer was asked.
 //   - A delete by hash succeeds only after every gateway that may be running has confirmed it.
-//   - An upload is acknowledged only after its synced copies meet the acknowledgement rule and its record is committed.
 //
 // All methods of Gateway are safe for concurrent use.
 package gateway
@@ -21,6 +20,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -33,9 +33,9 @@ var (
 	// ErrUnavailable means that the catalog or the file's holders are unreachable.
 	ErrUnavailable = fetch.ErrUnavailable
 	// ErrRefused means that an upload was not acknowledged.
-	ErrRefused = errors.New("upload refused")
+	ErrRefused = upload.ErrRefused
 	// ErrTooLarge means that an upload exceeds Config.MaxFileBytes.
-	ErrTooLarge = errors.New("file too large")
+	ErrTooLarge = upload.ErrTooLarge
 	// ErrReferenced means that a delete by hash found names that refer to the file.
 	ErrReferenced = errors.New("file is referenced")
 	// ErrDeletePending means that a delete is committed, but a gateway has not confirmed it and may still serve the file.
@@ -43,7 +43,9 @@ var (
 	// ErrOverloaded means that the gateway's CPU or disk, or the peers' links, have no capacity left for the request.
 	ErrOverloaded = fetch.ErrOverloaded
 	// ErrIncompleteBody means that an upload's body failed or differed from its declared length.
-	ErrIncompleteBody = errors.New("incomplete body")
+	ErrIncompleteBody = upload.ErrIncompleteBody
+	// ErrStoredByEarlierAttempt means that an upload with the same request key was committed, and its file was deleted since.
+	ErrStoredByEarlierAttempt = upload.ErrStoredByEarlierAttempt
 	// ErrInvalidRange means that a read's offset lies outside the file.
 	ErrInvalidRange = errors.New("invalid range")
 )
@@ -91,3 +93,9 @@ type Config struct {
 
 // DefaultMaxFileBytes is the default of Config.MaxFileBytes.
 const DefaultMaxFileBytes = 16 << 30
+
+// Upload is a received body. The caller closes it.
+type Upload = upload.Upload
+
+// CopyStateLost is the state of a copy that fails CheckCopies.
+const CopyStateLost = upload.CopyStateLost

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/replicate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -20,7 +22,7 @@ func copyTestFiles(ctx context.Context, g *Gateway, sourceID, destinationID uint
 	for _, file := range files {
 		request.Files = append(request.Files, file.entry)
 	}
-	response, err := g.copyFiles(ctx, request)
+	response, err := g.copier.CopyFiles(ctx, request)
 	return err == nil && seqset.Set(response.Generations).Count() == int64(len(files))
 }
 
@@ -44,7 +46,7 @@ func expirePartialWrites(peer *mockPeer) {
 
 func TestCopyFromSlowSourceOutlastsWriteTimeoutOfDestination(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 2*partBytes, 1)
+		file := c.addFile(1, 2*peerwrite.PartBytes, 1)
 		expirePartialWrites(c.peers[1])
 		c.peers[0].uplink.Store(wire.PartSize / 140)
 		if !copyTestFiles(t.Context(), g, 1, 2, file) || !bytes.Equal(c.peers[1].getCopy(file.id), c.peers[0].getCopy(file.id)) {
@@ -55,7 +57,7 @@ func TestCopyFromSlowSourceOutlastsWriteTimeoutOfDestination(t *testing.T) {
 
 func TestSourceThatExceedsPartTimeoutIsReadInChunks(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 3*partBytes, 1)
+		file := c.addFile(1, 3*peerwrite.PartBytes, 1)
 		c.peers[0].uplink.Store(wire.PartSize / 200)
 		copyTestFiles(t.Context(), g, 1, 2, file) // This attempt shows that the source is slow.
 		if !copyTestFiles(t.Context(), g, 1, 2, file) {
@@ -66,11 +68,11 @@ func TestSourceThatExceedsPartTimeoutIsReadInChunks(t *testing.T) {
 
 func TestSlowSourceDoesNotDelayCopiesFromOthers(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		large, small := c.addFile(1, 3*partBytes, 1), c.addFile(2, 50_000, 2)
+		large, small := c.addFile(1, 3*peerwrite.PartBytes, 1), c.addFile(2, 50_000, 2)
 		c.peers[0].uplink.Store(wire.PartSize / 8)
 		ctx, cancel := context.WithCancel(t.Context())
 		var jobs sync.WaitGroup
-		for range copyBufferBytes / wire.PartSize {
+		for range replicate.BufferBytes / wire.PartSize {
 			jobs.Go(func() { copyTestFiles(ctx, g, 1, 0, large) })
 		}
 		synctest.Wait()
@@ -85,11 +87,11 @@ func TestSlowSourceDoesNotDelayCopiesFromOthers(t *testing.T) {
 
 func TestSlowDestinationDoesNotDelayCopiesToOthers(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		large, small := c.addFile(1, 3*partBytes, 1), c.addFile(2, 50_000, 1)
+		large, small := c.addFile(1, 3*peerwrite.PartBytes, 1), c.addFile(2, 50_000, 1)
 		c.peers[1].downlink.Store(wire.PartSize / 8)
 		ctx, cancel := context.WithCancel(t.Context())
 		var jobs sync.WaitGroup
-		for range copyBufferBytes / wire.PartSize / 2 {
+		for range replicate.BufferBytes / wire.PartSize / 2 {
 			jobs.Go(func() { copyTestFiles(ctx, g, 1, 2, large) })
 		}
 		time.Sleep(10 * time.Second)
@@ -104,7 +106,7 @@ func TestSlowDestinationDoesNotDelayCopiesToOthers(t *testing.T) {
 
 func TestSlowSourceDoesNotOccupyItsDestination(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		large, small := c.addFile(1, 3*partBytes, 1), c.addFile(2, 50_000, 2)
+		large, small := c.addFile(1, 3*peerwrite.PartBytes, 1), c.addFile(2, 50_000, 2)
 		c.peers[0].uplink.Store(wire.PartSize / 50)
 		ctx, cancel := context.WithCancel(t.Context())
 		var jobs sync.WaitGroup
@@ -125,7 +127,7 @@ func TestCopiesLeaveRequestSlotsToClients(t *testing.T) {
 	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const jobCount, maxReadCount = 48, 128
 		var files []testFile
-		for seed := range uint64(copyFileWindow) {
+		for seed := range uint64(replicate.CopyFileWindow) {
 			files = append(files, c.addFile(seed, 16_000, 1))
 		}
 		c.peers[0].readDelay.Store(int64(100 * time.Millisecond))
@@ -155,7 +157,7 @@ func TestCopyReportsFullDestination(t *testing.T) {
 			return nil, link.Errorf(link.CodeFull, "the quota is used")
 		})
 		request := &wire.CopyFilesRequest{VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, Files: []*wire.FileEntry{c.addFile(1, 100, 1).entry}}
-		if response, err := g.copyFiles(t.Context(), request); err != nil || !response.IsDestinationFull {
+		if response, err := g.copier.CopyFiles(t.Context(), request); err != nil || !response.IsDestinationFull {
 			t.Errorf("the copy returned %v, %v; expected is_destination_full", response, err)
 		}
 	})

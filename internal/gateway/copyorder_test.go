@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -15,9 +16,9 @@ func TestSlowDestinationGetsFileBesideSmallerOnes(t *testing.T) {
 		c.peers[1].downlink.Store(wire.PartSize / 8)
 		var smallFiles []testFile
 		for index := range uint64(smallFileCount) {
-			smallFiles = append(smallFiles, c.addFile(2+index, partBytes*9/10, 1))
+			smallFiles = append(smallFiles, c.addFile(2+index, peerwrite.PartBytes*9/10, 1))
 		}
-		file := c.addFile(1, 2*partBytes, 1)
+		file := c.addFile(1, 2*peerwrite.PartBytes, 1)
 		var jobs sync.WaitGroup
 		jobs.Go(func() {
 			if !copyTestFiles(t.Context(), g, 1, 2, smallFiles...) {
@@ -28,7 +29,7 @@ func TestSlowDestinationGetsFileBesideSmallerOnes(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), smallFileCount*partTime/2)
 		defer cancel()
 		repair := &wire.CopyFilesRequest{VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, IsUrgent: true}
-		if response, err := g.copyFiles(ctx, repair); err != nil || response.Failure != "" {
+		if response, err := g.copier.CopyFiles(ctx, repair); err != nil || response.Failure != "" {
 			t.Errorf("the urgent file waited for the smaller ones: %v, %v", response, err)
 		}
 		jobs.Wait()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -12,7 +13,7 @@ import (
 
 func TestCopyReportsOverloadedSource(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		refused, served, corrupt := c.addFile(1, 8*partBytes, 1), c.addFile(2, 100, 1), c.addFile(3, 100, 1)
+		refused, served, corrupt := c.addFile(1, 8*peerwrite.PartBytes, 1), c.addFile(2, 100, 1), c.addFile(3, 100, 1)
 		source, destination, refusal := c.peers[0], c.peers[1], link.Errorf(link.CodeOverloaded, "1024 requests are in progress")
 		source.corruptChunk(corrupt.id, 0)
 		source.mux, destination.mux = link.NewMux(), link.NewMux()
@@ -26,7 +27,7 @@ func TestCopyReportsOverloadedSource(t *testing.T) {
 			return nil, nil, refusal
 		})
 		checkResponse := func(name string, isOverloaded, isServing bool, destinationID uint64, files ...*wire.FileEntry) {
-			response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+			response, err := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
 				VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: destinationID, Files: files,
 			})
 			if err != nil || response.IsSourceOverloaded != isOverloaded || response.IsSourceServing != isServing {

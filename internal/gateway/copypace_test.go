@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -24,7 +25,7 @@ func TestManySlowPeersDoNotDelayOtherCopies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 3+test.slowCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 				const fastSourceID, idleSourceID, idleDestinationID = 1, 2, 3
-				large, small := c.addFile(1, 8*partBytes, fastSourceID), c.addFile(2, 50_000, idleSourceID)
+				large, small := c.addFile(1, 8*peerwrite.PartBytes, fastSourceID), c.addFile(2, 50_000, idleSourceID)
 				ctx, cancel := context.WithCancel(t.Context())
 				var jobs sync.WaitGroup
 				for index, peer := range c.peers[idleDestinationID:] {
@@ -54,7 +55,7 @@ func TestSlowDestinationGetsPhotoBesideVideo(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const videoPartCount, partTime = 40, 8 * time.Second
 		c.peers[1].downlink.Store(wire.PartSize / 8)
-		video, photo := c.addFile(1, videoPartCount*partBytes, 1), c.addFile(2, 2*partBytes, 1)
+		video, photo := c.addFile(1, videoPartCount*peerwrite.PartBytes, 1), c.addFile(2, 2*peerwrite.PartBytes, 1)
 		var jobs sync.WaitGroup
 		jobs.Go(func() {
 			if !copyTestFiles(t.Context(), g, 1, 2, video) {
@@ -80,7 +81,7 @@ func TestSlowDestinationGetsNoRepeatedParts(t *testing.T) {
 		defer cancel()
 		var jobs sync.WaitGroup
 		for seed := range uint64(fileCount) {
-			file := c.addFile(seed, partCount*partBytes, 1)
+			file := c.addFile(seed, partCount*peerwrite.PartBytes, 1)
 			jobs.Go(func() {
 				if !copyTestFiles(ctx, g, 1, 2, file) {
 					t.Errorf("file %d was not copied in 125%% of the link's time", seed)

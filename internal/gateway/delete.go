@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -31,7 +32,7 @@ const (
 // gateway that may be running has not confirmed that, even if the file is absent, and with ErrReferenced while names refer to it.
 func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err error) {
 	id := g.key.ComputeFileID(sha256)
-	shard, err := g.getFileShard(ctx, id)
+	shard, err := g.shards.GetFileShard(ctx, id)
 	if err != nil {
 		return false, err
 	}
@@ -39,7 +40,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	for {
-		found, deleted, err := shard.deleteCurrentVersion(ctx, id)
+		found, deleted, err := g.deleteCurrentVersion(ctx, shard, id)
 		if errors.Is(err, auth.ErrInvalidCredential) || changeguard.IsVersionError(err) {
 			return false, err
 		}
@@ -53,7 +54,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 		case link.CodeConflict:
 			return false, fmt.Errorf("%w: %w", ErrReferenced, err)
 		default:
-			return false, fmt.Errorf("%w: shard %d did not confirm the delete: %w", ErrUnavailable, shard.index, err)
+			return false, fmt.Errorf("%w: shard %d did not confirm the delete: %w", ErrUnavailable, shard.Index, err)
 		}
 	}
 }
@@ -61,8 +62,8 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 // deleteCurrentVersion names the version that it deletes, so that a retried request which is still in a connection's
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
 // deleted covers the generations that this call or an earlier one deleted.
-func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
-	current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
+func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.Shard, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
+	current, err := wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})
 	if err != nil {
 		return false, nil, err
 	}
@@ -77,10 +78,10 @@ func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (foun
 			}
 		}
 	}
-	answer, err := s.sendDelete(ctx, &wire.DeleteFileRequest{Shard: s.index, FileId: id[:], Expected: expected, Pending: current.Pending})
+	answer, err := g.sendDelete(ctx, shard, &wire.DeleteFileRequest{Shard: shard.Index, FileId: id[:], Expected: expected, Pending: current.Pending})
 	if answer.GetIsRepeated() {
 		// The expected version may be a later upload, which stays.
-		current, err = wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})
+		current, err = wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})
 	} else if current.Found {
 		current.Deleted = expected
 	} else if answer.GetIsPendingDead() {
@@ -96,18 +97,18 @@ func (s *shard) deleteCurrentVersion(ctx context.Context, id crypt.FileID) (foun
 }
 
 // sendDelete fences a delete by hash as package changeguard describes. request has the version from an earlier lookup.
-func (s *shard) sendDelete(ctx context.Context, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
-	clock, err := wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})
+func (g *Gateway) sendDelete(ctx context.Context, shard *shardclient.Shard, request *wire.DeleteFileRequest) (*wire.DeleteFileResponse, error) {
+	clock, err := wire.GetNames.Call(ctx, shard.GetLeader(), &wire.GetNamesRequest{Shard: shard.Index})
 	if err != nil {
 		return nil, err
 	}
 	deadline := changeguard.NewDeadline(clock.LeaderTime)
 	request.Deadline, request.RequestKey = deadline.LeaderTime, changeguard.ComputeFileDeleteKey(ctx, request.FileId)
 	request.OperationMs = time.Now().UnixMilli()
-	if err := cmp.Or(changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, clock.DirectoryVersion), changeguard.CheckClient(ctx)); err != nil {
+	if err := cmp.Or(changeguard.CheckCredential(ctx, g.cluster.GetDirectory, clock.DirectoryVersion), changeguard.CheckClient(ctx)); err != nil {
 		return nil, err
 	}
-	answer, err := wire.DeleteFile.Call(ctx, s.getLeader(), request)
+	answer, err := wire.DeleteFile.Call(ctx, shard.GetLeader(), request)
 	if code := link.GetCode(err); code != link.CodeOK && code != link.CodeAborted && code != link.CodeConflict {
 		deadline.WaitForExpiry(ctx)
 	}
@@ -149,7 +150,7 @@ func describeUnconfirmed(failures map[string]error, gatewayCount int) error {
 
 // readCurrentDirectory is a linearizable read, because this gateway's directory may lack a gateway that has just registered.
 func (g *Gateway) readCurrentDirectory(ctx context.Context) (*wire.Directory, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := context.WithTimeout(ctx, shardclient.CallTimeout)
 	defer cancel()
 	directory, err := wire.ReadDirectory.Call(ctx, g.cluster.GetLeader(wire.RootGroup), &wire.Empty{})
 	if err != nil {

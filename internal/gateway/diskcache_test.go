@@ -15,6 +15,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
@@ -107,7 +108,7 @@ func TestFailedDiskLeavesLargeResponseInMemory(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(os.Remove(config.CacheDirectory), os.WriteFile(config.CacheDirectory, nil, 0o600)))
 		file := c.addFile(1, maxBufferedBytes+1, 1)
 		expectRead(t, g, file, nil)
-		g.reader.ResponseMemory.Limit = partBytes
+		g.reader.ResponseMemory.Limit = peerwrite.PartBytes
 		expectRead(t, g, file, ErrOverloaded)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -23,43 +22,22 @@ func (g *Gateway) uploadFoundFile(ctx context.Context, request *wire.UploadFound
 	if len(peerIDs) == 0 || entry.Generation == 0 {
 		return nil, link.Errorf(link.CodeInvalid, "the file has %d peer_ids and generation %d; expected at least 1 for each", len(peerIDs), entry.Generation)
 	}
-	source := &copyJob{
-		gateway: g, request: &wire.CopyFilesRequest{VolumeId: request.VolumeId, SourcePeerIds: peerIDs},
-		sourceFailures: make([]atomic.Pointer[error], len(peerIDs)),
-	}
 	body, output := io.Pipe()
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer body.Close()
-	reader.Go(func() { output.CloseWithError(source.writeContent(ctx, g.key.NewFileCipher(id, size), entry, output)) })
+	reader.Go(func() {
+		output.CloseWithError(g.copier.WriteContent(ctx, request.VolumeId, peerIDs, g.key.NewFileCipher(id, size), entry, output))
+	})
 	upload, err := g.Receive(ctx, body, size)
 	if err != nil {
 		return nil, link.Errorf(link.CodeUnavailable, "read the copy: %v", err)
 	}
 	defer upload.Close()
-	upload.foundGeneration = entry.Generation
+	upload.FoundGeneration = entry.Generation
 	created, err := g.Store(ctx, upload, nil)
 	if err != nil {
 		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
 	}
 	return &wire.UploadFoundFileResponse{Created: created}, nil
-}
-
-// writeContent writes a file's verified and decrypted bytes to output.
-func (j *copyJob) writeContent(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, output io.Writer) error {
-	size := cipher.GetFileSize()
-	for index := range countParts(size) {
-		chunks := getPartChunks(index, size)
-		part, err := j.readChunks(ctx, cipher, file, chunks)
-		if err == nil {
-			part, err = cipher.Open(nil, part, chunks.First)
-		}
-		if err == nil {
-			_, err = output.Write(part)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

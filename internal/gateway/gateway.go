@@ -6,11 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
@@ -19,35 +15,23 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
+	"github.com/selwyn-commons/holdfast/internal/gateway/replicate"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const (
-	// Uploads that do not fit in uploadMemoryBytes, or exceed maxBufferedBytes, go to the spool.
-	uploadMemoryBytes = 512 << 20
-	maxBufferedBytes  = 8 << 20
-
-	// Streamed transfers wait for these budgets, one part at a time.
-	writeBufferBytes = 512 << 20
-	copyBufferBytes  = 128 << 20
-	// slowCopyBufferBytes is the share of copyBufferBytes for parts from slow sources, and again for parts to slow destinations.
-	slowCopyBufferBytes = 48 << 20
-
-	directoryTimeout = 2 * time.Second
-	// catalogTimeout outlasts a leader election, and bounds the time to refuse an upload without a quorum.
-	catalogTimeout = 4500 * time.Millisecond
-)
-
 // Gateway serves files from peers.
 type Gateway struct {
-	key          crypt.Key
-	peers        Peers
-	cluster      Cluster
-	logger       *slog.Logger
-	metrics      *metrics
-	maxFileBytes int64
+	*upload.Uploader
+
+	key     crypt.Key
+	peers   Peers
+	cluster Cluster
+	logger  *slog.Logger
+	metrics *metrics
 
 	address    string
 	getGateway func(address string) link.Caller
@@ -57,19 +41,10 @@ type Gateway struct {
 	resolverConfig locate.Config
 
 	reader    *read.Reader
-	spool     *spool
+	copier    *replicate.Copier
+	shards    *shardclient.Client
 	health    *health.Table
 	admission *admissionControl
-
-	uploadMemory                              admission.Budget
-	backgroundUploads                         cancelQueue
-	writeBuffers, copyBuffers                 *semaphore.Weighted
-	slowSourceBuffers, slowDestinationBuffers *semaphore.Weighted
-	// copyDestinations maps each running copyJob that has a destination to that peer's ID.
-	copyDestinations sync.Map
-
-	shards     atomic.Pointer[[]*shard]
-	shardsOnce sync.Once
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -89,25 +64,15 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("SizeScale is %v; expected 0 to 1", config.SizeScale)
 	}
 	g := &Gateway{
-		key:                    config.Key,
-		peers:                  config.Peers,
-		cluster:                config.Cluster,
-		address:                config.Address,
-		getGateway:             config.GetGateway,
-		logger:                 cmp.Or(config.Logger, slog.Default()),
-		maxFileBytes:           cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
-		uploadMemory:           admission.Budget{Limit: uploadMemoryBytes},
-		backgroundUploads:      cancelQueue{limit: maxBackgroundUploads},
-		writeBuffers:           semaphore.NewWeighted(writeBufferBytes),
-		copyBuffers:            semaphore.NewWeighted(copyBufferBytes),
-		slowSourceBuffers:      semaphore.NewWeighted(slowCopyBufferBytes),
-		slowDestinationBuffers: semaphore.NewWeighted(slowCopyBufferBytes),
+		key:        config.Key,
+		peers:      config.Peers,
+		cluster:    config.Cluster,
+		address:    config.Address,
+		getGateway: config.GetGateway,
+		logger:     cmp.Or(config.Logger, slog.Default()),
 	}
 	disk, err := cache.OpenDisk(config.CacheDirectory, config.DiskCacheBytes)
 	if err != nil {
-		return nil, err
-	}
-	if g.spool, err = openSpool(config.SpoolDirectory, disk); err != nil {
 		return nil, err
 	}
 	if g.admission, err = newAdmissionControl(g.waitForDownlinks); err != nil {
@@ -126,7 +91,19 @@ func New(config Config) (*Gateway, error) {
 		Context: g.ctx, StartGoroutine: g.startGoroutine, SizeScale: cmp.Or(config.SizeScale, 1),
 		CoalescedReads: g.metrics.coalescedReads, ForwardedBytes: g.metrics.forwardedBytes, Logger: g.logger,
 	})
-	if err := g.metrics.registerCollectors(config.Metrics); err != nil {
+	g.shards = shardclient.New(shardclient.Config{
+		Cluster: g.cluster, Context: g.ctx, StartGoroutine: g.startGoroutine, Reports: g.metrics.reports, DroppedReports: g.metrics.droppedReports, Logger: g.logger,
+	})
+	g.copier = replicate.New(replicate.Config{Key: g.key, Shards: g.shards, Health: g.health, Context: g.ctx, CopiedBytes: g.metrics.copiedBytes})
+	g.Uploader, err = upload.New(upload.Config{
+		Key: g.key, Shards: g.shards, Health: g.health, GetDirectory: g.cluster.GetDirectory,
+		SpoolDirectory: config.SpoolDirectory, Disk: disk, MaxFileBytes: cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
+		CheckBacklog: g.checkUploadBacklog, Admit: g.admitUpload, Context: g.ctx, StartGoroutine: g.startGoroutine, Metrics: g.metrics.uploads,
+	})
+	if err == nil {
+		err = g.metrics.registerCollectors(config.Metrics)
+	}
+	if err != nil {
 		g.Close()
 		return nil, err
 	}
@@ -146,7 +123,7 @@ func (g *Gateway) Close() {
 
 // RegisterHandlers serves the methods for other servers on mux, which only they may reach.
 func (g *Gateway) RegisterHandlers(mux *link.Mux) {
-	wire.CopyFiles.Handle(mux, g.copyFiles)
+	wire.CopyFiles.Handle(mux, g.copier.CopyFiles)
 	wire.GetPeerService.Handle(mux, g.getPeerService)
 	wire.UploadFoundFile.Handle(mux, g.uploadFoundFile)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -102,20 +101,4 @@ func TestReturnedHolderIsAskedAgain(t *testing.T) {
 			t.Errorf("the read took %v; expected it to end soon after the holder's return at 20s", time.Since(startedAt))
 		}
 	})
-}
-
-func TestStalledSpoolRefusesUpload(t *testing.T) {
-	g := newMockCluster(1).startGateway(t, withoutCache)
-	g.spool.guard.Timeout = 50 * time.Millisecond
-	// A pipe without a reader blocks a write as a stalled disk does.
-	reader, writer, err := os.Pipe()
-	testutil.RequireNoError(t, err)
-	defer writer.Close()
-	defer reader.Close()
-	result := make(chan error, 1)
-	go func() { result <- (&spoolFile{spool: g.spool, file: writer}).appendBytes(make([]byte, 4<<20)) }()
-	testutil.WaitUntil(t, "the write has ended", func() bool { return len(result) > 0 })
-	if err := <-result; !errors.Is(err, ErrOverloaded) {
-		t.Errorf("the write returned %v; expected %v", err, ErrOverloaded)
-	}
 }

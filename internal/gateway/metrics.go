@@ -9,6 +9,8 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 )
 
 const metricPrefix = "holdfast_gateway_"
@@ -27,9 +29,7 @@ type metrics struct {
 	reports        *prometheus.CounterVec
 	droppedReports prometheus.Counter
 
-	uploads, refusals             *prometheus.CounterVec
-	uploadSeconds                 prometheus.Histogram
-	writtenBytes, abandonedWrites prometheus.Counter
+	uploads upload.Metrics
 
 	collectors []prometheus.Collector
 }
@@ -62,6 +62,7 @@ func newMetrics(g *Gateway) *metrics {
 	fetches := addVector("peer_fetches_total", "Read requests sent to peers, by result.", "result")
 	hedges := addVector("hedges_total", "Read requests sent while an earlier one was pending, by reason.", "reason")
 	fetchedBytes := &byteCounter{Counter: addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads.")}
+	refusals := addVector("upload_refusals_total", "Uploads that were not acknowledged, by reason.", "reason")
 	m := &metrics{
 		reads:          &readMeter{},
 		fetchedBytes:   fetchedBytes,
@@ -81,15 +82,17 @@ func newMetrics(g *Gateway) *metrics {
 			Bytes:    fetchedBytes,
 			Refusals: addCounter("uplink_refusals_total", "Fetches that were refused because their holders' uplinks were saturated."),
 		},
-		probes:          addCounter("peer_probes_total", "Liveness probes sent to silent peers."),
-		reports:         addVector("copy_reports_total", "Copy reports queued for shard leaders, by kind.", "kind"),
-		droppedReports:  addCounter("dropped_copy_reports_total", "Copy reports dropped because the queue was full or the leader failed."),
-		uploads:         addVector("uploads_total", "Acknowledged uploads, by result.", "result"),
-		refusals:        addVector("upload_refusals_total", "Uploads that were not acknowledged, by reason.", "reason"),
-		uploadSeconds:   addHistogram("upload_seconds", "Time from the end of an upload's body to its acknowledgement."),
-		writtenBytes:    addCounter("peer_written_bytes_total", "Bytes that peers accepted for uploads."),
-		copiedBytes:     &byteCounter{Counter: addCounter("copied_bytes_total", "Bytes read from peers for repair and audits.")},
-		abandonedWrites: addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
+		probes:         addCounter("peer_probes_total", "Liveness probes sent to silent peers."),
+		reports:        addVector("copy_reports_total", "Copy reports queued for shard leaders, by kind.", "kind"),
+		droppedReports: addCounter("dropped_copy_reports_total", "Copy reports dropped because the queue was full or the leader failed."),
+		uploads: upload.Metrics{
+			Uploads:         addVector("uploads_total", "Acknowledged uploads, by result.", "result"),
+			UploadSeconds:   addHistogram("upload_seconds", "Time from the end of an upload's body to its acknowledgement."),
+			WrittenBytes:    addCounter("peer_written_bytes_total", "Bytes that peers accepted for uploads."),
+			AbandonedWrites: addCounter("abandoned_background_uploads_total", "Acknowledged uploads whose remaining writes were left to the leader."),
+			CountRefusal:    func(ctx context.Context, cause error) { refusals.WithLabelValues(classifyFailure(ctx, cause)).Inc() },
+		},
+		copiedBytes: &byteCounter{Counter: addCounter("copied_bytes_total", "Bytes read from peers for repair and audits.")},
 	}
 	addGauge("admission_waiting_reads", "Uncached reads that wait for CPU.", g.admission.reads.CountWaiting)
 	addGauge("admission_waiting_uploads", "Received uploads that wait for a slot or for the peers' downlinks.", func() int64 {
@@ -102,10 +105,10 @@ func newMetrics(g *Gateway) *metrics {
 	collectors = append(collectors, prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: metricPrefix + "disk_cache_errors_total", Help: "Failed writes and damaged files of the disk cache."},
 		func() float64 { return float64(g.reader.Disk.CountErrors()) }))
-	addGauge("spool_bytes", "Disk space of the bodies of uploads.", g.spool.usedBytes.Load)
+	addGauge("spool_bytes", "Disk space of the bodies of uploads.", func() int64 { return g.GetSpoolBytes() })
 	addGauge("response_memory_bytes", "Memory reserved by responses.", func() int64 { return g.reader.ResponseMemory.GetUsed() })
-	addGauge("upload_memory_bytes", "Memory reserved by uploads.", g.uploadMemory.GetUsed)
-	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", g.backgroundUploads.countOperations)
+	addGauge("upload_memory_bytes", "Memory reserved by uploads.", func() int64 { return g.UploadMemory.GetUsed() })
+	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", func() int64 { return g.CountBackgroundUploads() })
 	addGauge("leased_shards", "Shards whose cache lease is valid.", g.newShardGauge((*locate.Resolver).CountLeases))
 	addGauge("confirmed_shards", "Shards whose deletes the gateway has loaded, so that it serves their files.", g.newShardGauge((*locate.Resolver).CountConfirmedShards))
 	collectors = append(collectors, m.reads)
@@ -127,7 +130,7 @@ func (m *metrics) registerCollectors(registerer prometheus.Registerer) error {
 
 // classifyFailure returns the value of a "reason" label.
 func classifyFailure(ctx context.Context, err error) string {
-	var catalogError *leaderError
+	var catalogError *shardclient.CallError
 	switch {
 	case ctx.Err() != nil:
 		return "cancelled"

@@ -21,6 +21,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -34,6 +36,7 @@ const (
 	mockTarget   = 8
 	// lookupHedgeDelay is that of package locate.
 	lookupHedgeDelay = 30 * time.Millisecond
+	maxBufferedBytes = upload.MaxBufferedBytes
 )
 
 var errConnectionRefused = link.Errorf(link.CodeUnavailable, "connection refused")
@@ -155,7 +158,7 @@ func (p *mockPeer) handleAppend(ctx context.Context, request *wire.AppendRequest
 		return nil, nil, ctx.Err()
 	}
 	p.appendCount.Add(1)
-	if crc32.Checksum(payload, castagnoliTable) != request.PayloadCrc32C || int64(len(payload)) != min(wire.PartSize, request.File.SealedSize-request.Offset) {
+	if crc32.Checksum(payload, peerwrite.CastagnoliTable) != request.PayloadCrc32C || int64(len(payload)) != min(wire.PartSize, request.File.SealedSize-request.Offset) {
 		return nil, nil, link.Errorf(link.CodeInvalid, "invalid part at offset %d", request.Offset)
 	}
 	p.mutex.Lock()
@@ -523,7 +526,7 @@ func (c *mockCluster) setHolders(file testFile, peerIDs, otherPeerIDs []uint64) 
 
 // startGateway returns a gateway that has its lease. The cleanup checks that every reservation was released.
 func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
-	config.Key, config.Peers, config.SpoolDirectory = c.key, c, t.TempDir()
+	config.Key, config.Peers, config.SpoolDirectory = c.key, c, cmp.Or(config.SpoolDirectory, t.TempDir())
 	config.CacheDirectory = cmp.Or(config.CacheDirectory, t.TempDir())
 	if config.Cluster == nil {
 		config.Cluster = c
@@ -543,12 +546,12 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 	g.SetRegistration(locate.Registration{Epoch: 1, ShardCount: config.Cluster.GetDirectory().Settings.ShardCount, IncarnationID: 1})
 	t.Cleanup(func() {
 		g.Close()
-		for name, used := range map[string]int64{"spool": g.spool.usedBytes.Load(), "response": g.reader.ResponseMemory.GetUsed(), "upload": g.uploadMemory.GetUsed()} {
+		for name, used := range map[string]int64{"spool": g.GetSpoolBytes(), "response": g.reader.ResponseMemory.GetUsed(), "upload": g.UploadMemory.GetUsed()} {
 			if used != 0 {
 				t.Errorf("%d bytes of the %s budget were not released", used, name)
 			}
 		}
-		if g.reader.CountFlights() != 0 || !g.writeBuffers.TryAcquire(writeBufferBytes) {
+		if g.reader.CountFlights() != 0 || !g.WriteBuffers.TryAcquire(upload.WriteBufferBytes) {
 			t.Error("a response or a transfer buffer was not released")
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -26,7 +27,7 @@ func (c *mockCluster) enableCopyLists() {
 		record := c.readRecord(request.FileId, false)
 		response := &wire.ListCopiesResponse{Found: record.Found}
 		for _, peerID := range record.PeerIds {
-			response.Copies = append(response.Copies, &wire.Copy{PeerId: peerID, ChurnGroup: string('a' + c.getGroup(peerID)), State: copyStateOnline})
+			response.Copies = append(response.Copies, &wire.Copy{PeerId: peerID, ChurnGroup: string('a' + c.getGroup(peerID)), State: "online"})
 		}
 		return response, nil
 	})
@@ -41,7 +42,7 @@ func expectConfirm(t *testing.T, g *Gateway, file testFile, expected error) {
 
 func TestKnownContentIsProvedWithoutReads(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		for seed, size := range []int{0, 1, partBytes + 1, maxBufferedBytes + 1} {
+		for seed, size := range []int{0, 1, peerwrite.PartBytes + 1, maxBufferedBytes + 1} {
 			file := c.addFile(uint64(seed), size, 1, 2, 3)
 			expectStore(t, g, file, false)
 			// The mock leader refuses a commit that counts a damaged copy.
@@ -82,7 +83,7 @@ func TestConfirmNeedsThreeIntactCopies(t *testing.T) {
 	runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.enableCopyLists()
 		c.getGroup = func(peerID uint64) int32 { return int32(min(peerID, 3)) }
-		for seed, size := range []int{0, 1, crypt.ChunkSize + 1, 4*partBytes + 1} {
+		for seed, size := range []int{0, 1, crypt.ChunkSize + 1, 4*peerwrite.PartBytes + 1} {
 			file, previousBytes := c.addFile(uint64(seed), size, 1, 2, 3, 4), c.countReadBytes()
 			expectConfirm(t, g, file, nil)
 			if readBytes := c.countReadBytes() - previousBytes; readBytes > 3*crypt.SealedChunkSize {
@@ -105,7 +106,7 @@ func TestConfirmNeedsThreeIntactCopies(t *testing.T) {
 func TestConfirmRefusesEqualProofsOfWrongBytes(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.enableCopyLists()
-		file := c.addFile(1, partBytes, 1, 2, 3)
+		file := c.addFile(1, peerwrite.PartBytes, 1, 2, 3)
 		for _, peer := range c.peers {
 			peer.setCopy(file.id, make([]byte, file.entry.SealedSize))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -88,4 +89,11 @@ func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentReq
 	}
 	file.RefreshIfOld(time.Now())
 	return g.reader.ServeSegment(ctx, describeFile(file, [32]byte(request.Sha256)), request)
+}
+
+// reportDamage tells the leader of a copy that a read found missing or corrupt.
+func (g *Gateway) reportDamage(file *fetch.File, peerID uint64, damage error) {
+	if shard, err := g.shards.GetFileShard(g.ctx, file.ID); err == nil {
+		shard.ReportDamage(file.VolumeID, file.Generation, peerID, damage)
+	}
 }

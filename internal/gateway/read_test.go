@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +15,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -68,7 +67,7 @@ func TestRangesReturnExactBytesAndFetchOnlyTheirChunks(t *testing.T) {
 	t.Parallel()
 	cluster := newMockCluster(1)
 	var files []testFile
-	for seed, size := range []int{0, 1, crypt.ChunkSize, crypt.ChunkSize + 1, partBytes, 2*partBytes + 12345} {
+	for seed, size := range []int{0, 1, crypt.ChunkSize, crypt.ChunkSize + 1, peerwrite.PartBytes, 2*peerwrite.PartBytes + 12345} {
 		files = append(files, cluster.addFile(uint64(seed), size, 1))
 	}
 	// A gateway without free memory stores whole segments on its disk.
@@ -76,7 +75,7 @@ func TestRangesReturnExactBytesAndFetchOnlyTheirChunks(t *testing.T) {
 	exhausted.reader.ResponseMemory.Limit = 0
 	gateways := []*Gateway{
 		cluster.startGateway(t, withCache), cluster.startGateway(t, withoutCache), exhausted,
-		cluster.startGateway(t, Config{DiskCacheBytes: partBytes}), cluster.startForwardingGateway(t, cluster.startGateway(t, withCache)),
+		cluster.startGateway(t, Config{DiskCacheBytes: peerwrite.PartBytes}), cluster.startForwardingGateway(t, cluster.startGateway(t, withCache)),
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		file := files[rapid.IntRange(0, len(files)-1).Draw(t, "file")]
@@ -199,7 +198,7 @@ func TestWholeReadChecksContentHash(t *testing.T) {
 
 func TestUnreachableHoldersFailWithinSeconds(t *testing.T) {
 	runSimulation(t, 12, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 5*partBytes, c.ListOnlinePeers()...)
+		file := c.addFile(1, 5*peerwrite.PartBytes, c.ListOnlinePeers()...)
 		for _, peer := range c.peers {
 			peer.isPaused.Store(true)
 		}
@@ -317,21 +316,6 @@ func TestStripingBeatsOneUplink(t *testing.T) {
 			t.Errorf("the median read took %v; one uplink needs 600ms", median)
 		}
 	})
-}
-
-func TestOpenSpoolRemovesOnlySpoolFiles(t *testing.T) {
-	directory := t.TempDir()
-	for _, name := range []string{spoolFilePrefix + "1", "other"} {
-		if err := os.WriteFile(filepath.Join(directory, name), nil, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if _, err := openSpool(directory, nil); err != nil {
-		t.Fatal(err)
-	}
-	if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "other" {
-		t.Errorf("the directory contains %v", entries)
-	}
 }
 
 func BenchmarkRead(b *testing.B) {

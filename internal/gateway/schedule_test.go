@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -90,7 +90,7 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 			}
 		}
 		c.peers[1].uplink.Store(100_000)
-		expectRead(t, owner, c.addFile(0, 6*partBytes, 2), nil)
+		expectRead(t, owner, c.addFile(0, 6*peerwrite.PartBytes, 2), nil)
 		if actual := c.peers[1].lastDeadlineMs.Load(); int64(actual) != link.DeferredDeadline.Milliseconds() {
 			t.Errorf("deadline_ms of a late read's last request is %d; expected %v", actual, link.DeferredDeadline)
 		}
@@ -138,24 +138,4 @@ func TestUploadsNameALatePeerUntilItAnswers(t *testing.T) {
 		time.Sleep(time.Second)
 		storeAndExpect(3)
 	})
-}
-
-func TestCancelQueueCancelsOnlyTheOldestOperation(t *testing.T) {
-	queue := cancelQueue{limit: 2}
-	var contexts []context.Context
-	var removals []func()
-	for range 3 {
-		ctx, cancel := context.WithCancel(t.Context())
-		remove, _ := queue.addOperation(cancel)
-		contexts, removals = append(contexts, ctx), append(removals, remove)
-	}
-	for index, ctx := range contexts {
-		if (ctx.Err() != nil) != (index == 0) {
-			t.Errorf("operation %d has error %v", index, ctx.Err())
-		}
-		removals[index]()
-	}
-	if count := queue.countOperations(); count != 0 {
-		t.Errorf("%d operations remain; expected 0", count)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -26,11 +27,11 @@ func TestOnlySlowDestinationIsAbandoned(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-				file := c.addFile(1, 20*partBytes, 1)
+				file := c.addFile(1, 20*peerwrite.PartBytes, 1)
 				c.peers[0].uplink.Store(test.uplink)
 				c.peers[1].downlink.Store(test.downlink)
 				start := time.Now()
-				response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+				response, err := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
 					VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2,
 					AbandonsSlowDestination: test.mayAbandon,
 				})
@@ -50,12 +51,12 @@ func countAbandonments(t *testing.T, downlinks ...int64) int32 {
 	t.Helper()
 	var count atomic.Int32
 	runSimulation(t, 1+len(downlinks), withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 10*partBytes, 1)
+		file := c.addFile(1, 10*peerwrite.PartBytes, 1)
 		var requests sync.WaitGroup
 		for index, peer := range c.peers[1:] {
 			peer.downlink.Store(downlinks[index])
 			requests.Go(func() {
-				response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+				response, err := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
 					VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: peer.id,
 					AbandonsSlowDestination: true,
 				})
@@ -97,9 +98,9 @@ func TestDestinationOfSeveralJobsIsJudgedByTheirSum(t *testing.T) {
 				var requests sync.WaitGroup
 				var abandonedCount atomic.Int32
 				for index := range jobCount {
-					file := c.addFile(uint64(1+index), 10*partBytes, 1)
+					file := c.addFile(uint64(1+index), 10*peerwrite.PartBytes, 1)
 					requests.Go(func() {
-						response, _ := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+						response, _ := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
 							VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2,
 							AbandonsSlowDestination: true,
 						})
@@ -121,12 +122,12 @@ func TestOlderJobDoesNotHideSlowDestination(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.peers[1].downlink.Store(wire.PartSize / 8)
 		copyFile := func(file *wire.FileEntry, mayAbandon bool) *wire.CopyFilesResponse {
-			response, _ := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+			response, _ := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
 				VolumeId: mockVolumeID, Files: []*wire.FileEntry{file}, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, AbandonsSlowDestination: mayAbandon,
 			})
 			return response
 		}
-		older, later := c.addFile(1, 20*partBytes, 1), c.addFile(2, 10*partBytes, 1)
+		older, later := c.addFile(1, 20*peerwrite.PartBytes, 1), c.addFile(2, 10*peerwrite.PartBytes, 1)
 		var requests sync.WaitGroup
 		requests.Go(func() { copyFile(older.entry, false) })
 		time.Sleep(70 * time.Second) // The clock is virtual.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/replicate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -17,7 +19,7 @@ func TestLargeCopyContinuesAfterSourcesReconnect(t *testing.T) {
 	for name, sourceIDs := range map[string][]uint64{"one source": {1}, "two sources": {1, 2}, "first source lacks the file": {4, 1}} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-				file := c.addFile(1, 24*partBytes, 1, 2)
+				file := c.addFile(1, 24*peerwrite.PartBytes, 1, 2)
 				c.peers[0].uplink.Store(wire.PartSize / 2)
 				c.peers[1].uplink.Store(wire.PartSize / 2)
 				ctx, cancel := context.WithCancel(t.Context())
@@ -29,7 +31,7 @@ func TestLargeCopyContinuesAfterSourcesReconnect(t *testing.T) {
 						c.peers[step%2].isStopped.Store(false)
 					}
 				})
-				response, err := g.copyFiles(ctx, &wire.CopyFilesRequest{
+				response, err := g.copier.CopyFiles(ctx, &wire.CopyFilesRequest{
 					VolumeId: mockVolumeID, SourcePeerIds: sourceIDs, DestinationPeerId: 3, Files: []*wire.FileEntry{file.entry},
 				})
 				cancel()
@@ -49,7 +51,7 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 		stopTime, maxWait time.Duration
 		delaysActivation  bool
 	}{
-		"long transfer":     {40, 2, 100 * time.Second, maxSourceWait, false},
+		"long transfer":     {40, 2, 100 * time.Second, replicate.MaxSourceWait, false},
 		"staged files":      {40, 2, 100 * time.Second, 0, true},
 		"short transfer":    {12, 2, 10 * time.Second, 20 * time.Second, false},
 		"no delivered part": {12, 2, 0, 0, false},
@@ -59,14 +61,14 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 			runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 				// The mock finishes the reads that began before it stopped.
 				const drainTime = 10 * time.Second
-				file := c.addFile(1, test.partCount*partBytes, 1)
+				file := c.addFile(1, test.partCount*peerwrite.PartBytes, 1)
 				c.peers[0].uplink.Store(wire.PartSize / 3)
 				c.peers[0].isStopped.Store(test.stopTime == 0)
 				var job sync.WaitGroup
 				defer job.Wait()
 				job.Go(func() {
 					start, limit := time.Now(), test.stopTime+drainTime+test.maxWait
-					response, err := g.copyFiles(t.Context(), &wire.CopyFilesRequest{
+					response, err := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
 						VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: test.destinationID,
 						Files: []*wire.FileEntry{file.entry}, AbandonsSlowDestination: test.destinationID != 0, DelaysActivation: test.delaysActivation,
 					})
@@ -77,10 +79,10 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 				time.Sleep(test.stopTime)
 				c.peers[0].isStopped.Store(true)
 				time.Sleep(drainTime)
-				if !g.copyBuffers.TryAcquire(copyBufferBytes) {
+				if !g.copier.Buffers.TryAcquire(replicate.BufferBytes) {
 					t.Fatal("a part that waits for its source holds a buffer")
 				}
-				g.copyBuffers.Release(copyBufferBytes)
+				g.copier.Buffers.Release(replicate.BufferBytes)
 			})
 		})
 	}
@@ -89,15 +91,15 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 func TestLargeCopyContinuesAfterLongAbsenceOfSource(t *testing.T) {
 	var symptom error
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 24*partBytes, 1)
+		file := c.addFile(1, 24*peerwrite.PartBytes, 1)
 		c.peers[0].uplink.Store(wire.PartSize / 2)
 		request := &wire.CopyFilesRequest{VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, Files: []*wire.FileEntry{file.entry}}
 		time.AfterFunc(24*time.Second, func() { c.peers[0].isStopped.Store(true) })
-		if first, err := g.copyFiles(t.Context(), request); err != nil || first.Failure == "" || first.TransferredBytes == 0 {
+		if first, err := g.copier.CopyFiles(t.Context(), request); err != nil || first.Failure == "" || first.TransferredBytes == 0 {
 			t.Fatalf("the first copy returned %v, %v; expected a failure after some parts", first, err)
 		}
 		c.peers[0].isStopped.Store(false)
-		second, err := g.copyFiles(t.Context(), request)
+		second, err := g.copier.CopyFiles(t.Context(), request)
 		if err != nil || second.Failure != "" {
 			t.Fatalf("the second copy returned %v, %v; expected success", second, err)
 		}
@@ -112,7 +114,7 @@ func TestLargeCopyContinuesAfterLongAbsenceOfSource(t *testing.T) {
 // cancelRequest ends the first request. If that fails, the gateway that interrupt returns receives it again.
 func checkInterruptedCopy(t *testing.T, delaysActivation bool, interrupt func(t *testing.T, c *mockCluster, g *Gateway, cancelRequest func()) *Gateway) (symptom error) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 24*partBytes, 1)
+		file := c.addFile(1, 24*peerwrite.PartBytes, 1)
 		c.peers[0].uplink.Store(wire.PartSize / 2)
 		request := &wire.CopyFilesRequest{
 			VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, Files: []*wire.FileEntry{file.entry},
@@ -123,7 +125,7 @@ func checkInterruptedCopy(t *testing.T, delaysActivation bool, interrupt func(t 
 		var response *wire.CopyFilesResponse
 		var err error
 		var job sync.WaitGroup
-		job.Go(func() { response, err = g.copyFiles(ctx, request) })
+		job.Go(func() { response, err = g.copier.CopyFiles(ctx, request) })
 		time.Sleep(25 * time.Second)
 		deliveredCount := c.peers[1].appendCount.Load()
 		nextGateway := interrupt(t, c, g, cancel)
@@ -132,7 +134,7 @@ func checkInterruptedCopy(t *testing.T, delaysActivation bool, interrupt func(t 
 			t.Fatalf("the first copy returned %v, and %d appends preceded the interruption; expected a response and some appends", err, deliveredCount)
 		}
 		if response.Failure != "" {
-			if response, err = nextGateway.copyFiles(t.Context(), request); response.GetTransferredBytes() >= file.entry.SealedSize {
+			if response, err = nextGateway.copier.CopyFiles(t.Context(), request); response.GetTransferredBytes() >= file.entry.SealedSize {
 				symptom = fmt.Errorf("the second copy transferred all %d bytes", response.TransferredBytes)
 			}
 		}

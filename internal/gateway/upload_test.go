@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,9 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -49,7 +54,7 @@ func expectRefusal(t *testing.T, g *Gateway, file testFile, cause string) {
 
 func TestUploadRoundTrip(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		for seed, size := range []int{0, 1, initialBodyBytes, partBytes, partBytes + 1, maxBufferedBytes + 1} {
+		for seed, size := range []int{0, 1, upload.InitialBodyBytes, peerwrite.PartBytes, peerwrite.PartBytes + 1, maxBufferedBytes + 1} {
 			file := c.generateFile(uint64(seed), size)
 			if created, err := storeFile(t, g, file, -1); !created || err != nil {
 				t.Fatalf("size %d: Store returned %t, %v", size, created, err)
@@ -82,16 +87,17 @@ func TestReceiveRejectsBadBodies(t *testing.T) {
 }
 
 func TestDamagedSpoolIsNotAcknowledged(t *testing.T) {
-	runSimulation(t, 3, withoutCache, func(t *testing.T, _ *mockCluster, g *Gateway) {
-		g.uploadMemory.Limit = 0
+	config := Config{SpoolDirectory: t.TempDir()}
+	runSimulation(t, 3, config, func(t *testing.T, _ *mockCluster, g *Gateway) {
+		g.UploadMemory.Limit = 0
 		upload, err := g.Receive(t.Context(), strings.NewReader("content"), -1)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer upload.Close()
-		if _, err := upload.spooled.file.WriteAt([]byte("C"), 0); err != nil {
-			t.Fatal(err)
-		}
+		paths, err := filepath.Glob(filepath.Join(config.SpoolDirectory, "*"))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.WriteFile(paths[0], []byte("Content"), 0o600))
 		if _, err := g.Store(t.Context(), upload, nil); !errors.Is(err, ErrRefused) {
 			t.Errorf("Store returned %v", err)
 		}
@@ -100,10 +106,10 @@ func TestDamagedSpoolIsNotAcknowledged(t *testing.T) {
 
 func TestSlowTargetsFinishInBackground(t *testing.T) {
 	runSimulation(t, 5, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		g.uploadMemory.Limit = 0
+		g.UploadMemory.Limit = 0
 		c.peers[3].latency.Store(int64(2 * time.Second))
 		c.peers[4].isPaused.Store(true)
-		file, startedAt := c.generateFile(1, 7*partBytes), time.Now()
+		file, startedAt := c.generateFile(1, 7*peerwrite.PartBytes), time.Now()
 		expectStore(t, g, file, true)
 		if elapsed := time.Since(startedAt); elapsed > 0 {
 			t.Errorf("slow targets delayed the acknowledgement by %v", elapsed)
@@ -112,7 +118,7 @@ func TestSlowTargetsFinishInBackground(t *testing.T) {
 		if actual := c.listReportedPeers(wire.CopyReport_KIND_STORED); !slices.Equal(actual, []uint64{4}) {
 			t.Errorf("reported %v as stored", actual)
 		}
-		if !bytes.Equal(c.peers[3].getCopy(file.id), c.peers[0].getCopy(file.id)) || c.renewCount.Load() == 0 || g.spool.usedBytes.Load() != 0 {
+		if !bytes.Equal(c.peers[3].getCopy(file.id), c.peers[0].getCopy(file.id)) || c.renewCount.Load() == 0 || g.GetSpoolBytes() != 0 {
 			t.Errorf("after %d renewals the background copy differs or the spool is in use", c.renewCount.Load())
 		}
 	})
@@ -211,7 +217,7 @@ func TestCopyFilesVerifiesAndReportsSources(t *testing.T) {
 		g.RegisterHandlers(mux)
 		request := &wire.CopyFilesRequest{VolumeId: mockVolumeID, SourcePeerIds: []uint64{1, 2, 3}, DestinationPeerId: 4, Staged: true}
 		var files []testFile
-		for seed, size := range append([]int{100, 4*partBytes + 1, 0}, slices.Repeat([]int{500}, 97)...) {
+		for seed, size := range append([]int{100, 4*peerwrite.PartBytes + 1, 0}, slices.Repeat([]int{500}, 97)...) {
 			files = append(files, c.addFile(uint64(seed), size, 1, 2, 3))
 			request.Files = append(request.Files, files[seed].entry)
 		}

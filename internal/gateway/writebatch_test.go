@@ -11,18 +11,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func (p *mockPeer) handleAppendFiles(ctx context.Context, request *wire.AppendFilesRequest, payload []byte) (*wire.AppendFilesResponse, []byte, error) {
-	if crc32.Checksum(payload, castagnoliTable) != request.PayloadCrc32C || len(payload) > wire.PartSize {
+	if crc32.Checksum(payload, peerwrite.CastagnoliTable) != request.PayloadCrc32C || len(payload) > wire.PartSize {
 		return nil, nil, link.Errorf(link.CodeInvalid, "invalid payload of %d bytes", len(payload))
 	}
 	response := &wire.AppendFilesResponse{}
 	for _, file := range request.Files {
 		data := payload[:file.SealedSize]
-		_, _, err := p.handleAppend(ctx, &wire.AppendRequest{File: file, WriterId: rand.Uint64(), PayloadCrc32C: crc32.Checksum(data, castagnoliTable)}, data)
+		_, _, err := p.handleAppend(ctx, &wire.AppendRequest{File: file, WriterId: rand.Uint64(), PayloadCrc32C: crc32.Checksum(data, peerwrite.CastagnoliTable)}, data)
 		response.Statuses, payload = append(response.Statuses, wire.EncodeStatus(err)), payload[len(data):]
 	}
 	return response, nil, nil
@@ -120,7 +122,7 @@ func TestNameChangeWithInvalidUTF8FailsNoOtherWrite(t *testing.T) {
 func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const peerLatency = 200 * time.Millisecond
-		const maxDuration = 2*peerLatency + maxCommitDelay // One append and one proof.
+		const maxDuration = 2*peerLatency + upload.MaxCommitDelay // One append and one proof.
 		for _, peer := range c.peers {
 			peer.latency.Store(int64(peerLatency))
 		}
@@ -161,10 +163,10 @@ func TestCancelledUploadLeavesSharedAppendRunning(t *testing.T) {
 		}
 		uploads.Wait()
 		time.Sleep(time.Second)
-		if !g.uploadMemory.TryAcquire(uploadMemoryBytes) {
+		if !g.UploadMemory.TryAcquire(g.UploadMemory.Limit) {
 			t.Error("upload memory is still reserved")
 		}
-		g.uploadMemory.Release(uploadMemoryBytes)
+		g.UploadMemory.Release(g.UploadMemory.Limit)
 	})
 }
 
@@ -178,7 +180,7 @@ func TestLargeUploadFavorsTheLeadingTargets(t *testing.T) {
 		// Equal shares take the time of 8 copies. Windows of 3 for 3 leaders and 1 for the others take that of 14/3,
 		// after about two rounds of equal shares.
 		"shared link":    {func(int) (int, time.Duration) { return 0, partDuration }, 6 * partCount * partDuration},
-		"separate links": {func(index int) (int, time.Duration) { return index, partDuration * time.Duration(mockTarget-index) }, 3*partCount*partDuration + targetCheckInterval},
+		"separate links": {func(index int) (int, time.Duration) { return index, partDuration * time.Duration(mockTarget-index) }, 3*partCount*partDuration + upload.TargetCheckInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, mockTarget, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
@@ -194,7 +196,7 @@ func TestLargeUploadFavorsTheLeadingTargets(t *testing.T) {
 						return peer.handleAppend(ctx, request, payload)
 					})
 				}
-				file, startedAt := c.generateFile(1, partCount*partBytes), time.Now()
+				file, startedAt := c.generateFile(1, partCount*peerwrite.PartBytes), time.Now()
 				expectStore(t, g, file, true)
 				elapsed := time.Since(startedAt)
 				t.Logf("acknowledged after %v", elapsed)

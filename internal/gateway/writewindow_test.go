@@ -11,14 +11,15 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestBackgroundWritesToASlowPeerDelayNoUpload(t *testing.T) {
 	runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		// Four uploads' parts for the slow peer would take all buffers.
-		allBuffers := g.writeBuffers
-		g.writeBuffers = semaphore.NewWeighted(4 * partWindow * wire.PartSize)
+		allBuffers := g.WriteBuffers
+		g.WriteBuffers = semaphore.NewWeighted(4 * peerwrite.PartWindow * wire.PartSize)
 		c.peers[3].downlink.Store(200_000)
 		for seed := range uint64(8) {
 			startedAt := time.Now()
@@ -28,7 +29,7 @@ func TestBackgroundWritesToASlowPeerDelayNoUpload(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		synctest.Wait() // Orders the finished writes' use of the field before its assignment.
-		g.writeBuffers = allBuffers
+		g.WriteBuffers = allBuffers
 	})
 }
 
@@ -42,7 +43,7 @@ func TestBackloggedPeerReceivesAPartOfEveryBegunFileInTime(t *testing.T) {
 			files.Go(func() {
 				var progress health.FileWrite
 				var receivedAt time.Time
-				testutil.RequireNoError(t, transferParts(t.Context(), 6*partBytes, nil, func(ctx context.Context, _ int64) error {
+				testutil.RequireNoError(t, peerwrite.TransferParts(t.Context(), 6*peerwrite.PartBytes, nil, func(ctx context.Context, _ int64) error {
 					return g.health.GetPeer(1).RunWrite(ctx, wire.PartSize, &progress, func() error {
 						if err := downlink.Acquire(ctx, 1); err != nil {
 							return err
@@ -67,6 +68,6 @@ func TestUploadReachesPeersWithSlowDownlinks(t *testing.T) {
 		for _, peer := range c.peers {
 			peer.downlink.Store(100_000)
 		}
-		expectStore(t, g, c.generateFile(1, 4*partBytes), true)
+		expectStore(t, g, c.generateFile(1, 4*peerwrite.PartBytes), true)
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 )
 
 type targetState = int32
@@ -88,7 +89,7 @@ func (rule spread) prioritizeFastest(targets []*uploadTarget) {
 	for _, target := range targets {
 		// Counting the parts in flight keeps equally fast targets from taking turns at yielding.
 		if progress[target] = target.writtenPartCount.Load(); !target.isYielding.Load() {
-			progress[target] += partWindow - 1
+			progress[target] += peerwrite.PartWindow - 1
 		}
 	}
 	slices.SortStableFunc(targets, func(left, right *uploadTarget) int { return cmp.Compare(progress[left], progress[right]) })

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -22,7 +24,7 @@ const (
 	// the last one's duration and within these limits. Peers that are further away than that only pace the batches.
 	commitDelayFactor = 4
 	minCommitDelay    = 4 * time.Millisecond
-	maxCommitDelay    = 20 * time.Millisecond
+	MaxCommitDelay    = 20 * time.Millisecond
 )
 
 var errStopping = link.Errorf(link.CodeUnavailable, "the gateway is stopping")
@@ -30,8 +32,9 @@ var errStopping = link.Errorf(link.CodeUnavailable, "the gateway is stopping")
 // writeQueue sends a shard's intents, commits and changes of names to its leader, one batch at a time. A batch costs one
 // Raft sync, and the uploads that it begins share one append and one sync on each peer; see journal/uploads.md.
 type writeQueue struct {
-	shard   *shard
-	changed chan struct{}
+	uploader *Uploader
+	shard    *shardclient.Shard
+	changed  chan struct{}
 
 	mutex     sync.Mutex
 	pending   []*queuedWrite
@@ -60,14 +63,21 @@ type queuedWrite struct {
 // settle reports whether the caller is the first to end the write: the queue with a result, or the waiter without.
 func (w *queuedWrite) settle() bool { return !w.isSettled.Swap(true) }
 
-func newWriteQueue(shard *shard) *writeQueue {
-	return &writeQueue{shard: shard, changed: make(chan struct{}, 1)}
+// getWriteQueue starts the queue at its first use.
+func (u *Uploader) getWriteQueue(shard *shardclient.Shard) *writeQueue {
+	queue, isStarted := u.writeQueues.Load(shard)
+	if !isStarted {
+		if queue, isStarted = u.writeQueues.LoadOrStore(shard, &writeQueue{uploader: u, shard: shard, changed: make(chan struct{}, 1)}); !isStarted {
+			u.config.StartGoroutine(queue.(*writeQueue).sendBatches)
+		}
+	}
+	return queue.(*writeQueue)
 }
 
 // ChangeName commits a change of a name in one of the shards, in a batch with the uploads in progress. It returns no
 // result and changes nothing if the object may be cached, which needs wire.ApplyName.
-func (g *Gateway) ChangeName(ctx context.Context, shardIndex uint32, change *wire.ChangeName, timeout time.Duration) (*wire.NameResult, error) {
-	shards, err := g.listShards(ctx)
+func (u *Uploader) ChangeName(ctx context.Context, shardIndex uint32, change *wire.ChangeName, timeout time.Duration) (*wire.NameResult, error) {
+	shards, err := u.config.Shards.ListShards(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -77,9 +87,9 @@ func (g *Gateway) ChangeName(ctx context.Context, shardIndex uint32, change *wir
 		return nil, fmt.Errorf("encode the change of key %q in bucket %q: %w", change.Key, change.Bucket, err)
 	}
 	request := &wire.ShardWrite{Write: &wire.ShardWrite_ChangeName{ChangeName: copied}}
-	result, err := shards[shardIndex].writes.submitWrite(ctx, &queuedWrite{request: request, method: wire.ApplyName.Name}, timeout)
+	result, err := u.getWriteQueue(shards[shardIndex]).submitWrite(ctx, &queuedWrite{request: request, method: wire.ApplyName.Name}, timeout)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, err)
 	}
 	return result.GetChangeName(), nil
 }
@@ -130,7 +140,7 @@ func (q *writeQueue) submitWrite(ctx context.Context, write *queuedWrite, timeou
 		err = write.err
 	}
 	if err != nil {
-		return nil, &leaderError{method: write.method, shard: q.shard.index, cause: err}
+		return nil, &shardclient.CallError{Method: write.method, Shard: q.shard.Index, Cause: err}
 	}
 	return write.result, nil
 }
@@ -170,14 +180,14 @@ func (q *writeQueue) awaitCommits(commitCount int) (batchNumber uint64) {
 }
 
 func (q *writeQueue) sendBatches() {
-	ctx := q.shard.gateway.ctx
-	commitDelay := time.NewTimer(maxCommitDelay)
+	ctx := q.uploader.config.Context
+	commitDelay := time.NewTimer(MaxCommitDelay)
 	defer commitDelay.Stop()
 	for ctx.Err() == nil {
 		if batch := q.takeBatch(); len(batch) > 0 {
 			startedAt := time.Now()
 			q.sendBatch(ctx, batch)
-			commitDelay.Reset(min(max(commitDelayFactor*time.Since(startedAt), minCommitDelay), maxCommitDelay))
+			commitDelay.Reset(min(max(commitDelayFactor*time.Since(startedAt), minCommitDelay), MaxCommitDelay))
 			continue
 		}
 		select {
@@ -199,14 +209,14 @@ func (q *writeQueue) sendBatches() {
 }
 
 func (q *writeQueue) sendBatch(ctx context.Context, batch []*queuedWrite) {
-	request := &wire.WriteBatchRequest{Shard: q.shard.index, Writes: make([]*wire.ShardWrite, len(batch))}
+	request := &wire.WriteBatchRequest{Shard: q.shard.Index, Writes: make([]*wire.ShardWrite, len(batch))}
 	for index, write := range batch {
 		request.Writes[index] = write.request
 	}
 	latest := slices.MaxFunc(batch, func(left, right *queuedWrite) int { return left.deadline.Compare(right.deadline) })
 	ctx, cancel := context.WithDeadline(ctx, latest.deadline)
 	defer cancel()
-	response, err := wire.WriteBatch.Call(ctx, q.shard.getLeader(), request)
+	response, err := wire.WriteBatch.Call(ctx, q.shard.GetLeader(), request)
 	if err == nil && len(response.Results) != len(batch) {
 		err = fmt.Errorf("the response has %d results for %d writes", len(response.Results), len(batch))
 	}
@@ -230,7 +240,7 @@ func (q *writeQueue) sendBatch(ctx context.Context, batch []*queuedWrite) {
 		commitCount = 0
 	}
 	batchNumber := q.awaitCommits(commitCount)
-	q.shard.gateway.startSharedAppends(begun)
+	q.uploader.startSharedAppends(begun)
 	for _, write := range begun {
 		write.session.batchNumber = batchNumber
 		close(write.done)

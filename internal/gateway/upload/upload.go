@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -26,7 +27,7 @@ const (
 	// writeStallTimeout. Replacing it uses up a spare slot, so both are longer than a read's limits.
 	targetSilenceTimeout = 600 * time.Millisecond
 	writeStallTimeout    = 5 * time.Second
-	targetCheckInterval  = 100 * time.Millisecond
+	TargetCheckInterval  = 100 * time.Millisecond
 )
 
 // errGenerationChanged means that the upload's generation was aborted or deleted, so its copies count for nothing.
@@ -37,28 +38,28 @@ var ErrStoredByEarlierAttempt = errors.New("an earlier attempt of the request st
 
 // Store writes an upload to peers and commits it with a reference, which is empty for an upload by hash.
 // created is false if the content was already stored.
-func (g *Gateway) Store(ctx context.Context, upload *Upload, reference []byte) (created bool, err error) {
-	return g.StoreOnce(ctx, upload, reference, nil)
+func (u *Uploader) Store(ctx context.Context, upload *Upload, reference []byte) (created bool, err error) {
+	return u.StoreOnce(ctx, upload, reference, nil)
 }
 
 // StoreOnce is Store, but with a reference and a requestKey it can fail with ErrStoredByEarlierAttempt. It has then
 // committed nothing. An upload by hash computes its own key.
-func (g *Gateway) StoreOnce(ctx context.Context, upload *Upload, reference, requestKey []byte) (created bool, err error) {
+func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, requestKey []byte) (created bool, err error) {
 	if upload.isClosed.Load() {
 		return false, errors.New("upload is closed")
 	}
-	startedAt, id := time.Now(), g.key.ComputeFileID(upload.SHA256)
-	release, err := g.admitUpload(ctx, upload.Size)
+	startedAt, id := time.Now(), u.config.Key.ComputeFileID(upload.SHA256)
+	release, err := u.config.Admit(ctx, upload.Size)
 	if err != nil {
 		return false, err
 	}
 	defer release()
-	shard, err := g.getFileShard(ctx, id)
+	shard, err := u.config.Shards.GetFileShard(ctx, id)
 	if err == nil {
 		sealer := newSealer(upload, id)
 		var probedAt time.Time
 		for range 1 + maxUploadRestarts {
-			session := newUploadSession(shard, id, upload.Size)
+			session := u.newSession(shard, id, upload.Size)
 			session.sealer, session.requestKey, session.probedAt = sealer, requestKey, probedAt
 			if created, err = session.run(ctx, reference); link.GetCode(err) != link.CodeAborted {
 				break
@@ -70,7 +71,7 @@ func (g *Gateway) StoreOnce(ctx context.Context, upload *Upload, reference, requ
 		return false, err
 	}
 	if err != nil && !errors.Is(err, ErrStoredByEarlierAttempt) {
-		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		u.config.Metrics.CountRefusal(ctx, err)
 		// The cause is flattened so that the error matches ErrRefused alone.
 		return false, fmt.Errorf("%w: %s", ErrRefused, err.Error())
 	}
@@ -78,18 +79,18 @@ func (g *Gateway) StoreOnce(ctx context.Context, upload *Upload, reference, requ
 	if created {
 		result = "created"
 	}
-	g.metrics.uploads.WithLabelValues(result).Inc()
-	g.metrics.uploadSeconds.Observe(time.Since(startedAt).Seconds())
+	u.config.Metrics.Uploads.WithLabelValues(result).Inc()
+	u.config.Metrics.UploadSeconds.Observe(time.Since(startedAt).Seconds())
 	return created, nil
 }
 
 // uploadSession establishes the copies of one generation. One goroutine at a time owns it: first the caller's, then the
 // background one.
 type uploadSession struct {
-	gateway *Gateway
-	shard   *shard
-	id      crypt.FileID
-	size    int64
+	uploader *Uploader
+	shard    *shardclient.Shard
+	id       crypt.FileID
+	size     int64
 	// Store sets sealer, which has the body. Confirm sets comparison instead, and its session only reads.
 	sealer     *sealer
 	comparison *proofComparison
@@ -119,16 +120,16 @@ type uploadSession struct {
 	isAborted       atomic.Bool
 }
 
-func newUploadSession(shard *shard, id crypt.FileID, size int64) *uploadSession {
+func (u *Uploader) newSession(shard *shardclient.Shard, id crypt.FileID, size int64) *uploadSession {
 	return &uploadSession{
-		gateway: shard.gateway, shard: shard, id: id, size: size, rule: spread{groupCount: wire.AcknowledgementGroups}, changed: make(chan struct{}, 1),
+		uploader: u, shard: shard, id: id, size: size, rule: spread{groupCount: wire.AcknowledgementGroups}, changed: make(chan struct{}, 1),
 	}
 }
 
 func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool, err error) {
-	g, upload := s.gateway, s.sealer.upload
+	u, upload := s.uploader, s.sealer.upload
 	var cancel context.CancelFunc
-	s.transferContext, cancel = context.WithCancel(g.ctx)
+	s.transferContext, cancel = context.WithCancel(u.config.Context)
 	upload.referenceCount.Add(1)
 	finish := func() {
 		cancel()
@@ -146,11 +147,11 @@ func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool
 		finish()
 		return created, nil
 	}
-	remove, hasCancelled := g.backgroundUploads.addOperation(cancel)
+	remove, hasCancelled := u.backgroundUploads.addOperation(cancel)
 	if hasCancelled {
-		g.metrics.abandonedWrites.Inc()
+		u.config.Metrics.AbandonedWrites.Inc()
 	}
-	g.startGoroutine(func() {
+	u.config.StartGoroutine(func() {
 		s.awaitRemainingTargets()
 		finish()
 		remove()
@@ -172,12 +173,12 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	for _, target := range s.targets {
 		target.isYielding.Store(false)
 	}
-	request := &wire.CommitUploadRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation, Reference: reference}
+	request := &wire.CommitUploadRequest{Shard: s.shard.Index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation, Reference: reference}
 	for _, target := range synced {
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	request.RequestKey, request.FoundGeneration = s.requestKey, s.sealer.upload.foundGeneration
+	request.RequestKey, request.FoundGeneration = s.requestKey, s.sealer.upload.FoundGeneration
 	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) { return s.submitCommit(ctx, request) })
 	if result.GetCommitUpload().GetIsRepeated() {
 		return false, ErrStoredByEarlierAttempt
@@ -190,7 +191,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 
 func (s *uploadSession) submitCommit(ctx context.Context, request *wire.CommitUploadRequest) (*wire.ShardWriteResult, error) {
 	if len(request.Reference) == 0 {
-		if err := changeguard.CheckCredential(ctx, s.gateway.cluster.GetDirectory, 0); err != nil {
+		if err := changeguard.CheckCredential(ctx, s.uploader.config.GetDirectory, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -199,7 +200,7 @@ func (s *uploadSession) submitCommit(ctx context.Context, request *wire.CommitUp
 	}
 	request.SilentSinceMs = s.getSilenceStartMs(ctx)
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
-	return s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, catalogTimeout)
+	return s.uploader.getWriteQueue(s.shard).submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, shardclient.CallTimeout)
 }
 
 // getSilenceStartMs returns the SilentSinceMs of a write that is sent now.
@@ -227,8 +228,8 @@ func (s *uploadSession) submitUnlessSilent(ctx context.Context, submit func() (*
 
 func (s *uploadSession) newIntentRequest(ctx context.Context) *wire.BeginUploadRequest {
 	return &wire.BeginUploadRequest{
-		Shard: s.shard.index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
-		LatePeerIds: s.gateway.health.ListLatePeers(time.Now()), RequestKey: s.requestKey, SilentSinceMs: s.getSilenceStartMs(ctx),
+		Shard: s.shard.Index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
+		LatePeerIds: s.uploader.config.Health.ListLatePeers(time.Now()), RequestKey: s.requestKey, SilentSinceMs: s.getSilenceStartMs(ctx),
 	}
 }
 
@@ -244,7 +245,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 		}
 		request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
 		write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
-		return s.shard.writes.submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, catalogTimeout)
+		return s.uploader.getWriteQueue(s.shard).submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, shardclient.CallTimeout)
 	})
 	switch {
 	case err != nil || s.sharedAppend != nil:
@@ -259,7 +260,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 
 // requestTargets calls BeginUpload, which adds holders to the volume if it needs them.
 func (s *uploadSession) requestTargets(ctx context.Context) error {
-	answer, err := callLeader(ctx, s.shard, wire.BeginUpload, s.newIntentRequest(ctx))
+	answer, err := shardclient.Call(ctx, s.shard, wire.BeginUpload, s.newIntentRequest(ctx))
 	if err != nil {
 		return err
 	}
@@ -296,7 +297,7 @@ func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 		}
 		// A new placement number supersedes the peer's earlier one, so that no peer counts twice.
 		if s.targets[index] == nil || s.targets[index].placement != offered.Placement {
-			s.targets[index] = &uploadTarget{peer: s.gateway.health.GetPeer(offered.PeerId), placement: offered.Placement, hasCopy: offered.HasCopy}
+			s.targets[index] = &uploadTarget{peer: s.uploader.config.Health.GetPeer(offered.PeerId), placement: offered.Placement, hasCopy: offered.HasCopy}
 		}
 		target := s.targets[index]
 		target.verifyOnly.Store(offered.VerifyOnly)
@@ -357,7 +358,7 @@ func (s *uploadSession) classifyTargets() (status targetStatus) {
 // awaitRule returns the synced targets once they meet the acknowledgement rule. Every acknowledgement follows a
 // successful call of it.
 func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) {
-	ticker := time.NewTicker(targetCheckInterval)
+	ticker := time.NewTicker(TargetCheckInterval)
 	defer ticker.Stop()
 	var refusal error
 	for roundCount := 1; ; {
@@ -385,7 +386,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 				return nil, s.describeRefusal(status, slices.Concat(expected, status.stalled), refusal)
 			}
 		}
-		if s.sealer != nil && s.size > maxBufferedBytes {
+		if s.sealer != nil && s.size > MaxBufferedBytes {
 			s.rule.prioritizeFastest(slices.Concat(status.synced, status.healthy))
 		}
 		s.renewIfDue()
@@ -468,8 +469,8 @@ func (s *uploadSession) renewIfDue() {
 
 // isGenerationDead renews the upload, and reports whether the leader answers that its generation was aborted or deleted.
 func (s *uploadSession) isGenerationDead(ctx context.Context) bool {
-	request := &wire.GenerationRequest{Shard: s.shard.index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
-	_, err := callLeader(ctx, s.shard, wire.RenewUpload, request)
+	request := &wire.GenerationRequest{Shard: s.shard.Index, FileId: s.id[:], VolumeId: s.volumeID, Generation: s.file.Generation}
+	_, err := shardclient.Call(ctx, s.shard, wire.RenewUpload, request)
 	return link.GetCode(err) == link.CodeAborted
 }
 
@@ -479,7 +480,7 @@ func (s *uploadSession) reportSyncedTargets() (isWriting bool) {
 		switch state := target.state.Load(); {
 		case state == targetSynced && !target.isRecorded:
 			target.isRecorded = true
-			s.shard.reports.addReport(wire.CopyReport_KIND_STORED, copyKey{s.volumeID, s.file.Generation, target.peer.ID}, target.placement)
+			s.shard.ReportStored(s.volumeID, s.file.Generation, target.peer.ID, target.placement)
 		case state == targetRunning:
 			isWriting = true
 		}

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"errors"
@@ -14,11 +14,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 )
 
 const (
 	spoolFilePrefix = "spool-"
-	// spoolBlockBytes is the unit of a spool file's checksums and copies. It divides partBytes.
+	// spoolBlockBytes is the unit of a spool file's checksums and copies. It divides peerwrite.PartBytes.
 	spoolBlockBytes = cache.SegmentBytes
 	// After spoolStallTimeout in one operation, uploads that need the spool are refused until that operation ends.
 	spoolStallTimeout = 20 * time.Second
@@ -66,14 +68,14 @@ type spoolFile struct {
 // createFile fails at once if expectedSize cannot fit.
 func (s *spool) createFile(expectedSize int64) (*spoolFile, error) {
 	if err := s.disk.CheckSpace(expectedSize); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrOverloaded, err)
+		return nil, fmt.Errorf("%w: %w", fetch.ErrOverloaded, err)
 	}
 	var file *os.File
 	if err := s.guard.Run(func() (err error) {
 		file, err = os.CreateTemp(s.directory, spoolFilePrefix)
 		return err
 	}); err != nil {
-		return nil, fmt.Errorf("%w: create spool file: %w", ErrOverloaded, err)
+		return nil, fmt.Errorf("%w: create spool file: %w", fetch.ErrOverloaded, err)
 	}
 	return &spoolFile{spool: s, file: file}, nil
 }
@@ -88,7 +90,7 @@ func (f *spoolFile) appendBytes(data []byte) error {
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("%w: write spool file: %w", ErrOverloaded, err)
+		return fmt.Errorf("%w: write spool file: %w", fetch.ErrOverloaded, err)
 	}
 	f.spool.usedBytes.Add(int64(len(data)))
 	for len(data) > 0 {
@@ -96,7 +98,7 @@ func (f *spoolFile) appendBytes(data []byte) error {
 			f.checksums = append(f.checksums, 0)
 		}
 		length, last := min(int64(len(data)), spoolBlockBytes-f.size%spoolBlockBytes), &f.checksums[len(f.checksums)-1]
-		*last = crc32.Update(*last, castagnoliTable, data[:length])
+		*last = crc32.Update(*last, peerwrite.CastagnoliTable, data[:length])
 		f.size, data = f.size+length, data[length:]
 	}
 	return nil
@@ -115,7 +117,7 @@ func (f *spoolFile) readBlocks(buffer []byte, offset int64) error {
 	copy(buffer, blocks)
 	bufferpool.Put(blocks)
 	for block := range slices.Chunk(buffer, spoolBlockBytes) {
-		if crc32.Checksum(block, castagnoliTable) != f.checksums[offset/spoolBlockBytes] {
+		if crc32.Checksum(block, peerwrite.CastagnoliTable) != f.checksums[offset/spoolBlockBytes] {
 			return fmt.Errorf("%w: the block at offset %d failed its checksum", errDamagedSpool, offset)
 		}
 		offset += spoolBlockBytes

@@ -1,4 +1,4 @@
-package gateway
+package replicate
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 )
 
 // A write that has received no part for writeRefreshInterval gets one again. Two intervals are shorter than the 2 minutes
@@ -14,19 +15,19 @@ const writeRefreshInterval = 40 * time.Second
 
 // writeRefresher keeps a peer's partial write from expiring while the next part comes from a slow source.
 type writeRefresher struct {
-	writer *copyWriter
+	writer *peerwrite.Writer
 
 	mutex sync.Mutex
 	// part is one that the peer has accepted, or has no data.
-	part       sealedPart
+	part       peerwrite.Part
 	index      int64
 	appendTime time.Time
 }
 
-func (r *writeRefresher) recordAppend(index int64, part sealedPart) {
+func (r *writeRefresher) recordAppend(index int64, part peerwrite.Part) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.appendTime = time.Now(); r.part.data == nil || len(part.data) < len(r.part.data) {
+	if r.appendTime = time.Now(); r.part.Data == nil || len(part.Data) < len(r.part.Data) {
 		r.part, r.index = part, index
 	}
 }
@@ -37,8 +38,8 @@ func (r *writeRefresher) run(ctx context.Context) {
 		r.mutex.Lock()
 		part, index, isIdle := r.part, r.index, time.Since(r.appendTime) >= writeRefreshInterval
 		r.mutex.Unlock()
-		if part.data != nil && isIdle {
-			_ = r.writer.appendPart(ctx, index, part) // The next part, or the missing confirmation, shows a failure.
+		if part.Data != nil && isIdle {
+			_ = r.writer.AppendPart(ctx, index, part) // The next part, or the missing confirmation, shows a failure.
 		}
 	}
 }

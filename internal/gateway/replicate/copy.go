@@ -1,4 +1,4 @@
-package gateway
+package replicate
 
 import (
 	"cmp"
@@ -20,6 +20,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -27,23 +29,21 @@ import (
 )
 
 const (
-	// copyFileWindow lets the destination sync many small files in one group commit.
-	copyFileWindow = 32
+	// CopyFileWindow lets the destination sync many small files in one group commit.
+	CopyFileWindow = 32
 	// copyWindowBytes bounds what one request queues on its source's uplink.
 	copyWindowBytes = 4 * wire.PartSize
 	// maxCopyAppendCount is the most appends that one request has in progress.
-	maxCopyAppendCount = copyFileWindow * partWindow
-	// backgroundPartTimeout is long because background traffic waits for all foreground traffic.
-	backgroundPartTimeout = 5 * time.Minute
+	maxCopyAppendCount = CopyFileWindow * peerwrite.PartWindow
 )
 
 var errSourceOverloaded = errors.New("the source is overloaded")
 
 // copyJob is one CopyFiles request.
 type copyJob struct {
-	gateway *Gateway
+	copier *Copier
 	// shard is nil while recovery verifies a volume of a shard that a restore has left out.
-	shard   *shard
+	shard   *shardclient.Shard
 	request *wire.CopyFilesRequest
 	// abort ends the job when the destination fails.
 	abort             context.CancelFunc
@@ -67,13 +67,14 @@ type copyJob struct {
 	sent []uint64
 }
 
-func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
-	shards, err := g.listShards(ctx)
+// CopyFiles serves wire.CopyFiles.
+func (c *Copier) CopyFiles(ctx context.Context, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+	shards, err := c.config.Shards.ListShards(ctx)
 	if err != nil {
 		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
 	}
 	shardIndex := wire.GetVolumeShard(request.VolumeId)
-	var volumeShard *shard
+	var volumeShard *shardclient.Shard
 	if int(shardIndex) < len(shards) {
 		volumeShard = shards[shardIndex]
 	} else if request.DestinationPeerId != 0 {
@@ -84,14 +85,14 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(g.ctx, cancel)()
+	defer context.AfterFunc(c.config.Context, cancel)()
 	job := &copyJob{
-		gateway: g, shard: volumeShard, request: request, abort: cancel, digests: map[uint64][]byte{},
+		copier: c, shard: volumeShard, request: request, abort: cancel, digests: map[uint64][]byte{},
 		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)), appends: semaphore.NewWeighted(maxCopyAppendCount),
 	}
 	if request.DestinationPeerId != 0 {
-		g.copyDestinations.Store(job, request.DestinationPeerId)
-		defer g.copyDestinations.Delete(job)
+		c.copyDestinations.Store(job, request.DestinationPeerId)
+		defer c.copyDestinations.Delete(job)
 	}
 	var monitor sync.WaitGroup
 	if request.AbandonsSlowDestination {
@@ -99,10 +100,10 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	}
 
 	var files errgroup.Group
-	files.SetLimit(copyFileWindow)
+	files.SetLimit(CopyFileWindow)
 	window := semaphore.NewWeighted(copyWindowBytes)
 	for _, file := range request.Files {
-		weight := min(max(file.GetSealedSize(), 1), partWindow*wire.PartSize)
+		weight := min(max(file.GetSealedSize(), 1), peerwrite.PartWindow*wire.PartSize)
 		if err := window.Acquire(ctx, weight); err != nil {
 			job.recordResult(file, err)
 			break
@@ -124,7 +125,7 @@ func (g *Gateway) copyFiles(ctx context.Context, request *wire.CopyFilesRequest)
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
 		answer.IsSourceOverloaded = !job.hasOtherFailure
-		answer.IsSourceServing = answer.IsSourceOverloaded && g.health.GetPeer(request.SourcePeerIds[0]).IsServing(time.Now())
+		answer.IsSourceServing = answer.IsSourceOverloaded && c.config.Health.GetPeer(request.SourcePeerIds[0]).IsServing(time.Now())
 	}
 	return answer, nil
 }
@@ -160,26 +161,28 @@ func (j *copyJob) recordResult(file *wire.FileEntry, err error) {
 }
 
 func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
-	g, request := j.gateway, j.request
+	c, request := j.copier, j.request
 	id, idErr := crypt.ParseFileID(file.GetFileId())
 	size, sizeErr := crypt.ComputePlainSize(file.GetSealedSize())
 	if err := errors.Join(idErr, sizeErr); err != nil {
 		return err
 	}
-	var writer *copyWriter
+	var destination *health.Peer
+	var writer *peerwrite.Writer
 	if request.DestinationPeerId != 0 {
-		writer = newCopyWriter(g.health.GetPeer(request.DestinationPeerId), request.VolumeId, request.Placement, file)
-		writer.isStaged, writer.isBackground = request.Staged, true
+		destination = c.config.Health.GetPeer(request.DestinationPeerId)
+		writer = peerwrite.NewWriter(destination, request.VolumeId, request.Placement, file)
+		writer.IsStaged, writer.IsBackground = request.Staged, true
 	}
-	cipher := g.key.NewFileCipher(id, size)
+	cipher := c.config.Key.NewFileCipher(id, size)
 	if request.SamplesChunk && writer == nil {
 		index := rand.Int64N(crypt.CountChunks(size))
 		_, err := j.readChunks(ctx, cipher, file, crypt.ChunkRange{First: index, End: index + 1})
 		return err
 	}
 	refresher := &writeRefresher{writer: writer}
-	progress := health.NewFileProgress(countParts(size), request.IsUrgent)
-	if writer != nil && countParts(size) > 1 {
+	progress := health.NewFileProgress(peerwrite.CountParts(size), request.IsUrgent)
+	if writer != nil && peerwrite.CountParts(size) > 1 {
 		refreshContext, cancel := context.WithCancel(ctx)
 		var refreshes sync.WaitGroup
 		refreshes.Go(func() { refresher.run(refreshContext) })
@@ -189,22 +192,22 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	var digest hash.Hash
 	var sentPartCount atomic.Int64
 	transferPart := func(ctx context.Context, index int64) error {
-		chunks := getPartChunks(index, size)
+		chunks := peerwrite.GetPartChunks(index, size)
 		length := chunks.GetSealedLength(size)
 		// The peers' limits come first, so that the parts which wait for a slow one hold few of the shared buffers.
-		source := g.health.GetPeer(j.getFirstSource())
+		source := c.config.Health.GetPeer(j.getFirstSource())
 		var reservation *health.CopyReservation
 		if writer != nil {
 			var err error
-			if reservation, err = writer.peer.ReserveCopyBacklog(ctx, source, length, progress); err != nil {
+			if reservation, err = destination.ReserveCopyBacklog(ctx, source, length, progress); err != nil {
 				return err
 			}
 			defer reservation.Release()
-			if writer.peer.DestinationPace.IsSlow() {
-				if err := g.slowDestinationBuffers.Acquire(ctx, length); err != nil {
+			if destination.DestinationPace.IsSlow() {
+				if err := c.slowDestinationBuffers.Acquire(ctx, length); err != nil {
 					return err
 				}
-				defer g.slowDestinationBuffers.Release(length)
+				defer c.slowDestinationBuffers.Release(length)
 			}
 		}
 		j.readingPartCount.Add(1)
@@ -215,17 +218,17 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 			return err
 		}
 		if source.SourcePace.IsSlow() {
-			if err := g.slowSourceBuffers.Acquire(ctx, length); err != nil {
+			if err := c.slowSourceBuffers.Acquire(ctx, length); err != nil {
 				releaseWindow()
 				return err
 			}
-			defer g.slowSourceBuffers.Release(length)
+			defer c.slowSourceBuffers.Release(length)
 		}
-		if err := g.copyBuffers.Acquire(ctx, length); err != nil {
+		if err := c.Buffers.Acquire(ctx, length); err != nil {
 			releaseWindow()
 			return err
 		}
-		defer g.copyBuffers.Release(length)
+		defer c.Buffers.Release(length)
 		sealed, err := j.readChunks(ctx, cipher, file, chunks)
 		releaseWindow()
 		finishRead()
@@ -241,8 +244,8 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		if err := j.appends.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		part, finishTransfer := newSealedPart(sealed), writer.peer.DestinationPace.BeginTransfer()
-		if err = writer.appendPart(ctx, index, part); err == nil {
+		part, finishTransfer := peerwrite.NewPart(sealed), destination.DestinationPace.BeginTransfer()
+		if err = writer.AppendPart(ctx, index, part); err == nil {
 			refresher.recordAppend(index, part)
 			finishTransfer(length)
 		} else {
@@ -250,7 +253,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		}
 		j.appends.Release(1)
 		isUnsent := presence.IsUnsent(err)
-		if !isUnsent && sentPartCount.Add(1) == countParts(size) {
+		if !isUnsent && sentPartCount.Add(1) == peerwrite.CountParts(size) {
 			j.recordSent(file)
 		}
 		if code := link.GetCode(err); ctx.Err() == nil && (code == link.CodeUnavailable || code == link.CodeFull) {
@@ -281,10 +284,10 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	if writer != nil && file.SealedSize > copyWindowBytes && !request.DelaysActivation {
 		transferPart = j.addSourceRetries(transferPart)
 	}
-	if err := transferParts(ctx, size, nil, transferPart); err != nil || writer == nil {
+	if err := peerwrite.TransferParts(ctx, size, nil, transferPart); err != nil || writer == nil {
 		return err
 	}
-	return writer.checkSynced()
+	return writer.CheckSynced()
 }
 
 // getFirstSource returns the first source that is not known to be unreachable, or else the last.
@@ -314,7 +317,7 @@ func (j *copyJob) readChunks(ctx context.Context, cipher *crypt.FileCipher, file
 		failure = cmp.Or(failure, err)
 		if fetch.IsDamaged(err) {
 			if j.shard != nil {
-				j.shard.reports.addReport(classifyDamage(err), copyKey{j.request.VolumeId, file.Generation, peerID}, 0)
+				j.shard.ReportDamage(j.request.VolumeId, file.Generation, peerID, err)
 			}
 		}
 		switch link.GetCode(err) {
@@ -346,7 +349,7 @@ func readEachChunk(chunks crypt.ChunkRange, read func(crypt.ChunkRange) ([]byte,
 
 // readFromSource reads from a slow source one chunk at a time, so that only a lack of progress times out.
 func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, peerID uint64, chunks crypt.ChunkRange) (sealed []byte, err error) {
-	g, peer := j.gateway, j.gateway.health.GetPeer(peerID)
+	c, peer := j.copier, j.copier.config.Health.GetPeer(peerID)
 	if chunks.CountChunks() > 1 && peer.IsSlowSource() {
 		return readEachChunk(chunks, func(chunk crypt.ChunkRange) ([]byte, error) {
 			return j.readFromSource(ctx, cipher, file, peerID, chunk)
@@ -358,12 +361,12 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 		finishTransfer(int64(len(sealed)))
 	}(time.Now())
 	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
-	err = peer.GuardCall(ctx, backgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+	err = peer.GuardCall(ctx, peerwrite.BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		if _, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil); err != nil {
 			return err
 		}
 		j.transferredBytes.Add(int64(len(sealed)))
-		g.metrics.copiedBytes.Add(float64(len(sealed)))
+		c.config.CopiedBytes.Add(float64(len(sealed)))
 		if int64(len(sealed)) != request.Length {
 			return fetch.ErrCorruptCopy
 		}

@@ -1,4 +1,4 @@
-package gateway
+package replicate
 
 import (
 	"context"
@@ -44,7 +44,7 @@ func (j *copyJob) abandonSlowDestination(ctx context.Context) {
 
 // sharesUplink reports whether the gateway is copying to another destination too. Its own uplink may then be the limit.
 func (j *copyJob) sharesUplink() bool {
-	for _, peerID := range j.gateway.copyDestinations.Range {
+	for _, peerID := range j.copier.copyDestinations.Range {
 		if peerID != j.request.DestinationPeerId {
 			return true
 		}
@@ -55,7 +55,7 @@ func (j *copyJob) sharesUplink() bool {
 // listDestinationBytes returns what each running job with this job's destination has read since its start.
 func (j *copyJob) listDestinationBytes() map[*copyJob]int64 {
 	byteCounts := map[*copyJob]int64{}
-	for job, peerID := range j.gateway.copyDestinations.Range {
+	for job, peerID := range j.copier.copyDestinations.Range {
 		if peerID == j.request.DestinationPeerId {
 			byteCounts[job.(*copyJob)] = job.(*copyJob).transferredBytes.Load()
 		}

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -26,12 +27,12 @@ type copyProver struct {
 // getStallTimeout allows for a peer whose uplink is busy.
 func (p *copyProver) getStallTimeout() time.Duration {
 	estimate := p.peer.EstimateRead(time.Now(), 0)
-	return writeStallTimeout + 2*estimate.PredictTime(min(p.file.SealedSize, partWindow*wire.PartSize))
+	return writeStallTimeout + 2*estimate.PredictTime(min(p.file.SealedSize, peerwrite.PartWindow*wire.PartSize))
 }
 
 func (p *copyProver) readRange(ctx context.Context, offset, length int64) (sealed []byte, err error) {
 	request := &wire.ReadRequest{VolumeId: p.volumeID, FileId: p.file.FileId, Offset: offset, Length: length}
-	timeout := partTimeout + p.getStallTimeout()
+	timeout := peerwrite.PartTimeout + p.getStallTimeout()
 	err = p.peer.GuardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) (err error) {
 		_, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil)
 		return err
@@ -47,7 +48,7 @@ func (p *copyProver) fetchProof(ctx context.Context, chunks crypt.ChunkRange, no
 // fetchRangeProof returns wire.ComputeProof of a range of the peer's sealed bytes.
 func (p *copyProver) fetchRangeProof(ctx context.Context, offset, length int64, nonce []byte) (digest []byte, err error) {
 	request := &wire.ProveRequest{VolumeId: p.volumeID, File: p.file, Offset: offset, Length: length, Nonce: nonce}
-	err = p.peer.GuardCall(ctx, partTimeout, func(ctx context.Context, caller link.Caller) error {
+	err = p.peer.GuardCall(ctx, peerwrite.PartTimeout, func(ctx context.Context, caller link.Caller) error {
 		answer, err := wire.Prove.Call(ctx, caller, request)
 		digest = answer.GetDigest()
 		return err
@@ -82,8 +83,8 @@ func (s *uploadSession) fetchProofs(ctx context.Context, target *uploadTarget, n
 	prover := s.newProver(target.peer)
 	stallTimeout := prover.getStallTimeout()
 	target.expectProgress(stallTimeout)
-	return transferParts(ctx, s.size, nil, func(ctx context.Context, index int64) error {
-		digest, err := prover.fetchProof(ctx, getPartChunks(index, s.size), nonce)
+	return peerwrite.TransferParts(ctx, s.size, nil, func(ctx context.Context, index int64) error {
+		digest, err := prover.fetchProof(ctx, peerwrite.GetPartChunks(index, s.size), nonce)
 		if err != nil {
 			return err
 		}
@@ -96,8 +97,8 @@ func (s *uploadSession) fetchProofs(ctx context.Context, target *uploadTarget, n
 func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) error {
 	nonce := wire.NewProofNonce()
 	return s.fetchProofs(ctx, target, nonce, func(ctx context.Context, index int64, digest []byte) error {
-		return s.sealer.usePart(ctx, index, func(part sealedPart) error {
-			if !bytes.Equal(digest, wire.ComputeProof(nonce, part.data)) {
+		return s.sealer.usePart(ctx, index, func(part peerwrite.Part) error {
+			if !bytes.Equal(digest, wire.ComputeProof(nonce, part.Data)) {
 				return fetch.ErrCorruptCopy
 			}
 			return nil
@@ -109,7 +110,7 @@ const newCopySampleBytes = 64
 
 // verifyNewCopy has a target prove a random range of the copy that it has just confirmed, because its word alone is no copy.
 func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget) error {
-	const partSealedBytes = partChunks * crypt.SealedChunkSize
+	const partSealedBytes = peerwrite.PartChunks * crypt.SealedChunkSize
 	prover, nonce := s.newProver(target.peer), wire.NewProofNonce()
 	offset := rand.Int64N(max(s.file.SealedSize-newCopySampleBytes, 0) + 1)
 	length := min(newCopySampleBytes, s.file.SealedSize-offset, partSealedBytes-offset%partSealedBytes)
@@ -118,8 +119,8 @@ func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget)
 	if err != nil {
 		return fmt.Errorf("peer %016x did not prove the copy that it confirmed: %w", target.peer.ID, err)
 	}
-	return s.sealer.usePart(ctx, offset/partSealedBytes, func(part sealedPart) error {
-		if !bytes.Equal(digest, wire.ComputeProof(nonce, part.data[offset%partSealedBytes:][:length])) {
+	return s.sealer.usePart(ctx, offset/partSealedBytes, func(part peerwrite.Part) error {
+		if !bytes.Equal(digest, wire.ComputeProof(nonce, part.Data[offset%partSealedBytes:][:length])) {
 			return fmt.Errorf("peer %016x gave a wrong proof of the copy that it confirmed: %w", target.peer.ID, fetch.ErrCorruptCopy)
 		}
 		return nil
@@ -129,6 +130,6 @@ func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget)
 // reportIfDamaged tells the leader if err means that a peer's copy is missing or corrupt.
 func (s *uploadSession) reportIfDamaged(peer *health.Peer, err error) {
 	if fetch.IsDamaged(err) {
-		s.shard.reports.addReport(classifyDamage(err), copyKey{s.volumeID, s.file.Generation, peer.ID}, 0)
+		s.shard.ReportDamage(s.volumeID, s.file.Generation, peer.ID, err)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package replicate
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxSourceWait bounds the time for which one part waits for an unreachable source.
-	maxSourceWait       = time.Minute
+	// MaxSourceWait bounds the time for which one part waits for an unreachable source.
+	MaxSourceWait       = time.Minute
 	sourceProbeInterval = 250 * time.Millisecond
 	sourceProbeTimeout  = 5 * time.Second
 )
@@ -35,7 +35,7 @@ func (j *copyJob) addSourceRetries(transferPart func(context.Context, int64) err
 	return func(ctx context.Context, index int64) error {
 		err := transferPart(ctx, index)
 		for failedAt := time.Now(); err != nil; err = transferPart(ctx, index) {
-			deadline := failedAt.Add(min(time.Duration(deliveryDuration.Load()), maxSourceWait))
+			deadline := failedAt.Add(min(time.Duration(deliveryDuration.Load()), MaxSourceWait))
 			if failure, ok := errors.AsType[*sourceReadError](err); !ok || !j.waitForSource(ctx, failure.unreachableIndexes, deadline) {
 				return err
 			}
@@ -58,7 +58,7 @@ func (j *copyJob) waitForSource(ctx context.Context, sourceIndexes []int, deadli
 	}
 	for len(sourceIndexes) > 0 && syncutil.Sleep(ctx, sourceProbeInterval) {
 		for _, index := range sourceIndexes {
-			if j.gateway.health.GetPeer(j.request.SourcePeerIds[index]).GuardCall(ctx, sourceProbeTimeout, sendProbe) == nil {
+			if j.copier.config.Health.GetPeer(j.request.SourcePeerIds[index]).GuardCall(ctx, sourceProbeTimeout, sendProbe) == nil {
 				j.sourceFailures[index].Store(nil)
 				return true
 			}

@@ -1,4 +1,4 @@
-package gateway
+package shardclient
 
 import (
 	"strings"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -25,14 +24,14 @@ type copyKey struct{ volumeID, generation, peerID uint64 }
 
 // reportQueue batches copy reports for a shard's leader. A lost report costs only time: inventories correct the catalog.
 type reportQueue struct {
-	shard   *shard
+	shard   *Shard
 	changed chan struct{}
 
 	mutex   sync.Mutex
 	pending map[copyKey]*wire.CopyReport
 }
 
-func newReportQueue(shard *shard) *reportQueue {
+func newReportQueue(shard *Shard) *reportQueue {
 	return &reportQueue{shard: shard, changed: make(chan struct{}, 1), pending: map[copyKey]*wire.CopyReport{}}
 }
 
@@ -43,24 +42,27 @@ func classifyDamage(err error) wire.CopyReport_Kind {
 	return wire.CopyReport_KIND_CORRUPT
 }
 
-// reportDamage tells the leader of a copy that a read found missing or corrupt.
-func (g *Gateway) reportDamage(file *fetch.File, peerID uint64, damage error) {
-	if shard, err := g.getFileShard(g.ctx, file.ID); err == nil {
-		shard.reports.addReport(classifyDamage(damage), copyKey{file.VolumeID, file.Generation, peerID}, 0)
-	}
+// ReportDamage tells the leader of a copy that a read found missing or corrupt.
+func (s *Shard) ReportDamage(volumeID, generation, peerID uint64, damage error) {
+	s.reports.addReport(classifyDamage(damage), copyKey{volumeID, generation, peerID}, 0)
+}
+
+// ReportStored tells the leader of a copy that was synced after its upload's commit.
+func (s *Shard) ReportStored(volumeID, generation, peerID uint64, placement uint32) {
+	s.reports.addReport(wire.CopyReport_KIND_STORED, copyKey{volumeID, generation, peerID}, placement)
 }
 
 // addReport replaces any queued report about the same copy.
 func (q *reportQueue) addReport(kind wire.CopyReport_Kind, key copyKey, placement uint32) {
-	metrics := q.shard.gateway.metrics
+	config := &q.shard.client.config
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.pending) >= maxQueuedReports {
-		metrics.droppedReports.Inc()
+		config.DroppedReports.Inc()
 		return
 	}
 	q.pending[key] = &wire.CopyReport{Kind: kind, VolumeId: key.volumeID, Generation: key.generation, PeerId: key.peerID, Placement: placement}
-	metrics.reports.WithLabelValues(strings.ToLower(strings.TrimPrefix(kind.String(), "KIND_"))).Inc()
+	config.Reports.WithLabelValues(strings.ToLower(strings.TrimPrefix(kind.String(), "KIND_"))).Inc()
 	syncutil.Notify(q.changed)
 }
 
@@ -79,30 +81,30 @@ func (q *reportQueue) takeBatch() (batch []*wire.CopyReport) {
 }
 
 func (q *reportQueue) sendBatches() {
-	g := q.shard.gateway
+	config := &q.shard.client.config
 	for {
 		select {
-		case <-g.ctx.Done():
+		case <-config.Context.Done():
 			return
 		case <-q.changed:
 		}
 		if batch := q.takeBatch(); len(batch) > 0 {
 			q.sendBatch(batch)
-			syncutil.Sleep(g.ctx, reportInterval)
+			syncutil.Sleep(config.Context, reportInterval)
 		}
 	}
 }
 
 func (q *reportQueue) sendBatch(batch []*wire.CopyReport) {
-	g := q.shard.gateway
+	config := &q.shard.client.config
 	for attempt := 1; ; attempt++ {
-		_, err := callLeader(g.ctx, q.shard, wire.ReportCopies, &wire.ReportCopiesRequest{Shard: q.shard.index, Reports: batch})
+		_, err := Call(config.Context, q.shard, wire.ReportCopies, &wire.ReportCopiesRequest{Shard: q.shard.Index, Reports: batch})
 		if err == nil {
 			return
 		}
-		if attempt == maxReportAttempts || !syncutil.Sleep(g.ctx, reportRetryInterval) {
-			g.metrics.droppedReports.Add(float64(len(batch)))
-			g.logger.Debug("dropped copy reports", "report_count", len(batch), "error", err)
+		if attempt == maxReportAttempts || !syncutil.Sleep(config.Context, reportRetryInterval) {
+			config.DroppedReports.Add(float64(len(batch)))
+			config.Logger.Debug("dropped copy reports", "report_count", len(batch), "error", err)
 			return
 		}
 	}

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -24,53 +27,54 @@ const (
 )
 
 // newStoredSession returns a session without a body for a committed file's generation, and the copies on record.
-func (g *Gateway) newStoredSession(ctx context.Context, hash [32]byte) (*uploadSession, []*wire.Copy, error) {
-	id, copies, err := g.ListCopies(ctx, hash)
+func (u *Uploader) newStoredSession(ctx context.Context, hash [32]byte) (*uploadSession, []*wire.Copy, error) {
+	id := u.config.Key.ComputeFileID(hash)
+	description, err := u.config.Shards.DescribeFile(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	}
-	shard, err := g.getFileShard(ctx, id)
+	shard, err := u.config.Shards.GetFileShard(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	}
-	record, err := callLeader(ctx, shard, wire.Lookup, &wire.LookupRequest{Shard: shard.index, FileId: id[:], Linearizable: true})
+	record, err := shardclient.Call(ctx, shard, wire.Lookup, &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, err)
 	}
 	if !record.Found {
-		return nil, nil, ErrNotFound
+		return nil, nil, locate.ErrNotFound
 	}
 	size, err := crypt.ComputePlainSize(record.File.GetSealedSize())
 	if err != nil {
 		return nil, nil, err
 	}
-	session := newUploadSession(shard, id, size)
+	session := u.newSession(shard, id, size)
 	session.volumeID = record.VolumeId
 	session.file = &wire.FileEntry{FileId: id[:], Generation: record.File.Generation, SealedSize: record.File.SealedSize}
-	return session, copies, nil
+	return session, description.Copies, nil
 }
 
 // Confirm applies the acknowledgement rule to a stored file whose bytes the gateway does not have.
 // It writes no copy. After ErrRefused, Store may still succeed, because it can replace copies.
 //
 // With no body to compare, each holder returns a random chunk, and all must give equal proofs of the whole copy.
-func (g *Gateway) Confirm(ctx context.Context, hash [32]byte) error {
-	release, err := g.admitUpload(ctx, 0)
+func (u *Uploader) Confirm(ctx context.Context, hash [32]byte) error {
+	release, err := u.config.Admit(ctx, 0)
 	if err != nil {
 		return err
 	}
 	defer release()
-	s, copies, err := g.newStoredSession(ctx, hash)
+	s, copies, err := u.newStoredSession(ctx, hash)
 	if err != nil {
 		return err
 	}
 	for _, entry := range copies {
 		if entry.State == copyStateOnline && entry.ChurnGroup != "" {
 			group := slices.IndexFunc(copies, func(other *wire.Copy) bool { return other.ChurnGroup == entry.ChurnGroup })
-			s.targets = append(s.targets, &uploadTarget{peer: g.health.GetPeer(entry.PeerId), hasCopy: true, group: int32(group)})
+			s.targets = append(s.targets, &uploadTarget{peer: u.config.Health.GetPeer(entry.PeerId), hasCopy: true, group: int32(group)})
 		}
 	}
-	s.comparison = &proofComparison{cipher: g.key.NewFileCipher(s.id, s.size), nonce: wire.NewProofNonce()}
+	s.comparison = &proofComparison{cipher: u.config.Key.NewFileCipher(s.id, s.size), nonce: wire.NewProofNonce()}
 	var cancel context.CancelFunc
 	s.transferContext, cancel = context.WithCancel(ctx)
 	defer s.transfers.Wait()
@@ -90,7 +94,7 @@ type proofComparison struct {
 }
 
 func (s *uploadSession) compareCopy(ctx context.Context, target *uploadTarget) error {
-	prover, actual := s.newProver(target.peer), make([][sha256.Size]byte, countParts(s.size))
+	prover, actual := s.newProver(target.peer), make([][sha256.Size]byte, peerwrite.CountParts(s.size))
 	target.expectProgress(prover.getStallTimeout())
 	err := prover.checkRandomChunk(ctx, s.comparison.cipher)
 	if err == nil && crypt.CountChunks(s.size) > 1 {
@@ -112,19 +116,19 @@ func (s *uploadSession) compareCopy(ctx context.Context, target *uploadTarget) e
 
 // CheckCopies is ListCopies, but checks a random chunk on each connected holder. A copy that fails has CopyStateLost
 // and is reported to the leader, or has CopyStateUnresponsive.
-func (g *Gateway) CheckCopies(ctx context.Context, hash [32]byte) (crypt.FileID, []*wire.Copy, error) {
-	s, copies, err := g.newStoredSession(ctx, hash)
+func (u *Uploader) CheckCopies(ctx context.Context, hash [32]byte) (crypt.FileID, []*wire.Copy, error) {
+	s, copies, err := u.newStoredSession(ctx, hash)
 	if err != nil {
 		return crypt.FileID{}, nil, err
 	}
-	cipher := g.key.NewFileCipher(s.id, s.size)
+	cipher := u.config.Key.NewFileCipher(s.id, s.size)
 	var checks sync.WaitGroup
 	for _, entry := range copies {
 		if entry.State != copyStateOnline && entry.State != copyStateRejoining {
 			continue
 		}
 		checks.Go(func() {
-			peer := g.health.GetPeer(entry.PeerId)
+			peer := u.config.Health.GetPeer(entry.PeerId)
 			err := s.newProver(peer).checkRandomChunk(ctx, cipher)
 			if s.reportIfDamaged(peer, err); fetch.IsDamaged(err) {
 				entry.State = CopyStateLost

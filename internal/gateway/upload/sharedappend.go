@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -42,7 +43,7 @@ func (s *uploadSession) canShareAppend(intent *wire.BeginUploadResponse) bool {
 }
 
 // startSharedAppends starts the targets of uploads for which canShareAppend holds.
-func (g *Gateway) startSharedAppends(writes []*queuedWrite) {
+func (u *Uploader) startSharedAppends(writes []*queuedWrite) {
 	var appends []*sharedAppend
 	for _, write := range writes {
 		session, intent := write.session, write.result.BeginUpload
@@ -55,8 +56,8 @@ func (g *Gateway) startSharedAppends(writes []*queuedWrite) {
 	}
 	for _, a := range appends {
 		var ctx context.Context
-		ctx, a.cancel = context.WithCancel(g.ctx)
-		g.startGoroutine(func() { a.sendFiles(ctx, g) })
+		ctx, a.cancel = context.WithCancel(u.config.Context)
+		u.config.StartGoroutine(func() { a.sendFiles(ctx, u) })
 	}
 }
 
@@ -86,12 +87,12 @@ func (a *sharedAppend) removeMember() {
 	}
 }
 
-func (a *sharedAppend) sendFiles(ctx context.Context, g *Gateway) {
+func (a *sharedAppend) sendFiles(ctx context.Context, u *Uploader) {
 	payload, files := bufferpool.Get(int(a.payloadBytes))[:0], make([]*wire.FileEntry, len(a.sessions))
 	for index, session := range a.sessions {
 		payload, files[index] = session.sealer.cipher.Seal(payload, session.sealer.upload.data, 0), session.file
 	}
-	checksum := crc32.Checksum(payload, castagnoliTable)
+	checksum := crc32.Checksum(payload, peerwrite.CastagnoliTable)
 	a.callCount.Store(int64(len(a.targets)))
 	send := func(targets []*uploadTarget) {
 		a.callPeer(ctx, targets, &wire.AppendFilesRequest{
@@ -106,7 +107,7 @@ func (a *sharedAppend) sendFiles(ctx context.Context, g *Gateway) {
 		}
 	}
 	for _, targets := range a.targets[1:] {
-		g.startGoroutine(func() { send(targets) })
+		u.config.StartGoroutine(func() { send(targets) })
 	}
 	send(a.targets[0])
 }
@@ -115,7 +116,7 @@ func (a *sharedAppend) sendFiles(ctx context.Context, g *Gateway) {
 func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, request *wire.AppendFilesRequest, payload []byte) {
 	peer := targets[0].peer
 	var response *wire.AppendFilesResponse
-	callErr := peer.CallWrite(ctx, int64(len(payload)), appendTimeout, func(ctx context.Context, caller link.Caller) (err error) {
+	callErr := peer.CallWrite(ctx, int64(len(payload)), peerwrite.AppendTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		response, _, err = wire.AppendFiles.CallWithPayload(ctx, caller, request, payload)
 		if err == nil && len(response.Statuses) != len(targets) {
 			err = fmt.Errorf("the response has %d statuses for %d files", len(response.Statuses), len(targets))
@@ -143,6 +144,6 @@ func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, re
 			return nil
 		})
 	}
-	a.sessions[0].gateway.metrics.writtenBytes.Add(float64(writtenBytes))
+	a.sessions[0].uploader.config.Metrics.WrittenBytes.Add(float64(writtenBytes))
 	_ = proofs.Wait() // Each result is in its target.
 }

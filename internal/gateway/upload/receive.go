@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -14,17 +14,17 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 )
 
-// initialBodyBytes is the first buffer for a body of unknown length.
-const initialBodyBytes = 32 << 10
+// InitialBodyBytes is the first buffer for a body of unknown length.
+const InitialBodyBytes = 32 << 10
 
 // Upload is a received body. The caller closes it, and may do so as soon as Store returns.
 type Upload struct {
 	SHA256 [32]byte
 	Size   int64
 
-	gateway *Gateway
-	// foundGeneration is that of wire.CommitUploadRequest.
-	foundGeneration uint64
+	uploader *Uploader
+	// FoundGeneration is that of wire.CommitUploadRequest.
+	FoundGeneration uint64
 	// The bytes are in data or in spooled.
 	data          []byte
 	spooled       *spoolFile
@@ -47,10 +47,9 @@ func (u *Upload) Close() {
 // RetainAsPart keeps a stored part of a multipart upload on the disk, as far as it fits, so that the completion need not
 // read it from the holders.
 func (u *Upload) RetainAsPart() {
-	g := u.gateway
-	id, buffer := g.key.ComputeFileID(u.SHA256), bufferpool.Get(cache.SegmentBytes)
+	id, buffer := u.uploader.config.Key.ComputeFileID(u.SHA256), bufferpool.Get(cache.SegmentBytes)
 	defer bufferpool.Put(buffer)
-	cipher := g.key.NewFileCipher(id, u.Size)
+	cipher := u.uploader.config.Key.NewFileCipher(id, u.Size)
 	for offset := int64(0); offset < u.Size; offset += cache.SegmentBytes {
 		plain := buffer[:min(cache.SegmentBytes, u.Size-offset)]
 		if u.spooled == nil {
@@ -58,7 +57,7 @@ func (u *Upload) RetainAsPart() {
 		} else if u.spooled.readBlocks(plain, offset) != nil {
 			return
 		}
-		if g.reader.Disk.RetainPart(cache.Key{ID: id, Index: offset / cache.SegmentBytes}, cipher, plain) != nil {
+		if u.uploader.config.Disk.RetainPart(cache.Key{ID: id, Index: offset / cache.SegmentBytes}, cipher, plain) != nil {
 			return
 		}
 	}
@@ -85,28 +84,28 @@ func (u *Upload) releaseMemory() {
 	for _, buffer := range u.buffers {
 		bufferpool.Put(buffer)
 	}
-	u.gateway.uploadMemory.Release(u.reservedBytes)
+	u.uploader.UploadMemory.Release(u.reservedBytes)
 	u.data, u.buffers, u.reservedBytes = nil, nil, 0
 }
 
 // Receive reads and hashes a body. sizeHint is its exact length, or -1 if that is unknown.
-func (g *Gateway) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*Upload, error) {
-	if err := g.checkUploadBacklog(ctx, sizeHint); err != nil {
-		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+func (u *Uploader) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*Upload, error) {
+	if err := u.config.CheckBacklog(ctx, sizeHint); err != nil {
+		u.config.Metrics.CountRefusal(ctx, err)
 		return nil, err
 	}
-	upload := &Upload{gateway: g}
+	upload := &Upload{uploader: u}
 	upload.referenceCount.Store(1)
 	if err := upload.readBody(ctx, body, sizeHint); err != nil {
 		upload.Close()
-		g.metrics.refusals.WithLabelValues(classifyFailure(ctx, err)).Inc()
+		u.config.Metrics.CountRefusal(ctx, err)
 		return nil, err
 	}
 	return upload, nil
 }
 
 func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) error {
-	maxFileBytes := u.gateway.maxFileBytes
+	maxFileBytes := u.uploader.config.MaxFileBytes
 	if sizeHint > maxFileBytes {
 		return fmt.Errorf("%w: the body has %d bytes; the limit is %d", ErrTooLarge, sizeHint, maxFileBytes)
 	}
@@ -149,10 +148,10 @@ func (u *Upload) growBuffer(sizeHint int64) bool {
 	// The extra byte lets the reader report the end of the body.
 	capacity := sizeHint + 1
 	if sizeHint < 0 {
-		capacity = max(2*u.Size, initialBodyBytes)
+		capacity = max(2*u.Size, InitialBodyBytes)
 	}
 	// The reservation covers the plaintext and its sealed parts.
-	if capacity > maxBufferedBytes+1 || !u.gateway.uploadMemory.TryAcquire(2*capacity-u.reservedBytes) {
+	if capacity > MaxBufferedBytes+1 || !u.uploader.UploadMemory.TryAcquire(2*capacity-u.reservedBytes) {
 		return false
 	}
 	u.reservedBytes = 2 * capacity
@@ -162,7 +161,7 @@ func (u *Upload) growBuffer(sizeHint int64) bool {
 }
 
 func (u *Upload) moveToSpool(sizeHint int64) (err error) {
-	if u.spooled, err = u.gateway.spool.createFile(sizeHint); err != nil {
+	if u.spooled, err = u.uploader.spool.createFile(sizeHint); err != nil {
 		return err
 	}
 	defer u.releaseMemory()
@@ -170,8 +169,8 @@ func (u *Upload) moveToSpool(sizeHint int64) (err error) {
 }
 
 func (u *Upload) acceptBytes(hashInput io.Writer, data []byte) error {
-	if u.Size += int64(len(data)); u.Size > u.gateway.maxFileBytes {
-		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.gateway.maxFileBytes)
+	if u.Size += int64(len(data)); u.Size > u.uploader.config.MaxFileBytes {
+		return fmt.Errorf("%w: the body exceeds the limit of %d bytes", ErrTooLarge, u.uploader.config.MaxFileBytes)
 	}
 	_, _ = hashInput.Write(data) // It never fails.
 	if u.spooled != nil {
