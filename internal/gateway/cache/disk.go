@@ -394,6 +394,9 @@ func (d *Disk) ReclaimSpace(length int64) (err error) {
 func (d *Disk) DropFile(id crypt.FileID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.droppedFiles != nil {
+		d.droppedFiles[id] = true
+	}
 	// A delete must not wait for the disk, so the next operation removes the files.
 	for _, e := range d.index.listFileEntries(id) {
 		e.isWritten = false

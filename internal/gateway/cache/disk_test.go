@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -202,5 +203,23 @@ func TestCacheShrinksWhileSpaceIsLow(t *testing.T) {
 		go disk.Run(t.Context().Done())
 		time.Sleep(RetentionTime/8 + time.Second)
 		requireCached(6)
+	})
+}
+
+func TestScanRemovesSegmentsOfFileThatWasDroppedBeforeIt(t *testing.T) {
+	earlier, dropped, kept := openTestDisk(t, 0), makeKey(1, 0), makeKey(2, 0)
+	for _, key := range []Key{dropped, kept} {
+		_, err := earlier.Pin(key, new(crypt.Key).NewFileCipher(key.ID, 1), []byte{0}, 1)
+		testutil.RequireNoError(t, err)
+	}
+	d, err := OpenDisk(earlier.files.directory, 1<<20)
+	testutil.RequireNoError(t, err)
+	d.DropFile(dropped.ID)
+	var running sync.WaitGroup
+	running.Go(func() { d.Run(t.Context().Done()) })
+	t.Cleanup(running.Wait)
+	testutil.WaitUntil(t, "only the other file's segment remains", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(earlier.files.directory, "*", "*")) // The pattern is valid.
+		return len(paths) == 1 && d.Contains(kept)
 	})
 }
