@@ -28,8 +28,8 @@ type shard struct {
 	lease syncutil.Lease
 	// cacheVersion increases when the shard's cached locations are all dropped.
 	cacheVersion atomic.Uint64
-	// isLeaderUnreachable is set while requests for a new lease fail.
-	isLeaderUnreachable atomic.Bool
+	// isLeaderUnreachable is set while requests for a new lease fail, and hasRenewalFailed also after a failed renewal.
+	isLeaderUnreachable, hasRenewalFailed atomic.Bool
 
 	tombstones *tombstoneTable
 	// renewed has an element after a renewal of the lease.
@@ -82,7 +82,7 @@ func (s *shard) watchDeletes() {
 		if err == nil {
 			err = r.checkEpoch(answer.Epoch)
 		}
-		if err == nil {
+		if s.hasRenewalFailed.Store(err != nil); err == nil {
 			s.applyDeletes(answer)
 			s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
 			syncutil.Notify(s.renewed)

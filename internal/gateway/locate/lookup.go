@@ -237,7 +237,7 @@ func (q *catalogQuery) getTimeout() time.Duration {
 	isOutage := q.shard.isLeaderUnreachable.Load()
 	hasFallback := q.unconfirmed != nil && !q.shard.isDeleted(q.unconfirmed)
 	switch {
-	case hasFallback && isOutage:
+	case hasFallback && q.shard.hasRenewalFailed.Load() && !q.shard.hasLease():
 		return outageConfirmationTimeout
 	case hasFallback:
 		return confirmationTimeout
