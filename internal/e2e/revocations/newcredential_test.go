@@ -4,6 +4,7 @@ package revocations
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,16 +14,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 )
 
-func startSoleGateway(t *testing.T) *clustertest.Cluster {
-	return clustertest.Start(t, func(options *localcluster.Options) {
-		options.CoordinatorCount, options.GatewayCount, options.Peers = 1, 1, localcluster.GeneratePeers(4)
-		options.Settings.Target = 3
-	})
-}
-
 func TestCreateNamesGatewayThatLacksCredential(t *testing.T) {
-	c := startSoleGateway(t)
-	c.ApplyToNodes(c.PauseNode, c.ListNodes(localcluster.RoleGateway)...)
+	c := startCluster(t, 3, nil)
+	c.ApplyToNodes(c.PauseNode, getGateway(c, 0).name)
 	result := c.RunCommand("credentials", "create", "ada", "--cluster-file", c.Manifest().ClusterFile)
 	if result.ExitCode != cliutil.ExitSuccess || !strings.Contains(result.Log, "have not confirmed the credential") {
 		t.Errorf("create has exit code %d and the log %q; expected success, and the paused gateway as pending", result.ExitCode, result.Log)
@@ -30,16 +24,16 @@ func TestCreateNamesGatewayThatLacksCredential(t *testing.T) {
 }
 
 func TestCredentialThatSoleGatewayMissedIsNotInvalid(t *testing.T) {
-	c := startSoleGateway(t)
+	c := startCluster(t, 3, nil)
 	file, gateways := c.Upload(clustertest.MakeContent(1000)), c.ListNodes(localcluster.RoleGateway)
-	c.ApplyToNodes(c.PauseNode, gateways...)
+	c.ApplyToNodes(c.PauseNode, gateways[0])
 	// The first directory may wait in the gateway's socket.
 	var credential struct{ Token string }
 	for _, name := range []string{"first", "second"} {
 		c.RequireOperatorCommand(cliutil.ExitSuccess, &credential, "credentials", "create", name)
 	}
-	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
-	c.ApplyToNodes(c.ResumeNode, gateways...)
+	c.ApplyToNodes(c.KillNode, slices.Concat(c.ListNodes(localcluster.RoleCoordinator), gateways[1:])...)
+	c.ApplyToNodes(c.ResumeNode, gateways[0])
 	c.WaitUntil(func() error { return c.CheckRead(file) })
 	response, err := c.SendRequest(0, http.MethodGet, "/v1/files/"+file.Hash, nil, "Authorization", "Bearer "+credential.Token)
 	c.Require(err)
@@ -49,7 +43,7 @@ func TestCredentialThatSoleGatewayMissedIsNotInvalid(t *testing.T) {
 }
 
 func TestAccessKeyThatClusterLacksIsInvalid(t *testing.T) {
-	response := startSoleGateway(t).WaitForAnswer(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+identity.NewAccessKey()+".secret")
+	response := startCluster(t, 1, nil).WaitForAnswer(0, http.MethodGet, "/v1/limits", nil, "Authorization", "Bearer "+identity.NewAccessKey()+".secret")
 	if response.StatusCode != http.StatusUnauthorized {
 		t.Errorf("the status is %d; expected 401", response.StatusCode)
 	}

@@ -193,12 +193,7 @@ func TestConfirmedGatewaysServeFromCachesWithoutCatalogAndHolders(t *testing.T) 
 	}
 	c.ApplyToNodes(c.KillNode, slices.Concat(holders, c.ListNodes(localcluster.RoleCoordinator))...)
 	for _, g := range gateways {
-		c.WaitUntil(func() error {
-			if !bytes.Contains(g.waitForStatus("/metrics", http.StatusOK).Body, []byte("\nholdfast_gateway_leased_shards 0\n")) {
-				return fmt.Errorf("%s still has a lease", g.name)
-			}
-			return nil
-		})
+		g.waitForLeasesToEnd()
 	}
 	for _, g := range gateways {
 		g.waitForFile(file)

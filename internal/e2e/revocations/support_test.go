@@ -18,7 +18,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	clustertest.Main(m, TestGatewayOnOldDiskProxiesReadsToRunningGateway, TestAllGatewaysStopAtOnce)
+}
 
 type credential struct {
 	Token     string `json:"token"`
@@ -159,6 +161,15 @@ func waitForLeaderCount(c *clustertest.Cluster, count int) {
 		}
 		if leaderCount != count {
 			return fmt.Errorf("%d groups have a leader; expected %d", leaderCount, count)
+		}
+		return nil
+	})
+}
+
+func (g testGateway) waitForLeasesToEnd() {
+	g.WaitUntil(func() error {
+		if !bytes.Contains(g.waitForStatus("/metrics", http.StatusOK).Body, []byte("\nholdfast_gateway_leased_shards 0\n")) {
+			return fmt.Errorf("%s still has a lease", g.name)
 		}
 		return nil
 	})
