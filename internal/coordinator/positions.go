@@ -50,7 +50,7 @@ func (r *loadedRoster) waitForPeerPositions(ctx context.Context, monitor *peerpo
 	}
 }
 
-// checkedNetwork delays every order that removes bytes until checked is closed.
+// checkedNetwork delays every request that removes bytes until checked is closed.
 type checkedNetwork struct {
 	shardleader.Network
 	checked <-chan struct{}

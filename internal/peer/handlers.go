@@ -29,7 +29,7 @@ func (d *daemon) newMux() *link.Mux {
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
 	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
-		if err := checkOrderToken(d.bootID, request.OrderToken, time.Now()); err != nil {
+		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
 			return nil, err
 		}
 		return nil, d.store.Remove(request)
@@ -41,7 +41,7 @@ func (d *daemon) newMux() *link.Mux {
 		return nil, d.store.DiscardStaged(request.VolumeId, request.Placement)
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
-		if err := checkOrderToken(d.bootID, request.OrderToken, time.Now()); err != nil {
+		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
 			return nil, err
 		}
 		return nil, d.store.DropVolume(request)
@@ -58,7 +58,7 @@ func (d *daemon) newMux() *link.Mux {
 	})
 	wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
 		return &wire.DamagedCopiesResponse{
-			Generations: []byte(d.store.ListDamagedCopies(request.VolumeId)), OrderToken: makeOrderToken(d.bootID, time.Now()),
+			Generations: []byte(d.store.ListDamagedCopies(request.VolumeId)), FencingToken: makeFencingToken(d.bootID, time.Now()),
 		}, nil
 	})
 	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {

@@ -16,7 +16,7 @@ func (p *Population) estimateRelativeLoss(volume *Volume) float64 {
 	for range p.settings.Target {
 		loss /= massDepartureShare
 	}
-	for _, holders := range [...][]PeerIndex{volume.Holders, volume.OwedHolders} {
+	for _, holders := range [...][]PeerIndex{volume.Holders, volume.UndeliveredHolders} {
 		for _, holder := range holders {
 			loss *= 1 - (1-massDepartureShare)*float64(p.estimateSurvival(holder))
 		}

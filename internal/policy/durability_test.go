@@ -57,15 +57,15 @@ func TestShortDepartureTimeoutBoundsTheWaitForALostCopy(t *testing.T) {
 	}
 }
 
-func TestOwedCopiesNeedNoRepairAndVolumesAtRiskComeFirst(t *testing.T) {
+func TestUndeliveredCopiesNeedNoRepairAndVolumesAtRiskComeFirst(t *testing.T) {
 	population := newOnlinePopulation(highFloorSettings, 20)
 	observeRange(population, 4, 10, Offline)
 	actualIDs := listRepairedIDs(population,
 		Volume{ID: 1, Holders: listRange(0, 7)},
 		Volume{ID: 2, Holders: listRange(0, 5)},
 		Volume{ID: 3, Holders: listRange(2, 10)},
-		Volume{ID: 4, Holders: listRange(0, 5), PartialHolders: listRange(5, 8), OwedHolders: listRange(5, 8)},
-		Volume{ID: 5, Holders: listRange(2, 9), PartialHolders: listRange(1, 2), OwedHolders: listRange(1, 2)},
+		Volume{ID: 4, Holders: listRange(0, 5), PartialHolders: listRange(5, 8), UndeliveredHolders: listRange(5, 8)},
+		Volume{ID: 5, Holders: listRange(2, 9), PartialHolders: listRange(1, 2), UndeliveredHolders: listRange(1, 2)},
 	)
 	if expectedIDs := []uint64{3, 2, 1}; !slices.Equal(actualIDs, expectedIDs) {
 		t.Errorf("volumes %v are repaired; expected %v", actualIDs, expectedIDs)

@@ -54,8 +54,8 @@ type Volume struct {
 	OtherHolders []PeerIndex
 	// UnwritableHolders are the PartialHolders and OtherHolders that cannot be a destination now.
 	UnwritableHolders []PeerIndex
-	// OwedHolders are the PartialHolders and OtherHolders that are owed initial copies of those files, which need no repair.
-	OwedHolders []PeerIndex
+	// UndeliveredHolders are the PartialHolders and OtherHolders that are undelivered initial copies of those files, which need no repair.
+	UndeliveredHolders []PeerIndex
 	// WaitUntil is set by PlanRepairs. Until then, the caller may omit the volume unless it or a holder changes.
 	WaitUntil time.Duration
 	// IsDue is set by PlanRepairs if the volume needs a copy now, whether or not a transfer can start.
@@ -191,7 +191,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 		p.postponeVolume(volume, blockedWait)
 		return repair, false
 	}
-	if arrivingCount, _ := population.countStates(volume.OwedHolders); reachableCount+arrivingCount >= settings.GetUrgentFloor() {
+	if arrivingCount, _ := population.countStates(volume.UndeliveredHolders); reachableCount+arrivingCount >= settings.GetUrgentFloor() {
 		relativeLoss := population.estimateRelativeLoss(volume)
 		if repair.risk = float32(-1 / relativeLoss); relativeLoss >= maxRelativeLoss {
 			return repair, true

@@ -202,8 +202,8 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 			holder.clearMissing(generation)
 		case created:
 			holder.Missing = holder.Missing.Union(generation)
-			if holder.IsWritable() && slices.Contains(command.OwedPlacements, holder.Placement) {
-				holder.Owed = holder.Owed.Union(generation)
+			if holder.IsWritable() && slices.Contains(command.UndeliveredPlacements, holder.Placement) {
+				holder.Undelivered = holder.Undelivered.Union(generation)
 			}
 		}
 	}

@@ -239,9 +239,9 @@ func (t *shardTransaction) transferRecoveredSlots(volume *Volume, generation uin
 	}
 }
 
-// hasOnlyEmptySlots reports whether a holder has slots of live files, and none with a recorded, damaged or owed copy.
+// hasOnlyEmptySlots reports whether a holder has slots of live files, and none with a recorded, damaged or undelivered copy.
 func hasOnlyEmptySlots(volume *Volume, holder *Holder) bool {
-	if holder.Missing.IsEmpty() || !holder.Owed.IsEmpty() || !holder.Corrupt.IsEmpty() {
+	if holder.Missing.IsEmpty() || !holder.Undelivered.IsEmpty() || !holder.Corrupt.IsEmpty() {
 		return false
 	}
 	slots := volume.Live.Subtract(holder.Unreserved)

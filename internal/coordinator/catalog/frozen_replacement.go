@@ -84,6 +84,6 @@ func (t *shardTransaction) recordRefusals(volume *Volume, update *catalogpb.Copy
 	}
 	if refused := seqset.Set(update.Refused).Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved); !refused.IsEmpty() {
 		holder = t.editVolume(volume.ID).FindPeer(update.PeerId)
-		holder.Refused, holder.Unreserved, holder.Owed = holder.Refused.Union(refused), holder.Unreserved.Union(refused), holder.Owed.Subtract(refused)
+		holder.Refused, holder.Unreserved, holder.Undelivered = holder.Refused.Union(refused), holder.Unreserved.Union(refused), holder.Undelivered.Subtract(refused)
 	}
 }

@@ -54,7 +54,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		isAllowed, isRemoved = holder.State == HolderStaged, true
 	case catalogpb.ChangeHolder_CHANGE_EXPIRE:
 		isAllowed = holder.State == HolderActive
-		holder.State, holder.Owed = HolderExpired, ""
+		holder.State, holder.Undelivered = HolderExpired, ""
 	case catalogpb.ChangeHolder_CHANGE_READMIT:
 		// The content of an unremoved generation may have moved to another volume since the holder expired.
 		isAllowed = holder.State == HolderExpired && !holder.Dropping && holder.Unremoved.IsEmpty() && t.hasFreeSlot(volume)
@@ -71,7 +71,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		// writes, and is dropped only after its files were verified on other holders.
 		isCurrent := holder.State == HolderExpired || volume.Version == command.ExpectedVersion
 		isAllowed = holder.HasCopies() && isCurrent && t.isRedundant(volume, &holder)
-		holder.Dropping, holder.Owed = true, ""
+		holder.Dropping, holder.Undelivered = true, ""
 	case catalogpb.ChangeHolder_CHANGE_FINISH_DROP:
 		isAllowed, isRemoved = holder.Dropping, true
 	case catalogpb.ChangeHolder_CHANGE_CANCEL_DROP:
@@ -148,7 +148,7 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 	corrupt := seqset.Set(update.Corrupt).Intersect(volume.Live).Subtract(holder.Unreserved)
 	holder.Missing = holder.Missing.Union(seqset.Set(update.Lost).Intersect(volume.Live)).Union(corrupt)
 	holder.Corrupt = holder.Corrupt.Union(corrupt)
-	holder.Owed = holder.Owed.Subtract(seqset.Set(update.Cancelled))
+	holder.Undelivered = holder.Undelivered.Subtract(seqset.Set(update.Cancelled))
 	if removed := holder.Unremoved.Intersect(seqset.Set(update.Removed)); !removed.IsEmpty() {
 		holder.Unremoved = holder.Unremoved.Subtract(removed)
 		if freed := removed.Intersect(volume.ListSlots(&holder)); !freed.IsEmpty() {

@@ -202,7 +202,7 @@ func drawCommand(t *rapid.T, shard *testShard) proto.Message {
 	case 1:
 		return &catalogpb.CommitUpload{
 			FileId: fileID, VolumeId: file.VolumeId, Generation: file.Generation,
-			SyncedPlacements: []uint32{1, 2, 3, 5}, OwedPlacements: []uint32{4},
+			SyncedPlacements: []uint32{1, 2, 3, 5}, UndeliveredPlacements: []uint32{4},
 		}
 	case 2:
 		return &catalogpb.AbortUpload{VolumeId: file.VolumeId, Generation: file.Generation}
@@ -231,7 +231,7 @@ func checkVolume(t *rapid.T, shard *testShard, volume *Volume) {
 		t.Fatalf("volume has %d slots and %d live bytes: %+v", volume.CountUnexpired(), volume.LiveBytes, volume)
 	}
 	for _, holder := range volume.Holders {
-		if !holder.Missing.Subtract(volume.Live).IsEmpty() || !holder.Owed.Union(holder.Corrupt).Subtract(holder.Missing).IsEmpty() {
+		if !holder.Missing.Subtract(volume.Live).IsEmpty() || !holder.Undelivered.Union(holder.Corrupt).Subtract(holder.Missing).IsEmpty() {
 			t.Fatalf("holder's sets are not nested: %+v", holder)
 		}
 		if !holder.Unremoved.Intersect(volume.Live.Union(volume.Pending)).IsEmpty() {

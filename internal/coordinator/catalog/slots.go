@@ -130,8 +130,8 @@ func (t *shardTransaction) evictCopies(command *catalogpb.EvictCopies) Result {
 	// An order can arrive at any later time, so the decision is final.
 	holder = t.editVolume(volume.ID).FindPeer(holder.PeerID)
 	holder.Missing, holder.Unremoved = holder.Missing.Union(evicted.Intersect(volume.Live)), holder.Unremoved.Union(evicted)
-	if !command.KeepsOwed {
-		holder.Owed = holder.Owed.Subtract(evicted)
+	if !command.KeepsUndelivered {
+		holder.Undelivered = holder.Undelivered.Subtract(evicted)
 	}
 	return Result{}
 }

@@ -33,8 +33,8 @@ type Holder struct {
 	Fenced bool
 	// Missing is the live generations that the holder lacks.
 	Missing seqset.Set
-	// Owed is the part of Missing that are initial copies, which are delivered whatever the reachable count.
-	Owed seqset.Set
+	// Undelivered is the part of Missing that are initial copies, which are delivered whatever the reachable count.
+	Undelivered seqset.Set
 	// Corrupt is the part of Missing that failed verification. Only a new write clears it, not the peer's inventory.
 	Corrupt seqset.Set
 	// Unremoved is the generations whose removal the peer has not confirmed: dead ones, and evicted copies of others.
@@ -74,7 +74,7 @@ func (h *Holder) HasFile(generation uint64) bool {
 // clearMissing records that the holder needs no copy of the generations any more.
 func (h *Holder) clearMissing(generations seqset.Set) {
 	h.Missing = h.Missing.Subtract(generations)
-	h.Owed = h.Owed.Subtract(generations)
+	h.Undelivered = h.Undelivered.Subtract(generations)
 	h.Corrupt = h.Corrupt.Subtract(generations)
 }
 
@@ -200,7 +200,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 	for index, holder := range v.Holders {
 		record.Holders[index] = &catalogpb.HolderRecord{
 			PeerId: holder.PeerID, Placement: holder.Placement, State: uint32(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
-			Missing: []byte(holder.Missing), Owed: []byte(holder.Owed),
+			Missing: []byte(holder.Missing), Undelivered: []byte(holder.Undelivered),
 			Corrupt: []byte(holder.Corrupt), Unremoved: []byte(holder.Unremoved), Unreserved: []byte(holder.Unreserved), Unmarked: []byte(holder.Unmarked),
 			Refused: []byte(holder.Refused),
 		}
@@ -218,7 +218,7 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 	for index, holder := range record.Holders {
 		volume.Holders[index] = Holder{
 			PeerID: holder.PeerId, Placement: holder.Placement, State: HolderState(holder.State), Dropping: holder.Dropping, Fenced: holder.Fenced,
-			Missing: seqset.Set(holder.Missing), Owed: seqset.Set(holder.Owed),
+			Missing: seqset.Set(holder.Missing), Undelivered: seqset.Set(holder.Undelivered),
 			Corrupt: seqset.Set(holder.Corrupt), Unremoved: seqset.Set(holder.Unremoved), Unreserved: seqset.Set(holder.Unreserved),
 			Unmarked: seqset.Set(holder.Unmarked), Refused: seqset.Set(holder.Refused),
 		}

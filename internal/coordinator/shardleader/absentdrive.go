@@ -21,7 +21,7 @@ func (r *releaseScheduler) checkLostFiles(volume *catalog.Volume, leaving *catal
 	if leaving.Missing == volume.Live { // Its empty slots may have been freed for a repair.
 		lost = volume.Live
 	}
-	return r.checkReadable(volume, lost.Subtract(leaving.Owed).Subtract(leaving.Corrupt))
+	return r.checkReadable(volume, lost.Subtract(leaving.Undelivered).Subtract(leaving.Corrupt))
 }
 
 // checkOfflineSiblings covers a shared invitation, with which the mount point gets a peer ID of its own. It fails if an

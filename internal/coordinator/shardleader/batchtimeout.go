@@ -26,7 +26,7 @@ func (c *copier) computeBaseTimeout(sourceID uint64, batchBytes int64) time.Dura
 		rate = min(rate, max(measured/2, 1))
 	}
 	// The bound keeps the doubled timeout within a time.Duration.
-	return orderTimeout + time.Duration(min(batchBytes/rate, 1<<26))*time.Second
+	return peerCallTimeout + time.Duration(min(batchBytes/rate, 1<<26))*time.Second
 }
 
 func (t *batchTimeouts) getDoubleCount(sourceID uint64) int {

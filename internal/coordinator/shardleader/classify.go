@@ -34,7 +34,7 @@ const (
 	// classServing copies count toward floor, and classExpected ones postpone a repair.
 	classServing  = classReachable | classTimely
 	classExpected = classPresumed | classTrusted | classTimely
-	// classMember holders count toward target: each new file of the volume is written or owed to them.
+	// classMember holders count toward target: each new file of the volume is written to them, at once or later.
 	classMember = classWritable | classCounted
 	// classReliable copies may justify the drop of another holder's.
 	classReliable = classWritable | classReachable

@@ -16,14 +16,14 @@ import (
 const (
 	// maxExpiredHolders bounds a volume's record. A forgotten holder that returns is added again by its inventory.
 	maxExpiredHolders = 32
-	// discardTimeout bounds the order to discard a fenced transfer, which the peer does by itself later.
+	// discardTimeout bounds the request to discard a fenced transfer, which the peer does by itself later.
 	discardTimeout = 2 * time.Second
 	// trimInventoryTimeout bounds the time for which an eviction waits for the holders' inventories, which show empty slots.
 	trimInventoryTimeout = time.Second
 )
 
-// errOrderFailed marks the failure of a peer, as opposed to one of the catalog.
-var errOrderFailed = errors.New("the order failed")
+// errPeerRequestFailed marks the failure of a peer, as opposed to one of the catalog.
+var errPeerRequestFailed = errors.New("the request failed")
 
 // cleanupStep is what one holder needs.
 type cleanupStep struct {
@@ -33,8 +33,8 @@ type cleanupStep struct {
 
 // cleanupPlan is what a volume's holders need next.
 type cleanupPlan struct {
-	// orders carry out what the catalog has already decided.
-	orders []cleanupStep
+	// requests carry out what the catalog has already decided.
+	requests []cleanupStep
 	// emptyHolders may be dropped.
 	emptyHolders []*catalog.Holder
 	unusedSlots  []unusedSlots
@@ -44,10 +44,10 @@ type cleanupPlan struct {
 }
 
 func (p cleanupPlan) isEmpty() bool {
-	return len(p.orders)+len(p.emptyHolders)+len(p.unusedSlots) == 0 && p.excess.IsEmpty() && !p.canPurge
+	return len(p.requests)+len(p.emptyHolders)+len(p.unusedSlots) == 0 && p.excess.IsEmpty() && !p.canPurge
 }
 
-// cleanupScheduler starts the orders, evictions and purges that volumes need. Only the maintenance goroutine may use it.
+// cleanupScheduler starts the requests, evictions and purges that volumes need. Only the maintenance goroutine may use it.
 type cleanupScheduler struct {
 	*shardAccess
 	slots   *slotManager
@@ -69,19 +69,19 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 		switch {
 		case holder.State == catalog.HolderStaged:
 			if !isTransferring {
-				plan.orders = append(plan.orders, cleanupStep{c.slots.fenceTransfer, holder})
+				plan.requests = append(plan.requests, cleanupStep{c.slots.fenceTransfer, holder})
 			}
 		case c.slots.mayHaveReturned(holder, &peer.Peer) && (!peer.IsOutdated() || peer.State == policy.StateExpired):
-			plan.orders = append(plan.orders, cleanupStep{c.slots.rejoinHolder, holder})
+			plan.requests = append(plan.requests, cleanupStep{c.slots.rejoinHolder, holder})
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {
-				plan.orders, hasTooManyHolders = append(plan.orders, cleanupStep{c.slots.forgetHolder, holder}), false
+				plan.requests, hasTooManyHolders = append(plan.requests, cleanupStep{c.slots.forgetHolder, holder}), false
 			}
 		case holder.Dropping:
-			plan.orders = append(plan.orders, cleanupStep{c.remover.finishDrop, holder})
+			plan.requests = append(plan.requests, cleanupStep{c.remover.finishDrop, holder})
 		case peer.IsOutdated() && holder.Unremoved.Subtract(volume.ListFiles()).IsEmpty():
 		case !holder.Unremoved.IsEmpty():
-			plan.orders = append(plan.orders, cleanupStep{c.remover.removeFiles, holder})
+			plan.requests = append(plan.requests, cleanupStep{c.remover.removeFiles, holder})
 		}
 		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || peer.IsOutdated() || isTransferring {
 			continue
@@ -96,21 +96,21 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 	return plan
 }
 
-// startCleanup starts a plan's tasks. Each holder's orders have their own slot, so that neither a failing holder nor a
+// startCleanup starts a plan's tasks. Each holder's requests have their own slot, so that neither a failing holder nor a
 // long verification delays the others' removals.
 func (c *cleanupScheduler) startCleanup(ctx context.Context, state *volumeState, plan cleanupPlan) {
 	volume, work := state.volume, state.work
-	maps.DeleteFunc(work.orders, func(placement uint32, slot *taskSlot) bool {
-		return !slot.isRunning() && !slices.ContainsFunc(plan.orders, func(step cleanupStep) bool { return step.holder.Placement == placement })
+	maps.DeleteFunc(work.requests, func(placement uint32, slot *taskSlot) bool {
+		return !slot.isRunning() && !slices.ContainsFunc(plan.requests, func(step cleanupStep) bool { return step.holder.Placement == placement })
 	})
-	for _, step := range plan.orders {
-		if work.orders == nil {
-			work.orders = map[uint32]*taskSlot{}
+	for _, step := range plan.requests {
+		if work.requests == nil {
+			work.requests = map[uint32]*taskSlot{}
 		}
-		if work.orders[step.holder.Placement] == nil {
-			work.orders[step.holder.Placement] = &taskSlot{}
+		if work.requests[step.holder.Placement] == nil {
+			work.requests[step.holder.Placement] = &taskSlot{}
 		}
-		c.runner.startTask(ctx, taskOrder, work.orders[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
+		c.runner.startTask(ctx, taskPeerRequest, work.requests[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
 	}
 	if len(plan.emptyHolders)+len(plan.unusedSlots) > 0 {
 		c.runner.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
@@ -195,7 +195,7 @@ func (c *cleanupScheduler) listFilesWithReserve(state *volumeState) (files seqse
 // be intact after a passing read error, so it keeps its slot until a repair needs that.
 func isEmptyHolder(state *volumeState, holder *catalog.Holder) bool {
 	volume := state.volume
-	return holder.Missing == volume.Live && holder.Corrupt.IsEmpty() && holder.Owed.IsEmpty() && volume.Pending.IsEmpty() &&
+	return holder.Missing == volume.Live && holder.Corrupt.IsEmpty() && holder.Undelivered.IsEmpty() && volume.Pending.IsEmpty() &&
 		state.assessed == volume && state.reachable.listBelow(1).IsEmpty()
 }
 

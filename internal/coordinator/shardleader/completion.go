@@ -18,16 +18,16 @@ const (
 	gatewayWriteRate = 2 << 20
 )
 
-// startCompletion delivers the initial copies that have been owed for longer than a gateway needs. A copy stays owed
+// startCompletion delivers the initial copies that have been undelivered for longer than a gateway needs. A copy stays undelivered
 // until it is delivered: to its holder, or to another peer if that holder has no slot and cannot take it.
-func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeState, owed seqset.Set) {
+func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeState, undelivered seqset.Set) {
 	volume, work := state.volume, state.work
 	// A file without a source must not keep later files waiting.
-	if owed = owed.Intersect(r.index.listReadableFiles(volume)); work.owed.Intersect(owed).IsEmpty() {
-		work.owed, work.owedTime = owed, time.Now()
+	if undelivered = undelivered.Intersect(r.index.listReadableFiles(volume)); work.undelivered.Intersect(undelivered).IsEmpty() {
+		work.undelivered, work.undeliveredTime = undelivered, time.Now()
 	}
-	// Owed copies postpone a repair, so a file that is at risk without them does not wait for a slow gateway.
-	due, age := work.owed.Intersect(owed), time.Since(work.owedTime)
+	// Undelivered copies postpone a repair, so a file that is at risk without them does not wait for a slow gateway.
+	due, age := work.undelivered.Intersect(undelivered), time.Since(work.undeliveredTime)
 	urgent := due.Intersect(state.reachable.listBelow(r.Settings.GetUrgentFloor()))
 	hasWaited := age >= completionDelay+min(time.Duration(volume.LiveBytes/gatewayWriteRate)*time.Second, wire.UploadRenewInterval)
 	if !work.completion.isReady() || work.transfer.isRunning() || work.delivery != nil || age < completionDelay || !hasWaited && urgent.IsEmpty() || r.runner.isAtTaskLimit(taskCompletion) {
@@ -40,25 +40,25 @@ func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeStat
 	for _, due := range candidates {
 		for _, index := range r.random.Perm(len(volume.Holders)) {
 			holder := &volume.Holders[index]
-			if files := holder.Owed.Intersect(due); !files.IsEmpty() && r.index.peers[holder.PeerID].IsOnline() && r.deliverOwed(ctx, state, holder, files) {
+			if files := holder.Undelivered.Intersect(due); !files.IsEmpty() && r.index.peers[holder.PeerID].IsOnline() && r.deliverUndelivered(ctx, state, holder, files) {
 				return
 			}
 		}
 	}
-	// No peer can take these files now, so those that were owed later get their turn.
+	// No peer can take these files now, so later undelivered files are tried next.
 	if work.completion.retryTime = time.Now().Add(minRetryDelay); hasWaited {
-		work.owed, work.owedTime = owed, time.Now()
+		work.undelivered, work.undeliveredTime = undelivered, time.Now()
 	}
 }
 
-// deliverOwed reports whether it started a task for some of the files that a holder is owed.
-func (r *repairScheduler) deliverOwed(ctx context.Context, state *volumeState, holder *catalog.Holder, files seqset.Set) bool {
+// deliverUndelivered reports whether it started a task for some of the files that are undelivered to a holder.
+func (r *repairScheduler) deliverUndelivered(ctx context.Context, state *volumeState, holder *catalog.Holder, files seqset.Set) bool {
 	volume, slot := state.volume, &state.work.completion
-	settlement := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID}
+	cancellation := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID}
 	unreserved := files.Intersect(holder.Unreserved)
 	if complete := unreserved.Intersect(state.counted.listAtLeast(int(r.Settings.Target))); !complete.IsEmpty() {
-		settlement.Cancelled = []byte(complete)
-		return r.runner.startTask(ctx, taskCompletion, slot, func(ctx context.Context) error { return r.updateHolder(ctx, settlement) }, nil)
+		cancellation.Cancelled = []byte(complete)
+		return r.runner.startTask(ctx, taskCompletion, slot, func(ctx context.Context) error { return r.updateHolder(ctx, cancellation) }, nil)
 	}
 	job := &copyJob{volumeID: volume.ID, files: files.Intersect(r.index.listReceivableFiles(volume, holder)), destination: *holder}
 	if !r.index.peers[holder.PeerID].Accepting {
@@ -70,14 +70,14 @@ func (r *repairScheduler) deliverOwed(ctx context.Context, state *volumeState, h
 		}
 	}
 	if job.destination.PeerID != holder.PeerID {
-		// A copy that its destination was owed too settles only that debt.
-		unreserved = unreserved.Subtract(job.destination.Owed)
+		// A copy that was also undelivered to its destination counts only for that holder.
+		unreserved = unreserved.Subtract(job.destination.Undelivered)
 	}
 	job.sourcePeerIDs = r.index.listSources(volume, job.files, job.destination.PeerID)
 	return r.transfers.startTransfer(ctx, taskCompletion, state, slot, job, func(ctx context.Context) error {
 		err := r.writer.writeCopies(ctx, job)
-		settlement.Cancelled = []byte(job.copied.Intersect(unreserved))
-		r.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress(), settlement}, CompletionBytes: job.transferredBytes})
+		cancellation.Cancelled = []byte(job.copied.Intersect(unreserved))
+		r.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress(), cancellation}, CompletionBytes: job.transferredBytes})
 		return err
 	}, nil)
 }

@@ -20,8 +20,8 @@ const (
 	// A batch is the unit of resumption, and the most that a cancelled transfer can overstate its bytes by.
 	maxBatchFiles = 256
 	maxBatchBytes = 4 << 20
-	// maxRemovalFiles keeps an order's tombstones within the reserve of a peer whose disk is full. Peers of
-	// earlier releases commit all of an order or none.
+	// maxRemovalFiles keeps a request's tombstones within the reserve of a peer whose disk is full. Outdated
+	// peers commit all of a request or none.
 	maxRemovalFiles = 500
 	unlimitedBytes  = math.MaxInt64
 	// maxBatchAttempts counts consecutive attempts that copy nothing.

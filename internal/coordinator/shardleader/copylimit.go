@@ -67,7 +67,7 @@ func (s *slotManager) reserveSlots(ctx context.Context, volumeID, peerID uint64,
 // evictEmptySlots commits the eviction of those of a placement's slots of files for which no bytes are on record.
 func (s *slotManager) evictEmptySlots(ctx context.Context, volumeID uint64, placement uint32, files seqset.Set) error {
 	// Every slot is in excess of a SlotCount of 0.
-	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files), KeepsOwed: true}
+	command := &catalogpb.EvictCopies{VolumeId: volumeID, Placement: placement, Generations: []byte(files), KeepsUndelivered: true}
 	_, err := catalog.Propose(ctx, s.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: command}})
 	return err
 }

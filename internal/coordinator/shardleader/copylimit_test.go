@@ -50,7 +50,7 @@ func (s *simulation) setRefusesWrites(refusesWrites bool, peerIDs ...uint64) {
 	s.editPeers(func(peer *mockPeer) { peer.refusesWrites = refusesWrites }, peerIDs...)
 }
 
-// listHolders returns the holders of a file's volume that have a state, in slot order.
+// listHolders returns the holders of a file's volume that have a state, in slot request.
 func (s *simulation) listHolders(file *simulatedFile, state catalog.HolderState) (peerIDs []uint64) {
 	for _, holder := range s.group.shard.GetVolume(file.volumeID).Holders {
 		if holder.State == state {
@@ -64,7 +64,7 @@ func (s *simulation) listHolders(file *simulatedFile, state catalog.HolderState)
 type rejoinedFile struct {
 	*simulatedFile
 	rejoining uint64
-	// The active holders that lack the file have earlier slots than those that have it. Both are in slot order.
+	// The active holders that lack the file have earlier slots than those that have it. Both are in slot request.
 	lacking, complete []uint64
 	// otherFiles are on the active holders only.
 	otherFiles []*simulatedFile
@@ -183,24 +183,24 @@ func TestTransferIsNotActivatedAfterHolderRejoins(t *testing.T) {
 	})
 }
 
-func TestOwedCopyCountsRejoiningCopy(t *testing.T) {
+func TestUndeliveredCopyCountsRejoiningCopy(t *testing.T) {
 	runSimulation(t, layout{24, 12, 4, 0}, func(s *simulation) {
 		file, err := s.storeFile(nil, smallFileSize, 3)
 		s.require(err)
 		s.require(s.commitFile(file))
 		holders := s.listHolders(file, catalog.HolderActive)
 		rejoining := holders[0]
-		owed := slices.DeleteFunc(holders, func(peerID uint64) bool { return slices.Contains(s.listDiskCopies(file), peerID) })[0]
+		undelivered := slices.DeleteFunc(holders, func(peerID uint64) bool { return slices.Contains(s.listDiskCopies(file), peerID) })[0]
 		s.setOnline(false, rejoining)
 		time.Sleep(completionDelay / 2)
-		s.setOnline(false, owed)
+		s.setOnline(false, undelivered)
 		time.Sleep(4 * policyDay)
 		copies := s.listDiskCopies(file)
-		if holder := s.group.shard.GetVolume(file.volumeID).FindPeer(owed); len(copies) != 4 || holder.Owed.IsEmpty() {
-			s.t.Fatalf("copies are on %v and the other holder is %+v; expected 4 copies and an owed one", copies, holder)
+		if holder := s.group.shard.GetVolume(file.volumeID).FindPeer(undelivered); len(copies) != 4 || holder.Undelivered.IsEmpty() {
+			s.t.Fatalf("copies are on %v and the other holder is %+v; expected 4 copies and an undelivered one", copies, holder)
 		}
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, rejoining)
-		s.setOnline(true, rejoining, owed)
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests = true }, rejoining)
+		s.setOnline(true, rejoining, undelivered)
 		time.Sleep(policyDay)
 		s.requireDiskCopies(file, copies...)
 	})
@@ -342,7 +342,7 @@ func TestDeletedContentCountsItsReturningCopy(t *testing.T) {
 		s.setOnline(false, returning)
 		time.Sleep(4 * policyDay)
 		s.require(s.deleteFile(file))
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders, peer.refusesWrites = true, true }, returning)
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests, peer.refusesWrites = true, true }, returning)
 		s.setOnline(true, returning)
 		// A new leader has no open volume, so it would choose another one.
 		s.stopLeader()
@@ -352,7 +352,7 @@ func TestDeletedContentCountsItsReturningCopy(t *testing.T) {
 		if answer, err := s.leader.Load().BeginUpload(s.t.Context(), request); link.GetCode(err) != link.CodeUnavailable {
 			s.t.Fatalf("BeginUpload returned %v and %v; expected a refusal, because peer %d still has a copy", answer, err, returning)
 		}
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders, peer.refusesWrites = false, false }, returning)
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests, peer.refusesWrites = false, false }, returning)
 		time.Sleep(policyDay)
 		repeated, err := s.storeFile(file.id, smallFileSize, 3)
 		s.require(err)

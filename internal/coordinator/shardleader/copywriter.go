@@ -90,7 +90,7 @@ func (w *copyWriter) activate(ctx context.Context, job *copyJob) error {
 	if w.slots.selectWritableFiles(volume, job.destination.Placement, live) != live {
 		return w.newLimitError(volume.ID)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), orderTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerCallTimeout)
 	defer cancel()
 	if err := w.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {
 		return err

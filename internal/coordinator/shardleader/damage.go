@@ -17,7 +17,7 @@ type failedRecheck struct {
 
 // reconcileDamage brings Holder.Corrupt into agreement with a peer's inventory, in which listed has the intact copies by volume.
 func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
-	listContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	listContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	var rechecks []*catalogpb.CopyUpdate
 	for volumeID := range volumes {
@@ -28,7 +28,7 @@ func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes
 		if files := holder.Corrupt.Intersect(listed[volumeID]).Subtract(holder.Unremoved); !files.IsEmpty() {
 			rechecks = append(rechecks, &catalogpb.CopyUpdate{VolumeId: volumeID, PeerId: peerID, Placement: holder.Placement, Verified: []byte(files)})
 		}
-		unlisted := holder.SelectReserved(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Owed).Subtract(listed[volumeID])
+		unlisted := holder.SelectReserved(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Undelivered).Subtract(listed[volumeID])
 		if unlisted.IsEmpty() {
 			continue
 		}

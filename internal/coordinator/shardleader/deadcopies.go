@@ -21,10 +21,10 @@ func addDamagedCopies(intact map[uint64]seqset.Set, damaged []*wire.VolumeInvent
 	return stored
 }
 
-// removeDeadCopies orders a peer to remove the dead generations that it listed, and that no order on record covers.
-// The order needs no command, and the peer's claim alone changes nothing in the catalog.
+// removeDeadCopies asks a peer to remove the dead generations that it listed, and that no request on record covers.
+// The request needs no command, and the peer's claim alone changes nothing in the catalog.
 func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) (failure error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	for volumeID, dead := range listed {
 		if volume := r.Shard.GetVolume(volumeID); volume != nil {

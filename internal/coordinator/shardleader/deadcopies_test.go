@@ -11,12 +11,12 @@ import (
 )
 
 // listDeadGeneration makes peerCount peers that never held the volume list a deleted generation and fail Remove.
-func (s *simulation) listDeadGeneration(deleted *simulatedFile, peerCount int, refusesOrders bool) {
+func (s *simulation) listDeadGeneration(deleted *simulatedFile, peerCount int, refusesRequests bool) {
 	volume := s.group.shard.GetVolume(deleted.volumeID)
 	nonHolders := s.listPeers(func(peer *mockPeer) bool { return volume.FindPeer(peer.id) == nil })
 	s.editPeers(func(peer *mockPeer) {
 		peer.getPack(deleted.volumeID).files = seqset.Of(deleted.generation)
-		peer.refusesOrders = refusesOrders
+		peer.refusesRequests = refusesRequests
 		peer.inventoryVersion++
 	}, nonHolders[:peerCount]...)
 }

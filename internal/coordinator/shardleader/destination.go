@@ -118,8 +118,8 @@ func (s *volumeState) getOverdueDestination() uint64 {
 	return s.work.delivery.destinationID
 }
 
-// areOwedCopiesOverdue reports whether the volume's owed copies no longer postpone a repair.
-func (s *volumeState) areOwedCopiesOverdue() bool {
+// areUndeliveredCopiesOverdue reports whether the volume's undelivered copies no longer postpone a repair.
+func (s *volumeState) areUndeliveredCopiesOverdue() bool {
 	return s.getOverdueDestination() != 0 || s.work != nil && s.work.isUrgentOverdue
 }
 
@@ -145,11 +145,11 @@ func (t *transferScheduler) canAbandonDestination(state *volumeState, job *copyJ
 	return failureCount < maxAbandonmentCount && t.hasOutsideDestination(state, job.files.GetMinimum(), job.destination.PeerID)
 }
 
-// noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of owed copies
+// noteOverdueDelivery lets repairs run beside a delivery that has lasted maxDeliveryTime, and in place of undelivered copies
 // that files at risk have awaited for that long.
 func (t *transferScheduler) noteOverdueDelivery(state *volumeState) {
 	work := state.work
-	if owed := t.index.listOwed(state.volume); owed.IsEmpty() || owed.Intersect(state.reachable.listBelow(t.Settings.GetUrgentFloor())).IsEmpty() {
+	if undelivered := t.index.listUndelivered(state.volume); undelivered.IsEmpty() || undelivered.Intersect(state.reachable.listBelow(t.Settings.GetUrgentFloor())).IsEmpty() {
 		work.urgentTime = time.Time{}
 	} else if work.urgentTime.IsZero() {
 		work.urgentTime = time.Now()
@@ -198,7 +198,7 @@ func (t *transferScheduler) startTransfer(ctx context.Context, kind taskKind, st
 // mayBeFenced reports whether the running cleanup may be dropping a job's destination, or fencing its empty slots.
 func (s *volumeState) mayBeFenced(job *copyJob) bool {
 	holder := s.volume.FindPeer(job.destination.PeerID)
-	return holder != nil && s.work.cleanup.isRunning() && (holder.Missing == s.volume.Live || !holder.SelectReserved(job.files).Subtract(holder.Owed).IsEmpty())
+	return holder != nil && s.work.cleanup.isRunning() && (holder.Missing == s.volume.Live || !holder.SelectReserved(job.files).Subtract(holder.Undelivered).IsEmpty())
 }
 
 // planTransfer returns a job without sources for the files that listUseful returns for its destination's churn group, or

@@ -70,7 +70,7 @@ func TestRepairAndReleasePassOverRefusingDestinations(t *testing.T) {
 	}
 }
 
-func TestCopiesOwedToFullHoldersGoToOtherPeers(t *testing.T) {
+func TestCopiesUndeliveredToFullHoldersGoToOtherPeers(t *testing.T) {
 	runSimulation(t, layout{24, 12, 8, 4}, func(s *simulation) {
 		file := s.uploadPastFullHolders()
 		time.Sleep(policyDay)
@@ -128,7 +128,7 @@ func TestContentUploadedAgainReachesTargetAfterOldHoldersReturn(t *testing.T) {
 	})
 }
 
-func TestCopyStaysOwedWhileItsHolderRefusesWrites(t *testing.T) {
+func TestCopyStaysUndeliveredWhileItsHolderRefusesWrites(t *testing.T) {
 	runSimulation(t, layout{8, 8, 8, 4}, func(s *simulation) {
 		s.setRefusesWrites(true, 1)
 		file := s.uploadFiles(1, smallFileSize)[0]
@@ -207,7 +207,7 @@ func TestUnreadableSourceDelaysRepairOnlyBriefly(t *testing.T) {
 	})
 }
 
-func TestOwedCopiesOfFileBelowFloorAreDeliveredAtOnce(t *testing.T) {
+func TestUndeliveredCopiesOfFileBelowFloorAreDeliveredAtOnce(t *testing.T) {
 	runSimulation(t, layout{8, 8, 8, 4}, func(s *simulation) {
 		file, err := s.storeFile(nil, 200<<20, 3)
 		s.require(err)

@@ -55,7 +55,7 @@ func hasOnlyDeletes(previous, current *catalog.Volume) bool {
 	})
 }
 
-// finishDrop orders a drop, or revokes it if its conditions may no longer hold.
+// finishDrop requests a drop, or revokes it if its conditions may no longer hold.
 func (r *remover) finishDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	key := makeHolderKey(volume, holder)
 	if r.isOutdated(holder.PeerID) {
@@ -76,22 +76,22 @@ func (r *remover) finishDrop(ctx context.Context, volume *catalog.Volume, holder
 	// The peer refuses the drop if it has bytes that the guard has not covered, or a copy from a late append.
 	unrecorded := verdict.listed.Intersect(holder.Missing).Subtract(holder.Corrupt).Subtract(holder.Unremoved)
 	expectedAbsent := r.getVolume(volume.ID).Live.Subtract(verdict.redundant.Subtract(unrecorded))
-	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
-	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), OrderToken: verdict.orderToken}
-	_, err = wire.DropVolume.Call(orderContext, r.Network.Route(holder.PeerID), request)
-	r.guard.evidence.noteOrderResult(key, err)
+	request := &wire.DropVolumeRequest{VolumeId: volume.ID, Placement: holder.Placement, ExpectedAbsent: []byte(expectedAbsent), FencingToken: verdict.fencingToken}
+	_, err = wire.DropVolume.Call(callContext, r.Network.Route(holder.PeerID), request)
+	r.guard.evidence.noteRequestResult(key, err)
 	if code := link.GetCode(err); code == link.CodeConflict || code == link.CodeFenced {
 		return r.revokeDrop(ctx, volume, holder)
 	}
 	if err != nil {
-		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
+		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errPeerRequestFailed, err)
 	}
 	return r.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
 }
 
 // isReleaseStale reports whether a dropping holder still has copies, and the release's decision cannot be used for an
-// order. A decision permits one order, so a repeated one is decided again, if the peer still asks for it.
+// request. A decision permits one request, so a repeated one is decided again, if the peer still asks for it.
 func (r *remover) isReleaseStale(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (bool, error) {
 	key, recorded := makeHolderKey(volume, holder), listDroppedFiles(volume, holder)
 	var releaseTime time.Time
@@ -108,13 +108,13 @@ func listDroppedFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set
 	return volume.Live.Subtract(holder.Missing)
 }
 
-// revokeDrop makes a dropping holder's copies count again. First the peer raises its placement, so that it refuses a delayed order.
+// revokeDrop makes a dropping holder's copies count again. First the peer raises its placement, so that it refuses a delayed request.
 func (r *remover) revokeDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	request := &wire.PlacementRequest{VolumeId: volume.ID, Placement: holder.Placement + 1}
-	if _, err := wire.Activate.Call(orderContext, r.Network.Route(holder.PeerID), request); err != nil {
-		return fmt.Errorf("fence the drop of volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errOrderFailed, err)
+	if _, err := wire.Activate.Call(callContext, r.Network.Route(holder.PeerID), request); err != nil {
+		return fmt.Errorf("fence the drop of volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errPeerRequestFailed, err)
 	}
 	// The new placement number causes an inventory.
 	return r.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REVOKE_DROP)

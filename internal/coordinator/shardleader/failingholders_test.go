@@ -33,12 +33,12 @@ func TestEmptySlotOfDepartedHolderEvictsNoCopy(t *testing.T) {
 		s.require(err)
 		s.require(s.commitFile(file))
 		holders := s.listDiskCopies(file)
-		owed := slices.DeleteFunc(s.listHolders(file, catalog.HolderActive), func(peerID uint64) bool { return slices.Contains(holders, peerID) })[0]
-		s.setRefusesWrites(true, owed)
+		undelivered := slices.DeleteFunc(s.listHolders(file, catalog.HolderActive), func(peerID uint64) bool { return slices.Contains(holders, peerID) })[0]
+		s.setRefusesWrites(true, undelivered)
 		s.setOnline(false, holders[0])
 		time.Sleep(4 * policyDay)
 		s.requireReadable(3, file)
-		s.setOnline(false, owed)
+		s.setOnline(false, undelivered)
 		time.Sleep(time.Second)
 		s.setOnline(true, holders[0])
 		time.Sleep(policyHour)

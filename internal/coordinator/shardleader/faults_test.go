@@ -152,8 +152,8 @@ func TestPeerIsTrustedAgainAfterPassingAudits(t *testing.T) {
 
 func TestHolderThatRefusesOrdersOrWritesDoesNotBlockRepair(t *testing.T) {
 	for name, edit := range map[string]func(*mockPeer){
-		"orders": func(peer *mockPeer) { peer.refusesOrders = true },
-		"writes": func(peer *mockPeer) { peer.refusesWrites = true },
+		"requests": func(peer *mockPeer) { peer.refusesRequests = true },
+		"writes":   func(peer *mockPeer) { peer.refusesWrites = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, layout{8, 8, 4, 4}, func(s *simulation) {
@@ -161,7 +161,7 @@ func TestHolderThatRefusesOrdersOrWritesDoesNotBlockRepair(t *testing.T) {
 				holders := s.listDiskCopies(files[0])
 				s.editPeers(func(peer *mockPeer) {
 					edit(peer)
-					if pack := peer.packs[files[0].volumeID]; peer.refusesOrders {
+					if pack := peer.packs[files[0].volumeID]; peer.refusesRequests {
 						pack.files = ""
 					} else {
 						pack.files = seqset.Of(files[1].generation)

@@ -42,9 +42,9 @@ func (r *reconciler) takeInventory(ctx context.Context, peerID uint64, volumeIDs
 	for _, volumeID := range volumeIDs {
 		volumes[volumeID] = r.getVolume(volumeID)
 	}
-	orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
+	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
-	response, err := wire.Inventory.Call(orderContext, r.Network.Route(peerID), &wire.InventoryRequest{Shard: r.Shard.GetMeta().Shard})
+	response, err := wire.Inventory.Call(callContext, r.Network.Route(peerID), &wire.InventoryRequest{Shard: r.Shard.GetMeta().Shard})
 	if err != nil {
 		return fmt.Errorf("inventory of peer %016x: %w", peerID, err)
 	}

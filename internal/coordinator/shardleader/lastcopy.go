@@ -1,6 +1,6 @@
 package shardleader
 
-// This file is the guard that every order passes, each time that it is sent, if it can remove bytes of a live file.
+// This file is the guard that every request passes, each time that it is sent, if it can remove bytes of a live file.
 // The guard does not depend on what the catalog records about the holder: bytes that are on record as missing or
 // damaged can be the best that is left of a file.
 
@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// evidenceLifetime is how long a verification, or the decision of a release, permits an order.
+	// evidenceLifetime is how long a verification, or the decision of a release, permits a request.
 	evidenceLifetime = 30 * time.Second
-	// A holder that keeps failing its orders causes reads of rereadRate bytes per second from the others, and at least
+	// A holder that keeps failing its requests causes reads of rereadRate bytes per second from the others, and at least
 	// one verification in each maxRereadDelay.
 	rereadRate     = 64 << 10
 	maxRereadDelay = time.Hour
@@ -39,10 +39,10 @@ type remainingCopies struct {
 // removalEvidence is what permits removals from one holder.
 type removalEvidence struct {
 	copies []remainingCopies
-	// releaseTime is when a release last found floor verified copies in three groups, or zero once an order has used that.
+	// releaseTime is when a release last found floor verified copies in three groups, or zero once a request has used that.
 	releaseTime time.Time
-	// failedOrderCount counts the orders since the last that succeeded. After two, each verification delays the next until nextReadTime.
-	failedOrderCount       int
+	// failedRequestCount counts the requests since the last that succeeded. After two, each verification delays the next until nextReadTime.
+	failedRequestCount     int
 	nextReadTime, editTime time.Time
 }
 
@@ -67,16 +67,16 @@ func (t *evidenceTable) editEntry(key holderKey, edit func(*removalEvidence)) {
 	edit(entry)
 }
 
-// noteOrderResult follows each order that has passed the guard.
-func (t *evidenceTable) noteOrderResult(key holderKey, err error) {
+// noteRequestResult follows each request that has passed the guard.
+func (t *evidenceTable) noteRequestResult(key holderKey, err error) {
 	t.editEntry(key, func(entry *removalEvidence) {
-		if entry.failedOrderCount++; err == nil {
-			entry.failedOrderCount, entry.nextReadTime = 0, time.Time{}
+		if entry.failedRequestCount++; err == nil {
+			entry.failedRequestCount, entry.nextReadTime = 0, time.Time{}
 		}
 	})
 }
 
-// deleteUnusedEntries keeps those of orders that are still being repeated.
+// deleteUnusedEntries keeps those of requests that are still being repeated.
 func (t *evidenceTable) deleteUnusedEntries() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -85,7 +85,7 @@ func (t *evidenceTable) deleteUnusedEntries() {
 	})
 }
 
-// removalGuard decides which live bytes an order may remove. It is safe for concurrent use.
+// removalGuard decides which live bytes a request may remove. It is safe for concurrent use.
 type removalGuard struct {
 	*shardAccess
 	peerClient *peerClient
@@ -115,7 +115,7 @@ func (g *removalGuard) listRedundantFiles(key holderKey) (files seqset.Set) {
 	return files
 }
 
-// removalVerdict divides the live files of an order. A file that is in none of the sets has no bytes on the holder.
+// removalVerdict divides the live files of a request. A file that is in none of the sets has no bytes on the holder.
 type removalVerdict struct {
 	// redundant has a freshly verified copy on another holder.
 	redundant seqset.Set
@@ -123,11 +123,11 @@ type removalVerdict struct {
 	needed seqset.Set
 	// listed is the files that the holder reported as intact, if it was asked.
 	listed seqset.Set
-	// orderToken makes the peer refuse an order that arrives long after the verdict.
-	orderToken int64
+	// fencingToken makes the peer refuse a request that arrives long after the verdict.
+	fencingToken int64
 }
 
-// guardRemoval decides which of files the holder key may be ordered to remove now.
+// guardRemoval decides which of files the holder key may be asked to remove now.
 func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
 	// stored is the files of which the holder may have bytes.
 	stored := files.Intersect(g.getVolume(key.volumeID).Live)
@@ -139,7 +139,7 @@ func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files se
 		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged))
 		g.verifyRemainingCopies(ctx, key, stored.Subtract(g.listRedundantFiles(key)))
 	}
-	if verdict.orderToken, err = g.peerClient.fetchOrderToken(ctx, key); err != nil {
+	if verdict.fencingToken, err = g.peerClient.fetchFencingToken(ctx, key); err != nil {
 		return verdict, err
 	}
 	// The evidence is assessed after the token was issued, so that no pause of this process lets it age unnoticed.
@@ -150,7 +150,7 @@ func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files se
 
 func newNeededBytesError(key holderKey, needed seqset.Set) error {
 	return fmt.Errorf("peer %016x keeps %d files of volume %016x, because no other holder returned an intact copy: %w",
-		key.peerID, needed.Count(), key.volumeID, errOrderFailed)
+		key.peerID, needed.Count(), key.volumeID, errPeerRequestFailed)
 }
 
 // verifyRemainingCopies reads one complete copy of each of files back from the holders other than key, and notes those that pass.
@@ -192,7 +192,7 @@ func (g *removalGuard) verifyRemainingCopies(ctx context.Context, key holderKey,
 			copies.time = time.Now()
 			entry.copies = append(entry.copies, copies)
 		}
-		if entry.failedOrderCount > 1 {
+		if entry.failedRequestCount > 1 {
 			entry.nextReadTime = time.Now().Add(time.Duration(min(readBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
 		}
 	})

@@ -128,7 +128,7 @@ func TestRepeatedDropNeedsFloorAgainAndFencesEarlierOrder(t *testing.T) {
 		time.Sleep(policyDay)
 		request := &wire.DropVolumeRequest{VolumeId: file.volumeID, Placement: placement}
 		if _, err := wire.DropVolume.Call(s.t.Context(), s.Route(1), request); link.GetCode(err) != link.CodeFenced {
-			s.t.Errorf("the delayed order returned %v; expected %v", err, link.CodeFenced)
+			s.t.Errorf("the delayed request returned %v; expected %v", err, link.CodeFenced)
 		}
 		s.requireDiskCopies(file, 1, 2, 3, 4)
 		s.requireAccurateCatalog(file)
@@ -155,7 +155,7 @@ func TestRepeatedEvictionKeepsLastCopy(t *testing.T) {
 			}
 		})
 		s.setOnline(true, returning)
-		s.waitForCondition("an order is sent", policyHour, func() (isSent bool) {
+		s.waitForCondition("a request is sent", policyHour, func() (isSent bool) {
 			s.withLock(func() { isSent = evicted != 0 })
 			return isSent
 		})
@@ -240,14 +240,14 @@ func TestExcessOfLargeFileEndsWithoutReadBackOnlyIfProofsAgree(t *testing.T) {
 	}
 }
 
-// suspendingNetwork holds back the first order that removes bytes, as the socket buffer of a suspended process does.
+// suspendingNetwork holds back the first request that removes bytes, as the socket buffer of a suspended process does.
 type suspendingNetwork struct {
 	Network
 	simulation *simulation
-	orders     chan suspendedOrder
+	orders     chan suspendedRequest
 }
 
-type suspendedOrder struct {
+type suspendedRequest struct {
 	peerID  uint64
 	request link.Request
 }
@@ -258,7 +258,7 @@ func (n suspendingNetwork) Route(peerID uint64) link.Caller {
 		if request.Method == wire.DropVolume.ID || request.Method == wire.Remove.ID && proto.Unmarshal(request.Header, removal) == nil && removal.Surplus {
 			request.Header = slices.Clone(request.Header)
 			select {
-			case n.orders <- suspendedOrder{peerID, request}:
+			case n.orders <- suspendedRequest{peerID, request}:
 				n.simulation.setOnline(false, peerID)
 				return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d is suspended", peerID)
 			default:
@@ -272,7 +272,7 @@ func TestOrderThatWaitedAtSuspendedPeerKeepsLastCopy(t *testing.T) {
 	for name, isRelease := range map[string]bool{"drop": true, "eviction": false} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, layout{12, 12, 4, 0}, func(s *simulation) {
-				orders := make(chan suspendedOrder)
+				orders := make(chan suspendedRequest)
 				s.configureTerm = func(_ context.Context, config *Config) { config.Network = suspendingNetwork{config.Network, s, orders} }
 				s.stopLeader()
 				s.startLeader()
@@ -289,7 +289,7 @@ func TestOrderThatWaitedAtSuspendedPeerKeepsLastCopy(t *testing.T) {
 				time.Sleep(time.Minute)
 				s.setOnline(true, order.peerID)
 				if _, err := s.Route(order.peerID).Call(s.t.Context(), order.request); link.GetCode(err) != link.CodeAborted {
-					s.t.Fatalf("the delayed order returned %v; expected %v", err, link.CodeAborted)
+					s.t.Fatalf("the delayed request returned %v; expected %v", err, link.CodeAborted)
 				}
 				time.Sleep(2 * policyDay)
 				s.requireReadable(3, file)

@@ -51,18 +51,18 @@ func TestWriteJustBeforeEvictionOfItsSlotIsKept(t *testing.T) {
 			s.require(s.checkLateWrites(true, func(storeFile func(*mockPeer)) { s.onFence = storeFile }))
 		})
 	})
-	t.Run("before the removal order", func(t *testing.T) {
+	t.Run("before the removal request", func(t *testing.T) {
 		runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
-			orderCount := 0
+			requestCount := 0
 			s.require(s.checkLateWrites(false, func(storeFile func(*mockPeer)) {
 				s.onRemove = func(peer *mockPeer) error {
-					orderCount++
+					requestCount++
 					storeFile(peer)
 					return nil
 				}
 			}))
 			s.withLock(func() {
-				if orderCount == 0 {
+				if requestCount == 0 {
 					s.t.Error("no unused slot was evicted")
 				}
 			})

@@ -1,8 +1,8 @@
 // Package shardleader is what a shard's leader does beyond replicating the catalog: it admits uploads, grants cache
 // leases, and keeps the peers' disks and the catalog in agreement.
 //
-// A Leader holds only soft state, which the next leader rebuilds from the catalog. Every order to a peer follows a
-// committed command that permits it, so an order from a deposed leader is at worst late, and the peer fences it.
+// A Leader holds only soft state, which the next leader rebuilds from the catalog. Every request to a peer follows a
+// committed command that permits it, so a request from a deposed leader is at worst late, and the peer fences it.
 //
 // Request handlers run concurrently. One goroutine owns the maintenance state and starts a task for each piece of
 // I/O. Each part has only the dependencies that parts.go gives it, and none refers back to the Leader.

@@ -25,8 +25,8 @@ const (
 	sweepInterval = time.Second
 	// assessBatchSize bounds how long maintenance keeps uploads waiting for the planner.
 	assessBatchSize = 256
-	// orderTimeout bounds one order to a peer.
-	orderTimeout = 30 * time.Second
+	// peerCallTimeout bounds one call to a peer.
+	peerCallTimeout = 30 * time.Second
 )
 
 type holderKey struct{ volumeID, peerID uint64 }
@@ -161,7 +161,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		if !m.index.getAssessedClass(holder).includes(classExpected) {
 			return ""
 		}
-		if state.areOwedCopiesOverdue() {
+		if state.areUndeliveredCopiesOverdue() {
 			return volume.ListCopies(holder)
 		}
 		return volume.ListCopies(holder).Union(m.index.listArrivingFiles(state, holder))
@@ -172,7 +172,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 		belowFloor = lacking.Intersect(m.index.listReadableFiles(volume))
 	}
 	reconstructible, sourcePeerIDs := m.repairs.planReconstruction(volume, lacking.Subtract(belowFloor))
-	if state.work == nil && belowFloor.IsEmpty() && reconstructible.IsEmpty() && m.index.listOwed(volume).IsEmpty() && m.cleanups.planCleanup(state).isEmpty() && !state.isPurged {
+	if state.work == nil && belowFloor.IsEmpty() && reconstructible.IsEmpty() && m.index.listUndelivered(volume).IsEmpty() && m.cleanups.planCleanup(state).isEmpty() && !state.isPurged {
 		return
 	}
 	work := m.index.getWork(state)
@@ -210,9 +210,9 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 		work, cleanup := state.work, m.cleanups.planCleanup(state)
 		isIdle := cleanup.isEmpty()
 		m.cleanups.startCleanup(ctx, state, cleanup)
-		if owed := m.index.listOwed(state.volume); !owed.IsEmpty() {
+		if undelivered := m.index.listUndelivered(state.volume); !undelivered.IsEmpty() {
 			isIdle = false
-			m.repairs.startCompletion(ctx, state, owed)
+			m.repairs.startCompletion(ctx, state, undelivered)
 		}
 		if !work.reconstruction.files.IsEmpty() {
 			isIdle = false
@@ -225,7 +225,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 			m.repairCandidates = append(m.repairCandidates, state)
 			m.cleanups.startDistrustedEviction(ctx, state)
 		}
-		if isIdle && len(work.orders) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() &&
+		if isIdle && len(work.requests) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() &&
 			!work.transfer.isRunning() && work.delivery == nil && !work.completion.isRunning() {
 			maps.DeleteFunc(state.failedDestinations, func(_ uint64, failure destinationFailure) bool {
 				return failure.isPersistent() && time.Since(failure.retryTime) > destinationRetryDelay<<maxDestinationRetryDoubles

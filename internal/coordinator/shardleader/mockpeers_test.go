@@ -106,14 +106,14 @@ type mockPeer struct {
 	packs         map[uint64]*mockPack
 
 	// readCode, if not zero, fails every read. claims are listed in inventories in addition to the disk's contents.
-	readCode                     link.Code
-	claims                       map[uint64]seqset.Set
-	refusesOrders, refusesWrites bool
+	readCode                       link.Code
+	claims                         map[uint64]seqset.Set
+	refusesRequests, refusesWrites bool
 	// isFull refuses writes for lack of space. The peer reports that it accepts unless isNotAccepting is set.
 	isFull, isNotAccepting bool
-	// maxOrderFiles, if not 0, refuses a removal order with more entries, for lack of space.
-	maxOrderFiles    int
-	lacksOrderTokens bool
+	// maxRemovedFiles, if not 0, refuses a removal request with more entries, for lack of space.
+	maxRemovedFiles    int
+	lacksFencingTokens bool
 	// hasUnlinkedPacks makes the peer read from deleted files, which only a proof notices.
 	hasUnlinkedPacks bool
 	// answersProofs permits proofs of more than one byte. It is off by default, because most tests have files that are too large to be proved part by part.
@@ -123,7 +123,7 @@ type mockPeer struct {
 	hidesUplink bool
 	// downlink, if not 0, is the bytes per second at which the peer is a destination.
 	downlink int64
-	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and obeys orders.
+	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and applies requests.
 	hidesCopies bool
 	// keepsClaims fails each removal that names a generation in claims, once the real copies are removed.
 	keepsClaims bool
@@ -198,7 +198,7 @@ type mockNetwork struct {
 	copiedBytes, verifiedBytes int64
 	// onDrop is called with the mutex held before a volume is dropped.
 	onDrop func(peer *mockPeer, volumeID uint64)
-	// onRemove is called with the mutex held before files are removed. Its error fails the order.
+	// onRemove is called with the mutex held before files are removed. Its error fails the request.
 	onRemove func(peer *mockPeer) error
 	// onFence is called with the mutex held before empty slots are fenced.
 	onFence func(peer *mockPeer)
@@ -445,7 +445,7 @@ func (n *mockNetwork) Route(peerID uint64) link.Caller {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		peer := n.peers[peerID-1]
-		if !peer.isOnline || n.isUnobserved || peer.refusesOrders && request.Method != wire.Inventory.ID {
+		if !peer.isOnline || n.isUnobserved || peer.refusesRequests && request.Method != wire.Inventory.ID {
 			return link.Response{}, link.Errorf(link.CodeUnavailable, "peer %d did not answer", peerID)
 		}
 		defer n.observer.observeRequest(peer)
@@ -465,8 +465,8 @@ func (n *mockNetwork) computeReadTime(peerID uint64, request link.Request) (dura
 }
 
 func checkMockToken(token int64) error {
-	if token != 0 && time.Since(time.UnixMilli(token)) > wire.OrderTokenLifetime {
-		return link.Errorf(link.CodeAborted, "order_token has expired")
+	if token != 0 && time.Since(time.UnixMilli(token)) > wire.FencingTokenLifetime {
+		return link.Errorf(link.CodeAborted, "fencing_token has expired")
 	}
 	return nil
 }
@@ -482,10 +482,10 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	})
 	if !peer.spec.IsOutdated {
 		wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
-			if peer.lacksOrderTokens {
+			if peer.lacksFencingTokens {
 				return &wire.DamagedCopiesResponse{}, nil
 			}
-			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), OrderToken: time.Now().UnixMilli()}, nil
+			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), FencingToken: time.Now().UnixMilli()}, nil
 		})
 	}
 	wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
@@ -526,10 +526,10 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(peer.getPack(request.VolumeId).removed.Subtract(listed))}, nil
 	})
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
-		if err := checkMockToken(request.OrderToken); err != nil {
+		if err := checkMockToken(request.FencingToken); err != nil {
 			return nil, err
 		}
-		if peer.maxOrderFiles > 0 && len(request.Files) > peer.maxOrderFiles {
+		if peer.maxRemovedFiles > 0 && len(request.Files) > peer.maxRemovedFiles {
 			return nil, link.Errorf(link.CodeFull, "the disk has no room for %d tombstones", len(request.Files))
 		}
 		if n.onRemove != nil && len(request.Files) > 0 {
@@ -567,7 +567,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.Empty{}, nil
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
-		if err := checkMockToken(request.OrderToken); err != nil {
+		if err := checkMockToken(request.FencingToken); err != nil {
 			return nil, err
 		}
 		if n.onDrop != nil {

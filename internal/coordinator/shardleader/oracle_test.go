@@ -15,7 +15,7 @@ const (
 	// reconcileTimeout is the service time within which a returning copy must fit the limit.
 	reconcileTimeout = 10 * time.Second
 	// maxVerificationAge is the service time for which a verified copy justifies the removal of another. It covers the
-	// longest delay before an order is repeated.
+	// longest delay before a request is repeated.
 	maxVerificationAge = 40 * time.Second
 	oracleInterval     = 250 * time.Millisecond
 )
@@ -51,7 +51,7 @@ type content struct {
 	// isBusy reports that a client's request is in progress.
 	isBusy bool
 
-	// lostCopies were destroyed by a disk fault rather than by an order.
+	// lostCopies were destroyed by a disk fault rather than by a request.
 	copies, lostCopies []*diskCopy
 	reservations       map[reservation]bool
 }
@@ -85,17 +85,17 @@ func (c *diskCopy) String() string {
 type disk struct {
 	*mockPeer
 	scannedFiles map[uint64]seqset.Set
-	// serviceTicks lists the oracle's ticks at which the peer could execute an order of a working leader.
+	// serviceTicks lists the oracle's ticks at which the peer could execute a request of a working leader.
 	serviceTicks []time.Time
 	// observedAbsence is the part of the current absence during which the coordinator could observe peers.
 	observedAbsence time.Duration
 }
 
-func (d *disk) obeysOrders() bool { return d.isOnline && !d.refusesOrders }
+func (d *disk) executesRequests() bool { return d.isOnline && !d.refusesRequests }
 
-// confirmsRemoval is false if the peer fails an order that may name key. One order names several generations of a volume.
+// confirmsRemoval is false if the peer fails a request that may name key. One request names several generations of a volume.
 func (d *disk) confirmsRemoval(key generationKey) bool {
-	return d.obeysOrders() && (!d.keepsClaims || d.claims[key.volumeID].IsEmpty())
+	return d.executesRequests() && (!d.keepsClaims || d.claims[key.volumeID].IsEmpty())
 }
 
 type violation struct{ rule, message string }
@@ -241,7 +241,7 @@ func (o *oracle) checkCopyLimit(file *content) {
 	}
 }
 
-// checkRemoval requires a freshly verified copy that no order has removed.
+// checkRemoval requires a freshly verified copy that no request has removed.
 func (o *oracle) checkRemoval(removed *diskCopy) {
 	file := o.owners[removed.generationKey]
 	if file.state != contentPresent || removed.generationKey != file.location {
@@ -265,7 +265,7 @@ func (o *oracle) checkRemoval(removed *diskCopy) {
 // advanceTime is called every oracleInterval. isServing reports that one leader was working throughout that interval.
 func (o *oracle) advanceTime(isServing bool) {
 	for _, peer := range o.disks {
-		if isServing && peer.obeysOrders() {
+		if isServing && peer.executesRequests() {
 			peer.serviceTicks = append(peer.serviceTicks, time.Now())
 		}
 		if peer.isOnline || time.Since(peer.lastSeen) <= oracleInterval {
@@ -333,7 +333,7 @@ func (o *oracle) checkLookup(file *content, key generationKey, holderIDs []uint6
 	}
 }
 
-// forgetFencedReservations is called when the leader has had the time to confirm every order to an online peer.
+// forgetFencedReservations is called when the leader has had the time to confirm every request to an online peer.
 func (o *oracle) forgetFencedReservations() {
 	for _, file := range o.contents {
 		maps.DeleteFunc(file.reservations, func(write reservation, _ bool) bool {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A peer of an earlier release commits an order whole, and on a full disk has room for one index block.
-// The simulated leader has no key, so its orders lack the MACs, which fill half of that block.
+// A peer of an earlier release commits a request whole, and on a full disk has room for one index block.
+// The simulated leader has no key, so its requests lack the MACs, which fill half of that block.
 func TestRemovalOrderFitsReserveOfFullDisk(t *testing.T) {
 	const fileCount, blockRecordCount = 600, 1022
 	runSimulation(t, layout{peerCount: 4, groupCount: 4, target: 4, spare: 1}, func(s *simulation) {
@@ -17,7 +17,7 @@ func TestRemovalOrderFitsReserveOfFullDisk(t *testing.T) {
 		for _, file := range files {
 			s.require(s.deleteFile(file))
 		}
-		s.editPeers(func(peer *mockPeer) { peer.maxOrderFiles = blockRecordCount / 2 }, peerID)
+		s.editPeers(func(peer *mockPeer) { peer.maxRemovedFiles = blockRecordCount / 2 }, peerID)
 		s.setOnline(true, peerID)
 		time.Sleep(time.Minute)
 		for _, file := range files {

@@ -23,16 +23,16 @@ func (s *simulation) setOutdated(isOutdated bool, peerIDs ...uint64) {
 	synctest.Wait()
 }
 
-// forbidOrdersToOutdatedPeers fails the test if one is asked to remove, fence or drop anything.
-func (s *simulation) forbidOrdersToOutdatedPeers() {
-	checkOrder := func(peer *mockPeer) {
+// forbidRemovalsToOutdatedPeers fails the test if one is asked to remove, fence or drop anything.
+func (s *simulation) forbidRemovalsToOutdatedPeers() {
+	checkRequest := func(peer *mockPeer) {
 		if peer.spec.IsOutdated {
-			s.t.Errorf("outdated peer %d got an order", peer.id)
+			s.t.Errorf("outdated peer %d got a request", peer.id)
 		}
 	}
 	s.withLock(func() {
-		s.onFence, s.onDrop = checkOrder, func(peer *mockPeer, _ uint64) { checkOrder(peer) }
-		s.onRemove = func(peer *mockPeer) error { checkOrder(peer); return nil }
+		s.onFence, s.onDrop = checkRequest, func(peer *mockPeer, _ uint64) { checkRequest(peer) }
+		s.onRemove = func(peer *mockPeer) error { checkRequest(peer); return nil }
 	})
 }
 
@@ -41,7 +41,7 @@ func TestOutdatedPeerLeavesOnlyAfterUpgrade(t *testing.T) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		holderIDs := s.listDiskCopies(file)
 		s.setOutdated(true, holderIDs[0])
-		s.forbidOrdersToOutdatedPeers()
+		s.forbidRemovalsToOutdatedPeers()
 		var waitReason atomic.Value
 		s.editPeers(func(peer *mockPeer) { peer.onReleasePoll = func(reason string) { waitReason.Store(reason) } }, holderIDs[0])
 		time.Sleep(policyDay)
@@ -57,7 +57,7 @@ func TestOutdatedPeerKeepsUnusedSlot(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 4}, func(s *simulation) {
 		file := s.uploadPastFullHolders()
 		s.setOutdated(true, s.ListOnlinePeers()...)
-		s.forbidOrdersToOutdatedPeers()
+		s.forbidRemovalsToOutdatedPeers()
 		time.Sleep(policyDay)
 		if holders := s.group.shard.GetVolume(file.volumeID).Holders; len(holders) <= len(s.listDiskCopies(file)) {
 			s.t.Fatalf("the volume has %d holders; expected the empty ones to stay", len(holders))
@@ -90,7 +90,7 @@ func TestExpiredOutdatedPeerRejoinsOnlyAfterUpgrade(t *testing.T) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		expiredID := s.listDiskCopies(file)[0]
 		s.setOutdated(true, expiredID)
-		s.forbidOrdersToOutdatedPeers()
+		s.forbidRemovalsToOutdatedPeers()
 		s.setOnline(false, expiredID)
 		time.Sleep(4 * policyDay)
 		s.setOnline(true, expiredID)
@@ -103,11 +103,11 @@ func TestExpiredOutdatedPeerRejoinsOnlyAfterUpgrade(t *testing.T) {
 	})
 }
 
-// A peer that was downgraded since the roster's last row issues no order token.
-func TestRemovalNeedsOrderToken(t *testing.T) {
+// A peer that was downgraded since the roster's last row issues no fencing token.
+func TestRemovalNeedsFencingToken(t *testing.T) {
 	runSimulation(t, layout{4, 4, 4, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
-		s.editPeers(func(peer *mockPeer) { peer.lacksOrderTokens = true }, 1)
+		s.editPeers(func(peer *mockPeer) { peer.lacksFencingTokens = true }, 1)
 		s.setLeaving(true, 1)
 		time.Sleep(policyDay)
 		s.requireDiskCopies(file, 1, 2, 3, 4)

@@ -28,7 +28,7 @@ func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.V
 	if unknown.IsEmpty() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	response, err := wire.Inventory.Call(ctx, c.Network.Route(holder.PeerID), &wire.InventoryRequest{Shard: wire.GetVolumeShard(volume.ID)})
 	if err != nil {
@@ -98,7 +98,7 @@ func (c *peerClient) listIdenticalCopies(ctx context.Context, volumeID uint64, k
 }
 
 func (c *peerClient) compareProofs(ctx context.Context, key evictionKey, request *wire.ProveRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	var calls errgroup.Group
 	var digests [2][]byte
@@ -118,24 +118,24 @@ func (c *peerClient) compareProofs(ctx context.Context, key evictionKey, request
 	return nil
 }
 
-// fetchOrderToken fails for an outdated peer, whatever the roster says, so no order can wait there and then remove a last copy.
-func (c *peerClient) fetchOrderToken(ctx context.Context, key holderKey) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+// fetchFencingToken fails for an outdated peer, whatever the roster says, so no request can wait there and then remove a last copy.
+func (c *peerClient) fetchFencingToken(ctx context.Context, key holderKey) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	response, err := wire.ListDamagedCopies.Call(ctx, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
-	if err == nil && response.OrderToken == 0 {
+	if err == nil && response.FencingToken == 0 {
 		err = errors.New("the peer is outdated")
 	}
 	if err != nil {
-		return 0, fmt.Errorf("get an order token from peer %016x: %w: %w", key.peerID, errOrderFailed, err)
+		return 0, fmt.Errorf("get a fencing token from peer %016x: %w: %w", key.peerID, errPeerRequestFailed, err)
 	}
-	return response.GetOrderToken(), nil
+	return response.GetFencingToken(), nil
 }
 
 // listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
 // volume's index.
 func (c *peerClient) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	addDamaged := func() error {
 		generations, err := c.fetchDamagedCopies(ctx, key)
@@ -157,7 +157,7 @@ func (c *peerClient) listStoredFiles(ctx context.Context, key holderKey) (intact
 	// A copy can move between the two lists in either direction.
 	for _, addList := range []func() error{addDamaged, addIntact, addDamaged} {
 		if err := addList(); err != nil {
-			return "", "", fmt.Errorf("list volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errOrderFailed, err)
+			return "", "", fmt.Errorf("list volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errPeerRequestFailed, err)
 		}
 	}
 	return intact, damaged, nil
@@ -173,7 +173,7 @@ func (c *peerClient) fetchDamagedCopies(ctx context.Context, key holderKey) (seq
 
 // proveStorage asks a job's one source for a proof of the first live one of generations.
 func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations seqset.Set) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	for {
 		files, generation, err := c.readManifest(job.volumeID, generations.Intersect(c.getVolume(job.volumeID).Live), 1, unlimitedBytes)
@@ -191,7 +191,7 @@ func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations
 }
 
 // subtractAbsentFiles returns files without those for which a read from the holder key finds no bytes, so that a false
-// listing blocks no order. It stops after the first batch in which the holder has bytes.
+// listing blocks no request. It stops after the first batch in which the holder has bytes.
 func (c *peerClient) subtractAbsentFiles(ctx context.Context, key holderKey, files seqset.Set) (seqset.Set, error) {
 	for !files.IsEmpty() {
 		entries, batch, err := c.readManifest(key.volumeID, files, probeWindow, unlimitedBytes)
@@ -237,7 +237,7 @@ func (c *peerClient) probeRead(ctx context.Context, key holderKey, files seqset.
 
 // listDamagedCopies asks the peer, whose findings may not be on record yet. A peer of release 1 does not answer.
 func (c *peerClient) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	damaged, err := c.fetchDamagedCopies(ctx, holderKey{volumeID, peerID})
 	if err != nil {

@@ -239,13 +239,13 @@ func (r *faultRun) hideCopies(random *rand.Rand) {
 }
 
 func setRequestsFail(peer *mockPeer, isFailing bool) {
-	if peer.refusesOrders, peer.refusesWrites, peer.readCode = isFailing, isFailing, 0; isFailing {
+	if peer.refusesRequests, peer.refusesWrites, peer.readCode = isFailing, isFailing, 0; isFailing {
 		peer.readCode = link.CodeInternal
 	}
 }
 
 // failRequests makes a reconciled peer fail everything but its inventory, until it disconnects. A rejoining peer always
-// obeys orders, because nothing else can remove its copies.
+// applies requests, because nothing else can remove its copies.
 func (r *faultRun) failRequests(random *rand.Rand) {
 	r.editPeers(func(peer *mockPeer) {
 		if peer.isOnline && !slices.ContainsFunc(r.oracle.contents, func(file *content) bool {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// An attempt to reconstruct files waits minReconstructionDelay, which leaves an order the time to end. Each failure to
+	// An attempt to reconstruct files waits minReconstructionDelay, which leaves a request the time to end. Each failure to
 	// read the same files from the same sources doubles the delay.
 	minReconstructionDelay   = 2 * time.Second
 	maxReconstructionDoubles = 11

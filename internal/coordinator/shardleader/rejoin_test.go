@@ -72,7 +72,7 @@ func TestFailingHolderDoesNotDelayOthersRemovals(t *testing.T) {
 	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
 		files := s.uploadFiles(3, smallFileSize)
 		failing := s.listDiskCopies(files[0])[0]
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, failing)
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests = true }, failing)
 		s.require(s.deleteFile(files[0]))
 		time.Sleep(40 * time.Second)
 		s.require(s.deleteFile(files[1]))
@@ -158,7 +158,7 @@ func TestResumedUploadCountsPendingCopyOfRejoiningHolder(t *testing.T) {
 			_, err = s.storeFile(pending.id, smallFileSize, 0)
 		}
 		s.require(err)
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, returning)
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests = true }, returning)
 		s.setOnline(true, returning)
 		for _, delay := range []time.Duration{time.Millisecond, policyHour} {
 			time.Sleep(delay)
@@ -166,7 +166,7 @@ func TestResumedUploadCountsPendingCopyOfRejoiningHolder(t *testing.T) {
 				s.t.Fatalf("the upload returned %v and left copies on %v; expected at most 3", err, s.listDiskCopies(pending))
 			}
 		}
-		s.editPeers(func(peer *mockPeer) { peer.refusesOrders = false }, returning)
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests = false }, returning)
 		var resumed *simulatedFile
 		for range 24 {
 			time.Sleep(policyHour)

@@ -11,7 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// remover sends the removal, fence and drop orders that the catalog has on record.
+// remover sends the removal, fence and drop requests that the catalog has on record.
 type remover struct {
 	*shardAccess
 	peerClient *peerClient
@@ -36,14 +36,14 @@ func (r *remover) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume
 	return err
 }
 
-// removeFiles orders a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
+// removeFiles asks a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
 func (r *remover) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
 	deadErr := r.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
 	return errors.Join(deadErr, r.removeEvictedCopies(ctx, volume, holder, evicted))
 }
 
-// removeEvictedCopies sends the order for those of the evicted files that pass the guard. The others keep their slots,
+// removeEvictedCopies sends the request for those of the evicted files that pass the guard. The others keep their slots,
 // and are a source for a reconstruction.
 func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, evicted seqset.Set) error {
 	if evicted.IsEmpty() {
@@ -53,7 +53,7 @@ func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volum
 	verdict, err := r.guard.guardRemoval(ctx, key, evicted)
 	if permitted := evicted.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
 		err = r.sendRemoval(ctx, volume, holder, permitted, &verdict)
-		r.guard.evidence.noteOrderResult(key, err)
+		r.guard.evidence.noteRequestResult(key, err)
 	}
 	if err == nil && !verdict.needed.IsEmpty() {
 		return newNeededBytesError(key, verdict.needed)
@@ -61,7 +61,7 @@ func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volum
 	return err
 }
 
-// sendRemoval orders the removal of evicted copies that have passed the guard with verdict or, if that is nil, of dead generations.
+// sendRemoval requests the removal of evicted copies that have passed the guard with verdict or, if that is nil, of dead generations.
 func (r *remover) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, verdict *removalVerdict) error {
 	for !generations.IsEmpty() {
 		files, batch, err := r.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
@@ -70,12 +70,12 @@ func (r *remover) sendRemoval(ctx context.Context, volume *catalog.Volume, holde
 		}
 		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Placement: holder.Placement}
 		if verdict != nil {
-			request.Surplus, request.OrderToken = true, verdict.orderToken
+			request.Surplus, request.FencingToken = true, verdict.fencingToken
 		}
-		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
-		_, err = wire.Remove.Call(orderContext, r.Network.Route(holder.PeerID), request)
+		callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
+		_, err = wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), request)
 		if cancel(); err != nil {
-			return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errOrderFailed, err)
+			return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errPeerRequestFailed, err)
 		}
 		update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(batch)}
 		if err := r.updateHolder(ctx, update); err != nil {

@@ -19,7 +19,7 @@ const (
 	maxRepairClasses = 8
 )
 
-// repairScheduler starts repairs, reconstructions and the delivery of owed copies. Only the maintenance goroutine may use it.
+// repairScheduler starts repairs, reconstructions and the delivery of undelivered copies. Only the maintenance goroutine may use it.
 type repairScheduler struct {
 	*shardAccess
 	placer    *placer
@@ -150,13 +150,13 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		// A file is at risk only if the copies that online holders are owed do not suffice.
-		if holder.Owed.Contains(generation) && !(class.includes(classPresumed) && state.work.atRisk.Contains(generation)) {
-			result.OwedHolders = append(result.OwedHolders, peer.Index)
+		// A file is at risk only if the copies that online holders are undelivered do not suffice.
+		if holder.Undelivered.Contains(generation) && !(class.includes(classPresumed) && state.work.atRisk.Contains(generation)) {
+			result.UndeliveredHolders = append(result.UndeliveredHolders, peer.Index)
 		}
-		// The holders of overdue owed copies may all be on slow links, so they are the last choice.
+		// The holders of overdue undelivered copies may all be on slow links, so they are the last choice.
 		isOverdue := state.getOverdueDestination() == holder.PeerID ||
-			state.areOwedCopiesOverdue() && holder.Owed.Contains(generation) && r.transfers.hasOutsideDestination(state, generation, 0)
+			state.areUndeliveredCopiesOverdue() && holder.Undelivered.Contains(generation) && r.transfers.hasOutsideDestination(state, generation, 0)
 		if isOverdue || state.isFailedDestination(holder.PeerID) || !r.index.listReceivableFiles(volume, &holder).Contains(generation) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}

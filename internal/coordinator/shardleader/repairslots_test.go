@@ -24,12 +24,12 @@ func TestDamagedCopyGivesItsSlotToRepairBesideReservedSlot(t *testing.T) {
 	})
 }
 
-func TestCopyOwedToFullPeerSettlesNoOtherDebt(t *testing.T) {
+func TestCopyUndeliveredToFullPeerCountsForNoOtherHolder(t *testing.T) {
 	runSimulation(t, layout{12, 12, 8, 4}, func(s *simulation) {
 		files, unknownIDs := s.uploadBesideUnknownPeers()
 		volume := s.group.shard.GetVolume(files[0].volumeID)
-		owedIDs := slices.DeleteFunc(slices.Clone(unknownIDs), func(peerID uint64) bool { return volume.FindPeer(peerID) == nil })
-		s.editPeers(func(peer *mockPeer) { peer.isFull, peer.isNotAccepting = true, true }, owedIDs[1:]...)
+		undeliveredIDs := slices.DeleteFunc(slices.Clone(unknownIDs), func(peerID uint64) bool { return volume.FindPeer(peerID) == nil })
+		s.editPeers(func(peer *mockPeer) { peer.isFull, peer.isNotAccepting = true, true }, undeliveredIDs[1:]...)
 		s.setOnline(true, unknownIDs...)
 		time.Sleep(5 * time.Minute)
 		for _, file := range files {

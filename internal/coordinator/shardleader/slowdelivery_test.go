@@ -16,19 +16,19 @@ const (
 	slowDownlink  = 10 << 10
 )
 
-func TestSlowDeliveryOfOwedCopyDoesNotBlockRepair(t *testing.T) {
-	for owedCount := 1; owedCount <= 2; owedCount++ {
-		t.Run(fmt.Sprint(owedCount, " owed copies"), func(t *testing.T) {
-			runSimulation(t, layout{12, 12, uint32(3 + owedCount), 4}, func(s *simulation) {
-				file, holders, owed := s.storeWithOwedCopies()
-				s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, owed...)
+func TestSlowDeliveryOfUndeliveredCopyDoesNotBlockRepair(t *testing.T) {
+	for undeliveredCount := 1; undeliveredCount <= 2; undeliveredCount++ {
+		t.Run(fmt.Sprint(undeliveredCount, " undelivered copies"), func(t *testing.T) {
+			runSimulation(t, layout{12, 12, uint32(3 + undeliveredCount), 4}, func(s *simulation) {
+				file, holders, undelivered := s.storeWithUndeliveredCopies()
+				s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, undelivered...)
 				time.Sleep(20 * time.Second)
 				s.setOnline(false, holders[1:]...)
 				time.Sleep(3 * time.Minute)
 				s.requireReadable(3, file)
 				s.setOnline(true, holders...)
-				time.Sleep(time.Duration(owedCount) * 15 * time.Minute)
-				s.requireReadable(5+owedCount, file)
+				time.Sleep(time.Duration(undeliveredCount) * 15 * time.Minute)
+				s.requireReadable(5+undeliveredCount, file)
 			})
 		})
 	}
@@ -74,8 +74,8 @@ func TestRepairEndsIfEveryDestinationIsSlow(t *testing.T) {
 	}
 }
 
-// storeWithOwedCopies returns a file with three copies, its holders, and the holders that are owed it.
-func (s *simulation) storeWithOwedCopies() (file *simulatedFile, holders, owed []uint64) {
+// storeWithUndeliveredCopies returns a file with three copies, its holders, and the holders that are undelivered it.
+func (s *simulation) storeWithUndeliveredCopies() (file *simulatedFile, holders, undelivered []uint64) {
 	file, err := s.storeFile(nil, largeFileSize, 3)
 	s.require(err)
 	s.require(s.commitFile(file))
@@ -83,26 +83,26 @@ func (s *simulation) storeWithOwedCopies() (file *simulatedFile, holders, owed [
 	return file, holders, slices.DeleteFunc(s.listHolders(file, catalog.HolderActive), func(peerID uint64) bool { return slices.Contains(holders, peerID) })
 }
 
-func TestOwedCopiesThatWaitForTaskSlotDoNotBlockRepair(t *testing.T) {
+func TestUndeliveredCopiesThatWaitForTaskSlotDoNotBlockRepair(t *testing.T) {
 	runSimulation(t, layout{12, 12, 5, 4}, func(s *simulation) {
 		m := s.leader.Load().maintenance
 		s.require(m.runner.inspectState(s.t.Context(), func() { m.runner.taskCounts[taskCompletion] += taskLimits[taskCompletion] }))
-		file, holders, owed := s.storeWithOwedCopies()
-		s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, owed...)
+		file, holders, undelivered := s.storeWithUndeliveredCopies()
+		s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, undelivered...)
 		s.setOnline(false, holders[1:]...)
 		time.Sleep(3 * time.Minute)
 		s.requireReadable(3, file)
 	})
 }
 
-func TestRepairBesideSlowDeliveryUsesOwedHoldersIfNoOtherPeerExists(t *testing.T) {
+func TestRepairBesideSlowDeliveryUsesUndeliveredHoldersIfNoOtherPeerExists(t *testing.T) {
 	runSimulation(t, layout{6, 6, 6, 4}, func(s *simulation) {
 		s.withLock(func() {
 			s.onBatch = func(request *wire.CopyFilesRequest) {
 				s.peers[request.DestinationPeerId-1].downlink, s.onBatch = slowDownlink, nil
 			}
 		})
-		file, holders, _ := s.storeWithOwedCopies()
+		file, holders, _ := s.storeWithUndeliveredCopies()
 		time.Sleep(20 * time.Second)
 		s.setOnline(false, holders[1:]...)
 		time.Sleep(3 * time.Minute)

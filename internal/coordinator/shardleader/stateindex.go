@@ -19,7 +19,7 @@ type volumeState struct {
 	excess             seqset.Set
 	// work is nil while the volume needs nothing, as nearly all volumes do.
 	work *volumeWork
-	// dueTime is that of the volume's entry in maintenance.waiting, or 0.
+	// dueTime is that of the volume's entry in stateIndex.waiting, or 0.
 	dueTime time.Duration
 	// failedDestinations is keyed by peer ID, and nil for nearly all volumes.
 	failedDestinations map[uint64]destinationFailure
@@ -35,8 +35,8 @@ type volumeWork struct {
 	blockedVersion uint64
 	// excessTime is when the volume's excess was noticed, or zero without one.
 	excessTime time.Time
-	// orders is keyed by placement number.
-	orders map[uint32]*taskSlot
+	// requests is keyed by placement number.
+	requests map[uint32]*taskSlot
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
 	belowFloor seqset.Set
 	// atRisk is those of them that are below the urgent floor.
@@ -46,10 +46,10 @@ type volumeWork struct {
 	// repair is the running repair, or nil.
 	repair   *copyJob
 	delivery *delivery
-	// owed is the generations that were owed to some holder at owedTime.
-	owed     seqset.Set
-	owedTime time.Time
-	// urgentTime is since when files at risk have been owed, or zero. isUrgentOverdue is set maxDeliveryTime later.
+	// undelivered is the generations that were undelivered to some holder at undeliveredTime.
+	undelivered     seqset.Set
+	undeliveredTime time.Time
+	// urgentTime is since when files at risk have been undelivered, or zero. isUrgentOverdue is set maxDeliveryTime later.
 	urgentTime      time.Time
 	isUrgentOverdue bool
 }
@@ -62,7 +62,7 @@ type peerState struct {
 	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
 	isInventoried bool
 	nextInventory time.Time
-	// nextAudit is when the peer's last random audit is paid for.
+	// nextAudit is when the audit budget permits the peer's next random audit.
 	nextAudit time.Time
 }
 
@@ -92,22 +92,22 @@ func (x *stateIndex) isReleasing(peer *peerState, volumeID uint64) bool {
 	return peer.Releasing && (release == nil || release.volumeIDs == nil || release.allVolumes || release.volumeIDs[volumeID])
 }
 
-// listOwed returns the initial copies that online holders still wait for.
-func (x *stateIndex) listOwed(volume *catalog.Volume) (owed seqset.Set) {
+// listUndelivered returns the initial copies that online holders still wait for.
+func (x *stateIndex) listUndelivered(volume *catalog.Volume) (undelivered seqset.Set) {
 	for index := range volume.Holders {
-		if holder := &volume.Holders[index]; !holder.Owed.IsEmpty() && x.peers[holder.PeerID].IsOnline() {
-			owed = owed.Union(holder.Owed)
+		if holder := &volume.Holders[index]; !holder.Undelivered.IsEmpty() && x.peers[holder.PeerID].IsOnline() {
+			undelivered = undelivered.Union(holder.Undelivered)
 		}
 	}
-	return owed
+	return undelivered
 }
 
-// listArrivingFiles returns the owed copies on which repair and releases may count.
+// listArrivingFiles returns the undelivered copies on which repair and releases may count.
 func (x *stateIndex) listArrivingFiles(state *volumeState, holder *catalog.Holder) seqset.Set {
-	if holder.Owed.IsEmpty() || x.peers[holder.PeerID].IsOutdated() || state.failedDestinations[holder.PeerID].isPersistent() {
+	if holder.Undelivered.IsEmpty() || x.peers[holder.PeerID].IsOutdated() || state.failedDestinations[holder.PeerID].isPersistent() {
 		return ""
 	}
-	return holder.SelectReserved(holder.Owed)
+	return holder.SelectReserved(holder.Undelivered)
 }
 
 // getPeer returns a peer's state, and adds the peer to the roster if necessary.
@@ -150,7 +150,7 @@ func (x *stateIndex) markVolumesDirty(peer *peerState) {
 			// The change may be what a failed cleanup was waiting for.
 			volume.work.cleanup.retryTime = time.Time{}
 			volume.work.trim.resetBackoff()
-			for _, slot := range volume.work.orders {
+			for _, slot := range volume.work.requests {
 				slot.resetBackoff()
 			}
 		}

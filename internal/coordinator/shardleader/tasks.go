@@ -20,7 +20,7 @@ const (
 type taskKind int
 
 const (
-	taskOrder taskKind = iota
+	taskPeerRequest taskKind = iota
 	taskCleanup
 	taskTrim
 	taskCompletion
@@ -38,11 +38,11 @@ const (
 
 var (
 	taskLimits = [taskKindCount]int{
-		taskOrder: 512, taskCleanup: 128, taskTrim: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4,
+		taskPeerRequest: 512, taskCleanup: 128, taskTrim: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4,
 		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64, taskReconstruction: 16,
 	}
 	taskNames = [taskKindCount]string{
-		"order", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll", "reconstruction",
+		"request", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll", "reconstruction",
 	}
 )
 

@@ -18,7 +18,7 @@ import (
 const (
 	// maxTrimSteps bounds one attempt to trim a volume that keeps changing.
 	maxTrimSteps = 64
-	// removalProbeTimeout bounds an empty removal order, which a peer answers without using its disk.
+	// removalProbeTimeout bounds an empty removal request, which a peer answers without using its disk.
 	removalProbeTimeout = 2 * time.Second
 )
 
@@ -49,7 +49,7 @@ type trimJob struct {
 	// failedPeerIDs failed that upload.
 	failedPeerIDs []uint64
 
-	// unresponsivePeerIDs failed an order of this job.
+	// unresponsivePeerIDs failed a request of this job.
 	unresponsivePeerIDs []uint64
 	// verified and unreadable are the files that each peer returned to this job, and failed to return.
 	verified, unreadable map[uint64]seqset.Set
@@ -105,14 +105,14 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 	return j.commitEvictions(ctx, volume, plan)
 }
 
-// finishRemoval sends the order that frees a holder's slots.
+// finishRemoval sends the request that frees a holder's slots.
 func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	sendOrder := j.remover.removeFiles
+	sendRequest := j.remover.removeFiles
 	if holder.Dropping {
-		sendOrder = j.remover.finishDrop
+		sendRequest = j.remover.finishDrop
 	}
 	if j.probeRemoval(ctx, holder.PeerID) {
-		if err := sendOrder(ctx, volume, holder); !errors.Is(err, errOrderFailed) {
+		if err := sendRequest(ctx, volume, holder); !errors.Is(err, errPeerRequestFailed) {
 			return err
 		}
 	}
@@ -120,7 +120,7 @@ func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, hol
 	return ctx.Err()
 }
 
-// probeRemoval reports whether a peer answers a removal order.
+// probeRemoval reports whether a peer answers a removal request.
 func (j *trimJob) probeRemoval(ctx context.Context, peerID uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, removalProbeTimeout)
 	defer cancel()

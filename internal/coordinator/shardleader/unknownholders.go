@@ -12,7 +12,7 @@ import (
 const maxUnknownHolderAbsence = time.Minute
 
 // selectUnknownHolders returns up to count peers that cannot be observed, and were online until then. They complete a
-// volume that is opened while the peers reconnect after an outage. They get no slot, and are owed its files.
+// volume that is opened while the peers reconnect after an outage. They get no slot, and get its files later.
 func (p *placer) selectUnknownHolders(table *roster.Table, count int) (selectedIDs []uint64) {
 	if count <= 0 {
 		return nil

@@ -31,7 +31,7 @@ func TestUploadBesideUnknownPeersReachesTarget(t *testing.T) {
 	})
 }
 
-func TestUnknownPeersThatAreOwedFileTakeNoSlotAndPostponeNoRepair(t *testing.T) {
+func TestUnknownPeersWithUndeliveredFileTakeNoSlotAndPostponeNoRepair(t *testing.T) {
 	runSimulation(t, layout{12, 12, 8, 0}, func(s *simulation) {
 		files, _ := s.uploadBesideUnknownPeers()
 		volume := s.group.shard.GetVolume(files[0].volumeID)

@@ -33,11 +33,11 @@ func (c *cleanupScheduler) listUnusedSlots(state *volumeState, holder *catalog.H
 	if state.work != nil && state.work.waitUntil > 0 || !volume.Inherited.IsEmpty() {
 		minReachableCount = 1
 	}
-	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(c.Settings.Target))).Subtract(holder.Owed))
+	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(c.Settings.Target))).Subtract(holder.Undelivered))
 	// The policy keeps a file's last slot in reserve, so a repair can need two.
 	if !c.index.peers[holder.PeerID].Accepting && state.work != nil {
-		needy := state.work.atRisk.Union(state.work.reconstruction.files)
-		unused = unused.Union(needy.Intersect(volume.ListExcess(c.Settings.GetCopyLimit()-2, volume.ListSlots)))
+		lacking := state.work.atRisk.Union(state.work.reconstruction.files)
+		unused = unused.Union(lacking.Intersect(volume.ListExcess(c.Settings.GetCopyLimit()-2, volume.ListSlots)))
 	}
 	return unused.Intersect(empty)
 }
@@ -74,10 +74,10 @@ func (r *remover) fenceEmptySlots(ctx context.Context, volumeID uint64, holder *
 		if err != nil || len(files) == 0 {
 			return err
 		}
-		orderContext, cancel := context.WithTimeout(ctx, orderTimeout)
-		_, err = wire.Remove.Call(orderContext, r.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volumeID, FencedFiles: files, Placement: holder.Placement})
+		callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
+		_, err = wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), &wire.RemoveRequest{VolumeId: volumeID, FencedFiles: files, Placement: holder.Placement})
 		if cancel(); err != nil {
-			return fmt.Errorf("fence %d slots of volume %016x on peer %016x: %w: %w", len(files), volumeID, holder.PeerID, errOrderFailed, err)
+			return fmt.Errorf("fence %d slots of volume %016x on peer %016x: %w: %w", len(files), volumeID, holder.PeerID, errPeerRequestFailed, err)
 		}
 		generations = generations.Subtract(batch)
 	}

@@ -153,8 +153,8 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 	if achieved := countSpread(factors); !achieved.covers(groupSpread) {
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
 	}
-	owed := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements)
-	commit.OwedPlacements = owed[:min(len(owed), max(0, int(u.Settings.Target)-len(factors)))]
+	undelivered := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements)
+	commit.UndeliveredPlacements = undelivered[:min(len(undelivered), max(0, int(u.Settings.Target)-len(factors)))]
 	for _, synced := range factors {
 		commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)
 	}

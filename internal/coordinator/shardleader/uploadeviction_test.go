@@ -69,7 +69,7 @@ func TestUploadEvictsNoCopyWhileVerifiedCopiesSpanThreeGroups(t *testing.T) {
 		s.require(err)
 		for _, target := range answer.Targets {
 			if !target.HasCopy {
-				s.editPeers(func(peer *mockPeer) { peer.refusesOrders = true }, target.PeerId)
+				s.editPeers(func(peer *mockPeer) { peer.refusesRequests = true }, target.PeerId)
 				request.FailedPeerIds = append(request.FailedPeerIds, target.PeerId)
 			}
 		}

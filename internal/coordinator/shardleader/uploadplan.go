@@ -116,7 +116,7 @@ func (u *uploadService) growVolume(ctx context.Context, file *catalogpb.FileReco
 		if err != nil || plan.getSpread().covers(groupSpread) {
 			return plan, err
 		}
-		if !isFull && round < maxReplacementRounds && u.finishPendingOrders(ctx, file) {
+		if !isFull && round < maxReplacementRounds && u.finishPendingRemovals(ctx, file) {
 			continue
 		}
 		groupCount, reason := plan.getSpread().groups, "no other suitable peer is online"
@@ -142,9 +142,9 @@ func (u *uploadService) growVolume(ctx context.Context, file *catalogpb.FileReco
 	}
 }
 
-// finishPendingOrders reports whether an online holder confirmed an order that had kept it from being a target of file.
-func (u *uploadService) finishPendingOrders(ctx context.Context, file *catalogpb.FileRecord) bool {
-	volume, job, orderCount := u.getVolume(file.VolumeId), &trimJob{trimmer: u.trimmer, volumeID: file.VolumeId}, 0
+// finishPendingRemovals reports whether an online holder confirmed a request that had kept it from being a target of file.
+func (u *uploadService) finishPendingRemovals(ctx context.Context, file *catalogpb.FileRecord) bool {
+	volume, job, requestCount := u.getVolume(file.VolumeId), &trimJob{trimmer: u.trimmer, volumeID: file.VolumeId}, 0
 	for _, holder := range volume.Holders {
 		finishOrder := job.finishRemoval
 		if holder.State == catalog.HolderStaged {
@@ -153,10 +153,10 @@ func (u *uploadService) finishPendingOrders(ctx context.Context, file *catalogpb
 			continue
 		}
 		if u.getClass(&holder).includes(classReachable) && ignoreConflict(finishOrder(ctx, volume, &holder)) == nil {
-			orderCount++
+			requestCount++
 		}
 	}
-	return orderCount > len(job.unresponsivePeerIDs)
+	return requestCount > len(job.unresponsivePeerIDs)
 }
 
 // addTargets reserves free slots for a file. isFull reports that the copy limit keeps the plan from being improved.

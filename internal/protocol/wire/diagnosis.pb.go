@@ -268,7 +268,7 @@ type DamagedCopiesResponse struct {
 	// A seqset.Set.
 	Generations []byte `protobuf:"bytes,1,opt,name=generations,proto3" json:"generations,omitempty"`
 	// Limits the age of the next removal order. It is 0 from a peer that does not check it.
-	OrderToken    int64 `protobuf:"fixed64,2,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
+	FencingToken  int64 `protobuf:"fixed64,2,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,9 +310,9 @@ func (x *DamagedCopiesResponse) GetGenerations() []byte {
 	return nil
 }
 
-func (x *DamagedCopiesResponse) GetOrderToken() int64 {
+func (x *DamagedCopiesResponse) GetFencingToken() int64 {
 	if x != nil {
-		return x.OrderToken
+		return x.FencingToken
 	}
 	return 0
 }
@@ -334,11 +334,10 @@ const file_wire_diagnosis_proto_rawDesc = "" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\"3\n" +
 	"\x14DamagedCopiesRequest\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"Z\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"^\n" +
 	"\x15DamagedCopiesResponse\x12 \n" +
-	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12\x1f\n" +
-	"\vorder_token\x18\x02 \x01(\x10R\n" +
-	"orderTokenB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12#\n" +
+	"\rfencing_token\x18\x02 \x01(\x10R\ffencingTokenB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_diagnosis_proto_rawDescOnce sync.Once

@@ -81,7 +81,7 @@ type PeerSpec struct {
 	FormerInvitationTag uint32 `protobuf:"fixed32,10,opt,name=former_invitation_tag,json=formerInvitationTag,proto3" json:"former_invitation_tag,omitempty"`
 	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest and computer_boot_digest, at any address; 0 if unknown.
 	ComputerBootId uint64 `protobuf:"fixed64,11,opt,name=computer_boot_id,json=computerBootId,proto3" json:"computer_boot_id,omitempty"`
-	// Set by the gateway for a program without order tokens and fences. It gets no copies, evictions or drops.
+	// Set by the gateway for a program without fencing tokens and fences. It gets no copies, evictions or drops.
 	IsOutdated    bool `protobuf:"varint,120,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -973,7 +973,7 @@ type RemoveRequest struct {
 	// With surplus, the placement that loses the copies. A higher placement keeps its copies, and may write them again.
 	Placement uint32 `protobuf:"varint,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	// As in DropVolumeRequest.
-	OrderToken int64 `protobuf:"fixed64,5,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
+	FencingToken int64 `protobuf:"fixed64,5,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// In place of files: the peer keeps those of which it has bytes, and refuses writes of the others up to placement.
 	FencedFiles   []*FileEntry `protobuf:"bytes,6,rep,name=fenced_files,json=fencedFiles,proto3" json:"fenced_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1038,9 +1038,9 @@ func (x *RemoveRequest) GetPlacement() uint32 {
 	return 0
 }
 
-func (x *RemoveRequest) GetOrderToken() int64 {
+func (x *RemoveRequest) GetFencingToken() int64 {
 	if x != nil {
-		return x.OrderToken
+		return x.FencingToken
 	}
 	return 0
 }
@@ -1113,7 +1113,7 @@ type DropVolumeRequest struct {
 	// A seqset.Set. If the peer has an intact copy of one of these generations, the drop fails with CodeConflict.
 	ExpectedAbsent []byte `protobuf:"bytes,3,opt,name=expected_absent,json=expectedAbsent,proto3" json:"expected_absent,omitempty"`
 	// From DamagedCopiesResponse, or 0. The peer refuses the order with CodeAborted if it issued the token over 20 s ago.
-	OrderToken    int64 `protobuf:"fixed64,4,opt,name=order_token,json=orderToken,proto3" json:"order_token,omitempty"`
+	FencingToken  int64 `protobuf:"fixed64,4,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,9 +1169,9 @@ func (x *DropVolumeRequest) GetExpectedAbsent() []byte {
 	return nil
 }
 
-func (x *DropVolumeRequest) GetOrderToken() int64 {
+func (x *DropVolumeRequest) GetFencingToken() int64 {
 	if x != nil {
-		return x.OrderToken
+		return x.FencingToken
 	}
 	return 0
 }
@@ -1827,24 +1827,22 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\xf2\x01\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\xf6\x01\n" +
 	"\rRemoveRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12\x18\n" +
 	"\asurplus\x18\x03 \x01(\bR\asurplus\x12\x1c\n" +
-	"\tplacement\x18\x04 \x01(\rR\tplacement\x12\x1f\n" +
-	"\vorder_token\x18\x05 \x01(\x10R\n" +
-	"orderToken\x12;\n" +
+	"\tplacement\x18\x04 \x01(\rR\tplacement\x12#\n" +
+	"\rfencing_token\x18\x05 \x01(\x10R\ffencingToken\x12;\n" +
 	"\ffenced_files\x18\x06 \x03(\v2\x18.holdfast.wire.FileEntryR\vfencedFiles\"M\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
-	"\tplacement\x18\x02 \x01(\rR\tplacement\"\x98\x01\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\"\x9c\x01\n" +
 	"\x11DropVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12'\n" +
-	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\x12\x1f\n" +
-	"\vorder_token\x18\x04 \x01(\x10R\n" +
-	"orderToken\"(\n" +
+	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\x12#\n" +
+	"\rfencing_token\x18\x04 \x01(\x10R\ffencingToken\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbb\x01\n" +
 	"\x11InventoryResponse\x128\n" +

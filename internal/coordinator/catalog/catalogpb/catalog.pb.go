@@ -666,7 +666,7 @@ type HolderRecord struct {
 	State         uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
 	Dropping      bool                   `protobuf:"varint,4,opt,name=dropping,proto3" json:"dropping,omitempty"`
 	Missing       []byte                 `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"`
-	Owed          []byte                 `protobuf:"bytes,6,opt,name=owed,proto3" json:"owed,omitempty"`
+	Undelivered   []byte                 `protobuf:"bytes,6,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
 	Corrupt       []byte                 `protobuf:"bytes,7,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
 	Unremoved     []byte                 `protobuf:"bytes,8,opt,name=unremoved,proto3" json:"unremoved,omitempty"`
 	Unreserved    []byte                 `protobuf:"bytes,9,opt,name=unreserved,proto3" json:"unreserved,omitempty"`
@@ -742,9 +742,9 @@ func (x *HolderRecord) GetMissing() []byte {
 	return nil
 }
 
-func (x *HolderRecord) GetOwed() []byte {
+func (x *HolderRecord) GetUndelivered() []byte {
 	if x != nil {
-		return x.Owed
+		return x.Undelivered
 	}
 	return nil
 }
@@ -1282,8 +1282,8 @@ type CommitUpload struct {
 	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	SyncedPlacements []uint32               `protobuf:"varint,4,rep,packed,name=synced_placements,json=syncedPlacements,proto3" json:"synced_placements,omitempty"`
 	// Holders that are to receive the file's remaining initial copies.
-	OwedPlacements []uint32 `protobuf:"varint,5,rep,packed,name=owed_placements,json=owedPlacements,proto3" json:"owed_placements,omitempty"`
-	Reference      []byte   `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	UndeliveredPlacements []uint32 `protobuf:"varint,5,rep,packed,name=undelivered_placements,json=undeliveredPlacements,proto3" json:"undelivered_placements,omitempty"`
+	Reference             []byte   `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The churn group of each of synced_placements. It needs catalog version 2; without it, they count as distinct.
 	SyncedGroups []int32 `protobuf:"varint,7,rep,packed,name=synced_groups,json=syncedGroups,proto3" json:"synced_groups,omitempty"`
 	// As in holdfast.wire.CommitUploadRequest. It needs catalog version 3.
@@ -1354,9 +1354,9 @@ func (x *CommitUpload) GetSyncedPlacements() []uint32 {
 	return nil
 }
 
-func (x *CommitUpload) GetOwedPlacements() []uint32 {
+func (x *CommitUpload) GetUndeliveredPlacements() []uint32 {
 	if x != nil {
-		return x.OwedPlacements
+		return x.UndeliveredPlacements
 	}
 	return nil
 }
@@ -1679,10 +1679,10 @@ type EvictCopies struct {
 	VerifiedPeerId uint64 `protobuf:"fixed64,5,opt,name=verified_peer_id,json=verifiedPeerId,proto3" json:"verified_peer_id,omitempty"`
 	// Holders that do not confirm their removals, and whose slots therefore count.
 	UnresponsivePeerIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unresponsive_peer_ids,json=unresponsivePeerIds,proto3" json:"unresponsive_peer_ids,omitempty"`
-	// The initial copies that the holder is owed stay on record, for delivery to any peer. It needs catalog version 3.
-	KeepsOwed     bool `protobuf:"varint,7,opt,name=keeps_owed,json=keepsOwed,proto3" json:"keeps_owed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The initial copies that are undelivered to the holder stay on record, for delivery to any peer. It needs catalog version 3.
+	KeepsUndelivered bool `protobuf:"varint,7,opt,name=keeps_undelivered,json=keepsUndelivered,proto3" json:"keeps_undelivered,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EvictCopies) Reset() {
@@ -1757,9 +1757,9 @@ func (x *EvictCopies) GetUnresponsivePeerIds() []uint64 {
 	return nil
 }
 
-func (x *EvictCopies) GetKeepsOwed() bool {
+func (x *EvictCopies) GetKeepsUndelivered() bool {
 	if x != nil {
-		return x.KeepsOwed
+		return x.KeepsUndelivered
 	}
 	return false
 }
@@ -2336,14 +2336,14 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
 	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinheritedJ\x04\b*\x10+\"\xcb\x02\n" +
+	"\tinherited\x18) \x01(\fR\tinheritedJ\x04\b*\x10+\"\xd9\x02\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12\x1a\n" +
 	"\bdropping\x18\x04 \x01(\bR\bdropping\x12\x18\n" +
-	"\amissing\x18\x05 \x01(\fR\amissing\x12\x12\n" +
-	"\x04owed\x18\x06 \x01(\fR\x04owed\x12\x18\n" +
+	"\amissing\x18\x05 \x01(\fR\amissing\x12 \n" +
+	"\vundelivered\x18\x06 \x01(\fR\vundelivered\x12\x18\n" +
 	"\acorrupt\x18\a \x01(\fR\acorrupt\x12\x1c\n" +
 	"\tunremoved\x18\b \x01(\fR\tunremoved\x12\x1e\n" +
 	"\n" +
@@ -2386,15 +2386,15 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
 	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\x124\n" +
-	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xf2\x02\n" +
+	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\x80\x03\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11synced_placements\x18\x04 \x03(\rR\x10syncedPlacements\x12'\n" +
-	"\x0fowed_placements\x18\x05 \x03(\rR\x0eowedPlacements\x12\x1c\n" +
+	"\x11synced_placements\x18\x04 \x03(\rR\x10syncedPlacements\x125\n" +
+	"\x16undelivered_placements\x18\x05 \x03(\rR\x15undeliveredPlacements\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\fR\treference\x12#\n" +
 	"\rsynced_groups\x18\a \x03(\x05R\fsyncedGroups\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
@@ -2436,7 +2436,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rCHANGE_REJOIN\x10\t\x12\x1b\n" +
 	"\x17CHANGE_REJOIN_ALL_SLOTS\x10\n" +
 	"\x12\x16\n" +
-	"\x12CHANGE_REVOKE_DROP\x10\v\"\x86\x02\n" +
+	"\x12CHANGE_REVOKE_DROP\x10\v\"\x94\x02\n" +
 	"\vEvictCopies\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
@@ -2444,9 +2444,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"slot_count\x18\x04 \x01(\rR\tslotCount\x12(\n" +
 	"\x10verified_peer_id\x18\x05 \x01(\x06R\x0everifiedPeerId\x122\n" +
-	"\x15unresponsive_peer_ids\x18\x06 \x03(\x06R\x13unresponsivePeerIds\x12\x1d\n" +
-	"\n" +
-	"keeps_owed\x18\a \x01(\bR\tkeepsOwed\"+\n" +
+	"\x15unresponsive_peer_ids\x18\x06 \x03(\x06R\x13unresponsivePeerIds\x12+\n" +
+	"\x11keeps_undelivered\x18\a \x01(\bR\x10keepsUndelivered\"+\n" +
 	"\fPurgeRecords\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"\x94\x01\n" +
 	"\fUpdateCopies\x126\n" +

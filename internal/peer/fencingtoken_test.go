@@ -16,13 +16,13 @@ func TestRemovalOrderWithExpiredTokenIsRefused(t *testing.T) {
 	startPeer(t, t.TempDir(), invitation)
 	data := []byte("sixteen bytes...")
 	file := &wire.FileEntry{FileId: make([]byte, 32), Generation: 1, SealedSize: int64(len(data))}
-	for volumeID, sendOrder := range map[uint64]func(token int64) error{
+	for volumeID, sendRequest := range map[uint64]func(token int64) error{
 		1: func(token int64) error {
-			_, err := wire.DropVolume.Call(ctx, g, &wire.DropVolumeRequest{VolumeId: 1, Placement: 1, OrderToken: token})
+			_, err := wire.DropVolume.Call(ctx, g, &wire.DropVolumeRequest{VolumeId: 1, Placement: 1, FencingToken: token})
 			return err
 		},
 		2: func(token int64) error {
-			_, err := wire.Remove.Call(ctx, g, &wire.RemoveRequest{VolumeId: 2, Files: []*wire.FileEntry{file}, Surplus: true, Placement: 1, OrderToken: token})
+			_, err := wire.Remove.Call(ctx, g, &wire.RemoveRequest{VolumeId: 2, Files: []*wire.FileEntry{file}, Surplus: true, Placement: 1, FencingToken: token})
 			return err
 		},
 	} {
@@ -33,16 +33,16 @@ func TestRemovalOrderWithExpiredTokenIsRefused(t *testing.T) {
 			offsetMs            int64
 			orderCode, readCode link.Code
 		}{
-			{-wire.OrderTokenLifetime.Milliseconds() - 1, link.CodeAborted, link.CodeOK},
+			{-wire.FencingTokenLifetime.Milliseconds() - 1, link.CodeAborted, link.CodeOK},
 			{1 << 40, link.CodeAborted, link.CodeOK},
 			{0, link.CodeOK, link.CodeNotFound},
 		} {
 			response, err := wire.ListDamagedCopies.Call(ctx, g, &wire.DamagedCopiesRequest{VolumeId: volumeID})
 			testutil.RequireNoError(t, err)
-			orderErr := sendOrder(response.OrderToken + test.offsetMs)
+			orderErr := sendRequest(response.FencingToken + test.offsetMs)
 			_, _, readErr := wire.Read.CallWithPayload(ctx, g, &wire.ReadRequest{VolumeId: volumeID, FileId: file.FileId, Length: 1}, nil)
 			if link.GetCode(orderErr) != test.orderCode || link.GetCode(readErr) != test.readCode {
-				t.Errorf("in volume %d, the order returned %v and the read %v; expected %+v", volumeID, orderErr, readErr, test)
+				t.Errorf("in volume %d, the request returned %v and the read %v; expected %+v", volumeID, orderErr, readErr, test)
 			}
 		}
 	}
