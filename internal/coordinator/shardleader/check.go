@@ -143,16 +143,12 @@ func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.De
 		}
 		response.FileCount += held.Subtract(reachableElsewhere).Count()
 	}
-	// No other copy of a forgotten file is on record. This leader's inventories show such copies before holdfast recover
-	// does, and its records also cover the peers that this leader has not seen.
+	// No other copy of a forgotten file is on record. This leader's inventories show such copies before holdfast recover does.
 	listedCounts := c.history.countUnrecordedCopies()
-	return response, c.Group.View(func(reader pebble.Reader) error {
-		unconfirmedCounts, err := catalog.CountUnconfirmedCopies(reader)
-		for _, peerID := range request.PeerIds {
-			response.FileCount += max(listedCounts[peerID], unconfirmedCounts[peerID])
-		}
-		return err
-	})
+	for _, peerID := range request.PeerIds {
+		response.FileCount += listedCounts[peerID]
+	}
+	return response, nil
 }
 
 func (c *checkService) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {

@@ -68,7 +68,7 @@ func (d *deleteService) WatchDeletes(ctx context.Context, request *wire.WatchDel
 	d.leases.renew(request.GatewayId)
 	response := &wire.WatchDeletesResponse{
 		Epoch: meta.Epoch, DeleteCount: d.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
-		TombstoneVersion: d.getTombstoneVersion(),
+		TombstoneVersion: d.term.termID,
 	}
 	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
 		return response, nil

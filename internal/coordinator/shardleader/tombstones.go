@@ -32,11 +32,6 @@ func (d *deleteService) ListDeadCopies(ctx context.Context, request *wire.ListDe
 	return page, err
 }
 
-// getTombstoneVersion returns the value of wire.WatchDeletesResponse.
-func (d *deleteService) getTombstoneVersion() uint64 {
-	return d.term.termID + d.Shard.GetRecoveryCount() + uint64(d.Shard.GetMeta().History.GetRollbackTimeMs())
-}
-
 // describeUnrecordedCopies completes the response to a delete by hash with the copies that no logged delete covers:
 // those of a lost history, and those of a refused upload, which stays pending until its timeout.
 func (d *deleteService) describeUnrecordedCopies(ctx context.Context, request *wire.DeleteFileRequest, response *wire.DeleteFileResponse) (err error) {
