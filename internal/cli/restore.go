@@ -126,7 +126,7 @@ func (f *restoreFlags) restoreCatalog(ctx context.Context, run *operatorRun) (*o
 
 // publishCoordinators gives the restored coordinators' addresses to the running gateways and the cluster file.
 func publishCoordinators(ctx context.Context, run *operatorRun, report *operator.RestoreReport) error {
-	pending := run.AnnounceCoordinators(ctx, report.Directory)
+	pending := run.AnnounceRestore(ctx, report)
 	addresses := report.Directory.CoordinatorAddresses
 	if slices.Equal(run.ClusterFile.CoordinatorAddresses, addresses) {
 		return nil

@@ -89,7 +89,7 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 		response.Replicas = append(response.Replicas, &wire.ReplicaStatus{
 			GroupId: group.ID(), Epoch: getEpoch(group), IsLeader: status.IsLeader, IsCurrent: status.HasState && !status.Recovering,
 			Members: &wire.GroupMembers{Voters: status.Voters, Learners: status.Learners},
-			Term:    status.Term, AppliedIndex: status.AppliedIndex, Length: catalog.MeasureHistory(group.StateMachine()), HaltReason: status.HaltReason,
+			Term:    max(status.Term, status.Ballot), AppliedIndex: status.AppliedIndex, Length: catalog.MeasureHistory(group.StateMachine()), HaltReason: status.HaltReason,
 		})
 	}
 	return response, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,9 +21,30 @@ func (c *coordinator) registerRestoreMethods(mux *link.Mux) {
 	wire.RestoreGroup.Handle(mux, func(ctx context.Context, request *wire.RestoreGroupRequest) (*wire.Empty, error) {
 		return &wire.Empty{}, c.host.RestoreFromStores(ctx, request.GroupId, request.StoreAddresses)
 	})
+	wire.GetConfirmedStatus.Handle(mux, c.getConfirmedStatus)
 	wire.HaltGroups.Handle(mux, c.haltGroups)
 	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
 	wire.FinishRestore.Handle(mux, c.finishRestore)
+}
+
+// leadershipTimeout is below the timeout of the operator's call.
+const leadershipTimeout = 1500 * time.Millisecond
+
+func (c *coordinator) getConfirmedStatus(ctx context.Context, request *wire.Empty) (*wire.CoordinatorStatus, error) {
+	status, err := c.getCoordinatorStatus(ctx, request)
+	ctx, cancel := context.WithTimeout(ctx, leadershipTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, replica := range status.GetReplicas() {
+		if replica.IsLeader {
+			calls.Go(func() {
+				group := c.host.GetGroup(replica.GroupId)
+				replica.IsLeader = group != nil && group.ConfirmLeadership(ctx) == nil
+			})
+		}
+	}
+	calls.Wait()
+	return status, err
 }
 
 func (c *coordinator) haltGroups(context.Context, *wire.Empty) (*wire.Empty, error) {

@@ -63,17 +63,3 @@ func (s *Session) waitForGateway(ctx context.Context, address string, committed 
 		}
 	}
 }
-
-// AnnounceCoordinators gives the running gateways the addresses of a restored directory's coordinators. It returns the
-// gateways that do not follow them in time.
-func (s *Session) AnnounceCoordinators(ctx context.Context, restored *wire.Directory) (pending []string) {
-	request := &wire.AnnounceCoordinatorsRequest{CoordinatorAddresses: restored.CoordinatorAddresses}
-	var calls sync.WaitGroup
-	for _, address := range restored.GatewayAddresses {
-		calls.Go(func() {
-			_, _ = wire.AnnounceCoordinators.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, request) // The wait reports a failure.
-		})
-	}
-	calls.Wait()
-	return s.WaitForGateways(ctx, restored)
-}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -165,18 +166,7 @@ func (s *Session) checkCoordinators(ctx context.Context, directory *wire.Directo
 // restoreGroups restores the root group, commits the coordinators and settings of next, and then restores the shards. Each
 // group starts on one coordinator, and then grows to the members in the directory.
 func (s *Session) restoreGroups(ctx context.Context, found *survey, next *wire.Directory, waitTimeout time.Duration) (directory *wire.Directory, err error) {
-	restoreGroup := func(groupID uint32, members *wire.GroupMembers) error {
-		if found.coordinators.findLeaderAddress(int(groupID)) != "" {
-			return nil
-		}
-		request := &wire.RestoreGroupRequest{GroupId: groupID, StoreAddresses: found.listStores(groupID)}
-		if _, err := wire.RestoreGroup.Call(ctx, timeoutCaller{s.pool.Get(members.Voters[0]), waitTimeout}, request); err != nil {
-			return fmt.Errorf("restore group %d on %s: %w", groupID, members.Voters[0], err)
-		}
-		s.logger.Info("group restored", "group", groupID, "groups", len(next.Groups))
-		return nil
-	}
-	if err := restoreGroup(wire.RootGroup, next.Groups[wire.RootGroup]); err != nil {
+	if err := s.restoreGroup(ctx, found, next, wire.RootGroup, waitTimeout); err != nil {
 		return nil, err
 	}
 	change := &wire.UpdateDirectoryRequest{
@@ -198,10 +188,49 @@ func (s *Session) restoreGroups(ctx context.Context, found *survey, next *wire.D
 		if groupID == wire.RootGroup {
 			return nil
 		}
-		return restoreGroup(groupID, directory.Groups[groupID])
+		return s.restoreGroup(ctx, found, directory, groupID, waitTimeout)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return directory, s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) })
+}
+
+// restoreGroup returns once a group has a confirmed leader. A surviving voter ignores the request while it still counts on the
+// former leader, so that is repeated.
+func (s *Session) restoreGroup(ctx context.Context, found *survey, directory *wire.Directory, groupID uint32, waitTimeout time.Duration) error {
+	if found.coordinators.findLeaderAddress(int(groupID)) != "" {
+		return nil
+	}
+	address, request := directory.Groups[groupID].Voters[0], &wire.RestoreGroupRequest{GroupId: groupID, StoreAddresses: found.listStores(groupID)}
+	err := s.waitUntil(ctx, s.timeout, func() error {
+		if _, err := wire.RestoreGroup.Call(ctx, timeoutCaller{s.pool.Get(address), waitTimeout}, request); err != nil {
+			return fmt.Errorf("restore group %d on %s: %w", groupID, address, err)
+		}
+		for _, coordinator := range directory.CoordinatorAddresses {
+			status, err := wire.GetConfirmedStatus.Call(ctx, timeoutCaller{s.pool.Get(coordinator), statusTimeout}, &wire.Empty{})
+			if err == nil && (Statuses{coordinator: status}).findLeader(int(groupID)) != nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("group %d has no leader", groupID)
+	})
+	if err == nil {
+		s.logger.Info("group restored", "group", groupID, "groups", len(directory.Groups))
+	}
+	return err
+}
+
+// AnnounceRestore tells the gateways and log stores the restored coordinators, and returns the gateways that do not follow.
+func (s *Session) AnnounceRestore(ctx context.Context, report *RestoreReport) (pending []string) {
+	request := &wire.AnnounceCoordinatorsRequest{CoordinatorAddresses: report.Directory.CoordinatorAddresses}
+	var calls sync.WaitGroup
+	for _, address := range selectUnasked(slices.Concat(report.LogStores, report.Directory.GatewayAddresses), map[string]bool{}) {
+		calls.Go(func() {
+			// The wait reports a gateway that fails, and the leaders replace such a store.
+			_, _ = wire.AnnounceCoordinators.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, request)
+		})
+	}
+	calls.Wait()
+	return s.WaitForGateways(ctx, report.Directory)
 }

@@ -37,7 +37,7 @@ func (s *Session) takeSurvey(ctx context.Context, coordinatorAddresses, storeAdd
 		coordinatorAddresses, storeAddresses = nil, nil
 		for _, address := range coordinators {
 			calls.Go(func() {
-				status, err := s.getCoordinatorStatus(ctx, address)
+				status, err := wire.GetConfirmedStatus.Call(ctx, timeoutCaller{s.pool.Get(address), statusTimeout}, &wire.Empty{})
 				if err != nil {
 					return
 				}

@@ -25,7 +25,9 @@ const bucketPath = "/v1/buckets/archive"
 
 var absentFile = clustertest.File{Hash: strings.Repeat("0", 64)}
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	clustertest.Main(m, TestRestoreAtNewAddressesLosesNothing, TestOldDisksOfEveryServerHaltUntilLossIsAccepted)
+}
 
 type testCluster struct {
 	*clustertest.Cluster

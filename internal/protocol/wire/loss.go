@@ -21,6 +21,8 @@ var UploadFoundFile = link.Method[UploadFoundFileRequest, UploadFoundFileRespons
 // Methods that a coordinator serves to holdfast restore.
 var (
 	RestoreGroup = link.Method[RestoreGroupRequest, Empty]{ID: 364, Name: "RestoreGroup"}
+	// GetConfirmedStatus is GetCoordinatorStatus, but a replica is a leader only if its quorums confirm that now.
+	GetConfirmedStatus = link.Method[Empty, CoordinatorStatus]{ID: 366, Name: "GetConfirmedStatus"}
 	// HaltGroups halts every group of which the coordinator has a replica.
 	HaltGroups = link.Method[Empty, Empty]{ID: 365, Name: "HaltGroups"}
 )
