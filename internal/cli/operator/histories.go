@@ -90,10 +90,11 @@ func (a *lossAcceptance) openHistory(ctx context.Context, groupID uint32) (*hist
 	}
 	saved := &history{GroupSource: GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, length: a.BackupFile.lengths[groupID], directory: a.BackupFile.Directory}
 	switch {
-	case found.length.GetEpochTimeMs() > saved.length.GetEpochTimeMs() && found.length.Epoch != saved.length.GetEpoch():
-		return nil, errors.Join(link.Errorf(link.CodeConflict, "%s %s has a history of group %d that began with a restore after the backup, so either may "+
+	case found.length.GetEpochTimeMs() > saved.length.GetEpochTimeMs():
+		return nil, errors.Join(link.Errorf(link.CodeConflict, "%s %s has a history of group %d that began with an accepted loss after the backup, so either may "+
 			"have changes that the other lacks; omit the backup, or pass --only-from backup", found.Source, found.Address, groupID), found.Close())
-	case found.Source != SourceNothing && found.length.GetEpoch() == saved.length.GetEpoch() && found.length.GetChangeCount() >= saved.length.GetChangeCount():
+	case found.Source == SourceNothing, found.length.Epoch != saved.length.GetEpoch(), found.length.EpochTimeMs < saved.length.GetEpochTimeMs():
+	case found.length.GetChangeCount() >= saved.length.GetChangeCount():
 		return found, nil
 	}
 	return saved, found.Close()

@@ -32,7 +32,7 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 	}
 	next := proto.CloneOf(t.directory)
 	if next.HasCatalogVersion(wire.CatalogVersion3) {
-		next.RecordRevocations(request)
+		recordRevocations(next, request)
 		next.EpochTimeMs = max(next.EpochTimeMs, request.RaiseEpochTimeMs)
 	}
 	next.GatewayAddresses = editList(next.GatewayAddresses, request.AddGateway, request.RemoveGateway)
@@ -88,7 +88,7 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 	}
 	if lost := request.MergeDirectory; lost != nil && next.HasCatalogVersion(wire.CatalogVersion3) {
 		// Unlike a new revocation, one that had taken effect may remove the last read-write credential.
-		if next = next.MergeRevocations(lost); lost.Epoch == next.Epoch {
+		if next = mergeRevocations(next, lost); lost.Epoch == next.Epoch {
 			// A version that the root group has not exceeded is of a lost history. Deletes and revocations await only
 			// registered gateways, and one that is down cannot register itself.
 			if lost.Version >= next.Version {
@@ -105,7 +105,7 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 		}
 		next.Clock = request.Clock
 	}
-	next.AssignRegistrationIDs(t.directory, request.OperationId)
+	assignRegistrationIDs(next, t.directory, request.OperationId)
 	return t.replaceDirectory(next)
 }
 
@@ -155,4 +155,20 @@ func editList[Element comparable](list []Element, added, removed Element) []Elem
 		list = append(list, added)
 	}
 	return slices.DeleteFunc(list, func(element Element) bool { return element == removed })
+}
+
+// recordRevocations keeps, for mergeRevocations, the evidence of what request revokes, readmits or removes. It precedes the change.
+func recordRevocations(d *wire.Directory, request *wire.UpdateDirectoryRequest) {
+	if slices.ContainsFunc(d.Credentials, func(credential *wire.Credential) bool { return credential.AccessKey == request.RemoveAccessKey }) {
+		d.RevokedAccessKeys = appendMissing(d.RevokedAccessKeys, []string{request.RemoveAccessKey})
+	}
+	if source := d.RestoreSource; source != nil && request.RemoveGateway != "" {
+		source.KnownGatewayAddresses = appendMissing(source.KnownGatewayAddresses, []string{request.RemoveGateway})
+	}
+	if id := request.ReadmitPeerId; slices.Contains(d.RevokedPeerIds, id) {
+		setCount(&d.PeerReadmissionCounts, id, d.PeerReadmissionCounts[id]+1)
+	}
+	if id := request.ReadmitInvitationId; slices.Contains(d.RevokedInvitationIds, id) {
+		setCount(&d.InvitationReadmissionCounts, id, d.InvitationReadmissionCounts[id]+1)
+	}
 }

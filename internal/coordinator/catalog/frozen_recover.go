@@ -9,6 +9,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+// minWitnesses is the number of peers that must agree before a generation replaces another.
+const minWitnesses = 2
+
 // recoverVolume decides the unknown generations that a command lists. It changes nothing that was acknowledged
 // since the rollback, and repeating it changes nothing.
 func (t *shardTransaction) recoverVolume(command *wire.RecoverVolumeRequest) Result {
@@ -93,11 +96,11 @@ func (t *shardTransaction) recoverFile(volume *Volume, entry *wire.FileEntry, co
 		t.recordGeneration(volume, entry, t.getFinalAcknowledgement())
 		return
 	case isSameVolume && file.State == catalogpb.FileRecord_STATE_COMMITTED && file.Generation > entry.Generation &&
-		countHolders(volume, file.Generation) >= wire.MinWitnesses && !isAcknowledgedAfterUpload(acknowledgement, command.Marks[entry.Generation], file):
+		countHolders(volume, file.Generation) >= minWitnesses && !isAcknowledgedAfterUpload(acknowledgement, command.Marks[entry.Generation], file):
 		// A later generation replaces this one. A tombstone can still delete that, so an offline peer's later mark must reopen this one.
 		t.recordGeneration(volume, entry, acknowledgement)
 		return
-	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= wire.MinWitnesses && t.deleteInheritedFile(volume, entry, command):
+	case isSameVolume && countWitnesses(command.Copies, entry.Generation) >= minWitnesses && t.deleteInheritedFile(volume, entry, command):
 		// Only deleted content gets a later generation.
 	case t.mergeDuplicate(volume, entry, file, command):
 		return

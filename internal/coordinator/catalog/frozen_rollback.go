@@ -141,13 +141,3 @@ func (t *shardTransaction) beginRollback(now time.Time) {
 	t.meta.GenerationBase += generationsPerSecond
 	t.meta.PlacementBase += minPlacementGap
 }
-
-// closePublicBuckets ends anonymous reads, because the lost history may have ended them.
-func (t *shardTransaction) closePublicBuckets() {
-	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
-		if record.ClosePublicRead() {
-			t.write(key, record)
-		}
-		return nil
-	}))
-}

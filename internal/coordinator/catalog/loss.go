@@ -3,12 +3,15 @@ package catalog
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -33,14 +36,8 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 	if err := checkFormatVersion(t.meta.FormatVersion); err != nil {
 		return err
 	}
-	if !t.hasCatalogVersion4() {
-		t.forgetHashDeletes()
-	}
-	t.raiseCatalogVersion(wire.CatalogVersion4)
-	lossTimeMs := max(restoreTime.UnixMilli(), t.meta.History.GetRollbackTimeMs()+1)
-	t.meta.Epoch, t.meta.RestoreTimeMs, t.meta.History = epoch, lossTimeMs, &wire.ShardHistory{RollbackTimeMs: lossTimeMs, MayLackFiles: true}
-	t.clearRecoveryTables()
-	t.skipLostNumbers(restoreTime)
+	t.meta.Epoch = epoch
+	t.recordLoss(restoreTime)
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
 		t.restoreVolume(volume)
@@ -52,6 +49,63 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 	}
 	t.flush()
 	return t.err
+}
+
+// recordLoss precedes restoreVolume for each volume.
+func (t *shardTransaction) recordLoss(now time.Time) {
+	if !t.hasCatalogVersion4() {
+		t.forgetHashDeletes()
+	}
+	t.raiseCatalogVersion(wire.CatalogVersion4)
+	t.meta.RestoreTimeMs = max(now.UnixMilli(), t.meta.History.GetRollbackTimeMs()+1)
+	t.meta.History = &wire.ShardHistory{ChangeCount: t.meta.History.GetChangeCount(), RollbackTimeMs: t.meta.RestoreTimeMs, MayLackFiles: true}
+	t.clearRecoveryTables()
+	t.skipLostNumbers(now)
+}
+
+// acceptLoss is RestoreShard within the epoch.
+func (t *shardTransaction) acceptLoss(command *catalogpb.AcceptLoss) Result {
+	now := time.UnixMilli(command.TimeMs)
+	if command.Ballot <= t.meta.TrustedBallot {
+		return Result{}
+	}
+	if err := CheckRestoreTime(now); err != nil {
+		return reject(link.CodeInvalid, "%v", err)
+	}
+	t.meta.TrustedBallot = command.Ballot
+	t.recordLoss(now)
+	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
+	t.fail(err)
+	for _, volumeID := range volumeIDs {
+		t.restoreVolume(t.editVolume(volumeID))
+	}
+	if t.meta.Shard == 0 {
+		t.closePublicBuckets()
+	}
+	return Result{Changed: true}
+}
+
+// lossVersionStep exceeds the directory's lost versions, because gateways never return to a lower one.
+const lossVersionStep = 1 << 20
+
+func (t *rootTransaction) acceptLoss(command *catalogpb.AcceptLoss) Result {
+	if command.Ballot <= t.meta.TrustedBallot {
+		return Result{}
+	}
+	next := proto.CloneOf(t.directory)
+	next.SuspendCredentials()
+	next.Version, t.meta.TrustedBallot = next.Version+lossVersionStep, command.Ballot
+	return t.replaceDirectory(next)
+}
+
+// closePublicBuckets ends anonymous reads, because the lost history may have ended them.
+func (t *shardTransaction) closePublicBuckets() {
+	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
+		if record.ClosePublicRead() {
+			t.write(key, record)
+		}
+		return nil
+	}))
 }
 
 // pinFile gives a committed file a hash reference, because it may have references that the backup lacks.

@@ -81,6 +81,8 @@ func (r *Root) Apply(batch *pebble.Batch, data []byte) (any, error) {
 	switch command := command.Command.(type) {
 	case *catalogpb.RootCommand_UpdateDirectory:
 		result = t.updateDirectory(command.UpdateDirectory)
+	case *catalogpb.RootCommand_AcceptLoss:
+		result = t.acceptLoss(command.AcceptLoss)
 	case *catalogpb.RootCommand_ImportHistory:
 		t.appendHistory(command.ImportHistory.Observations)
 		if command.ImportHistory.Last {

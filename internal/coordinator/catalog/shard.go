@@ -135,6 +135,8 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		t.meta.CopyLimit = max(t.meta.CopyLimit, command.RaiseCopyLimit)
 	case *catalogpb.ShardCommand_RaiseCatalogVersion:
 		t.raiseCatalogVersion(command.RaiseCatalogVersion)
+	case *catalogpb.ShardCommand_AcceptLoss:
+		result = t.acceptLoss(command.AcceptLoss)
 	case *catalogpb.ShardCommand_AdoptFiles:
 		result = t.adoptFiles(command.AdoptFiles)
 	case *catalogpb.ShardCommand_ForgetFiles:

@@ -46,6 +46,11 @@ func (d *Directory) ReplaceCoordinators(addresses []string, replicaCount uint32)
 // BeginEpoch makes the directory that of an accepted loss, which may include revocations and the restarts of gateways.
 func (d *Directory) BeginEpoch(epoch uint32, timeMs int64) {
 	d.Epoch, d.EpochTimeMs = epoch, max(timeMs, d.EpochTimeMs+1)
+	d.SuspendCredentials()
+	d.GatewayIncarnations, d.RestoreSource = nil, nil
+}
+
+// SuspendCredentials makes every credential invalid until it is resumed.
+func (d *Directory) SuspendCredentials() {
 	d.SuspendedCredentials, d.Credentials = append(d.SuspendedCredentials, d.Credentials...), nil
-	d.GatewayIncarnations, d.RestoreSource, d.IsShardCountUnverified = nil, nil, false
 }

@@ -1,8 +1,5 @@
 package wire
 
-// MinWitnesses is the number of peers that must agree before recovery removes a copy, so that no single peer can.
-const MinWitnesses = 2
-
 // The problems that CheckShard reports. A file has at most one of the first three.
 const (
 	// ProblemLost means that every holder on record has expired.

@@ -154,7 +154,7 @@ func (x ChangeHolder_Change) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeHolder_Change.Descriptor instead.
 func (ChangeHolder_Change) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ShardMeta struct {
@@ -182,7 +182,9 @@ type ShardMeta struct {
 	// The counter of the first volume that the current term may create, or zero if the term began before catalog version 3.
 	FirstVolumeCounter uint64 `protobuf:"varint,62,opt,name=first_volume_counter,json=firstVolumeCounter,proto3" json:"first_volume_counter,omitempty"`
 	// generation_base after the last restore and its first term. It is zero without a restore, or after one by an earlier release.
-	EpochBase     uint64             `protobuf:"varint,63,opt,name=epoch_base,json=epochBase,proto3" json:"epoch_base,omitempty"`
+	EpochBase uint64 `protobuf:"varint,63,opt,name=epoch_base,json=epochBase,proto3" json:"epoch_base,omitempty"`
+	// The ballot of the last AcceptLoss.
+	TrustedBallot uint64             `protobuf:"varint,130,opt,name=trusted_ballot,json=trustedBallot,proto3" json:"trusted_ballot,omitempty"`
 	Versions      *wire.VersionState `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +335,13 @@ func (x *ShardMeta) GetFirstVolumeCounter() uint64 {
 func (x *ShardMeta) GetEpochBase() uint64 {
 	if x != nil {
 		return x.EpochBase
+	}
+	return 0
+}
+
+func (x *ShardMeta) GetTrustedBallot() uint64 {
+	if x != nil {
+		return x.TrustedBallot
 	}
 	return 0
 }
@@ -813,6 +822,7 @@ type ShardCommand struct {
 	//	*ShardCommand_AcknowledgeFile
 	//	*ShardCommand_AdoptFiles
 	//	*ShardCommand_ForgetFiles
+	//	*ShardCommand_AcceptLoss
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1017,6 +1027,15 @@ func (x *ShardCommand) GetForgetFiles() *wire.ForgetFilesRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetAcceptLoss() *AcceptLoss {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -1096,6 +1115,10 @@ type ShardCommand_ForgetFiles struct {
 	ForgetFiles *wire.ForgetFilesRequest `protobuf:"bytes,131,opt,name=forget_files,json=forgetFiles,proto3,oneof"`
 }
 
+type ShardCommand_AcceptLoss struct {
+	AcceptLoss *AcceptLoss `protobuf:"bytes,132,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -1132,6 +1155,62 @@ func (*ShardCommand_AdoptFiles) isShardCommand_Command() {}
 
 func (*ShardCommand_ForgetFiles) isShardCommand_Command() {}
 
+func (*ShardCommand_AcceptLoss) isShardCommand_Command() {}
+
+// AcceptLoss follows a cold start that only --trust-disk permitted. It applies once for each ballot.
+type AcceptLoss struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ballot uint64                 `protobuf:"varint,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	// The leader's Unix time.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLoss) Reset() {
+	*x = AcceptLoss{}
+	mi := &file_catalog_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLoss) ProtoMessage() {}
+
+func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
+func (*AcceptLoss) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AcceptLoss) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+func (x *AcceptLoss) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // CommandBatch applies commands in order. Each is accepted or rejected by itself.
 type CommandBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1142,7 +1221,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1233,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1246,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommandBatch) GetCommands() []*ShardCommand {
@@ -1198,7 +1277,7 @@ type BeginUpload struct {
 
 func (x *BeginUpload) Reset() {
 	*x = BeginUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1289,7 @@ func (x *BeginUpload) String() string {
 func (*BeginUpload) ProtoMessage() {}
 
 func (x *BeginUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1302,7 @@ func (x *BeginUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUpload.ProtoReflect.Descriptor instead.
 func (*BeginUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginUpload) GetFileId() []byte {
@@ -1298,7 +1377,7 @@ type CommitUpload struct {
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1389,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1402,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitUpload) GetFileId() []byte {
@@ -1406,7 +1485,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1497,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1510,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AbortUpload) GetVolumeId() uint64 {
@@ -1464,7 +1543,7 @@ type RemoveReference struct {
 
 func (x *RemoveReference) Reset() {
 	*x = RemoveReference{}
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1555,7 @@ func (x *RemoveReference) String() string {
 func (*RemoveReference) ProtoMessage() {}
 
 func (x *RemoveReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1568,7 @@ func (x *RemoveReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReference.ProtoReflect.Descriptor instead.
 func (*RemoveReference) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveReference) GetFileId() []byte {
@@ -1542,7 +1621,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1633,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1646,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddHolder) GetVolumeId() uint64 {
@@ -1611,7 +1690,7 @@ type ChangeHolder struct {
 
 func (x *ChangeHolder) Reset() {
 	*x = ChangeHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1702,7 @@ func (x *ChangeHolder) String() string {
 func (*ChangeHolder) ProtoMessage() {}
 
 func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1715,7 @@ func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolder.ProtoReflect.Descriptor instead.
 func (*ChangeHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeHolder) GetVolumeId() uint64 {
@@ -1687,7 +1766,7 @@ type EvictCopies struct {
 
 func (x *EvictCopies) Reset() {
 	*x = EvictCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1778,7 @@ func (x *EvictCopies) String() string {
 func (*EvictCopies) ProtoMessage() {}
 
 func (x *EvictCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1791,7 @@ func (x *EvictCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictCopies.ProtoReflect.Descriptor instead.
 func (*EvictCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EvictCopies) GetVolumeId() uint64 {
@@ -1774,7 +1853,7 @@ type PurgeRecords struct {
 
 func (x *PurgeRecords) Reset() {
 	*x = PurgeRecords{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1865,7 @@ func (x *PurgeRecords) String() string {
 func (*PurgeRecords) ProtoMessage() {}
 
 func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1878,7 @@ func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecords.ProtoReflect.Descriptor instead.
 func (*PurgeRecords) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PurgeRecords) GetVolumeId() uint64 {
@@ -1820,7 +1899,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1911,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1924,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -1902,7 +1981,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1993,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2006,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -2036,13 +2115,15 @@ type RootMeta struct {
 	LastObservationMs int64  `protobuf:"varint,3,opt,name=last_observation_ms,json=lastObservationMs,proto3" json:"last_observation_ms,omitempty"`
 	ObservationCount  uint64 `protobuf:"varint,4,opt,name=observation_count,json=observationCount,proto3" json:"observation_count,omitempty"`
 	PrunedBeforeMs    int64  `protobuf:"varint,5,opt,name=pruned_before_ms,json=prunedBeforeMs,proto3" json:"pruned_before_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ballot of the last AcceptLoss.
+	TrustedBallot uint64 `protobuf:"varint,130,opt,name=trusted_ballot,json=trustedBallot,proto3" json:"trusted_ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2135,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2148,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -2105,6 +2186,13 @@ func (x *RootMeta) GetPrunedBeforeMs() int64 {
 	return 0
 }
 
+func (x *RootMeta) GetTrustedBallot() uint64 {
+	if x != nil {
+		return x.TrustedBallot
+	}
+	return 0
+}
+
 type RootCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -2113,6 +2201,7 @@ type RootCommand struct {
 	//	*RootCommand_ImportHistory
 	//	*RootCommand_RecordHistory
 	//	*RootCommand_RaiseCatalogVersion
+	//	*RootCommand_AcceptLoss
 	Command       isRootCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2120,7 +2209,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2221,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2234,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -2191,6 +2280,15 @@ func (x *RootCommand) GetRaiseCatalogVersion() uint32 {
 	return 0
 }
 
+func (x *RootCommand) GetAcceptLoss() *AcceptLoss {
+	if x != nil {
+		if x, ok := x.Command.(*RootCommand_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 type isRootCommand_Command interface {
 	isRootCommand_Command()
 }
@@ -2212,6 +2310,10 @@ type RootCommand_RaiseCatalogVersion struct {
 	RaiseCatalogVersion uint32 `protobuf:"varint,4,opt,name=raise_catalog_version,json=raiseCatalogVersion,proto3,oneof"`
 }
 
+type RootCommand_AcceptLoss struct {
+	AcceptLoss *AcceptLoss `protobuf:"bytes,130,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 func (*RootCommand_UpdateDirectory) isRootCommand_Command() {}
 
 func (*RootCommand_ImportHistory) isRootCommand_Command() {}
@@ -2219,6 +2321,8 @@ func (*RootCommand_ImportHistory) isRootCommand_Command() {}
 func (*RootCommand_RecordHistory) isRootCommand_Command() {}
 
 func (*RootCommand_RaiseCatalogVersion) isRootCommand_Command() {}
+
+func (*RootCommand_AcceptLoss) isRootCommand_Command() {}
 
 type RecordHistory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2230,7 +2334,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2346,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2359,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -2276,7 +2380,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\xd8\x05\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\x80\x06\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2296,7 +2400,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x14proven_rollback_base\x18= \x01(\x04R\x12provenRollbackBase\x120\n" +
 	"\x14first_volume_counter\x18> \x01(\x04R\x12firstVolumeCounter\x12\x1d\n" +
 	"\n" +
-	"epoch_base\x18? \x01(\x04R\tepochBase\x128\n" +
+	"epoch_base\x18? \x01(\x04R\tepochBase\x12&\n" +
+	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\x128\n" +
 	"\bversions\x18\x96\x01 \x01(\v2\x1b.holdfast.wire.VersionStateR\bversions\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
@@ -2352,7 +2457,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12\x1a\n" +
 	"\bunmarked\x18\v \x01(\fR\bunmarked\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\fR\arefused\"\xc2\t\n" +
+	"\arefused\x18\x14 \x01(\fR\arefused\"\x84\n" +
+	"\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2374,8 +2480,14 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10acknowledge_file\x18= \x01(\v2 .holdfast.wire.GenerationRequestH\x00R\x0facknowledgeFile\x12D\n" +
 	"\vadopt_files\x18\x82\x01 \x01(\v2 .holdfast.wire.AdoptFilesRequestH\x00R\n" +
 	"adoptFiles\x12G\n" +
-	"\fforget_files\x18\x83\x01 \x01(\v2!.holdfast.wire.ForgetFilesRequestH\x00R\vforgetFilesB\t\n" +
-	"\acommand\"J\n" +
+	"\fforget_files\x18\x83\x01 \x01(\v2!.holdfast.wire.ForgetFilesRequestH\x00R\vforgetFiles\x12@\n" +
+	"\vaccept_loss\x18\x84\x01 \x01(\v2\x1c.holdfast.catalog.AcceptLossH\x00R\n" +
+	"acceptLossB\t\n" +
+	"\acommand\"=\n" +
+	"\n" +
+	"AcceptLoss\x12\x16\n" +
+	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"J\n" +
 	"\fCommandBatch\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.holdfast.catalog.ShardCommandR\bcommands\"\x82\x02\n" +
 	"\vBeginUpload\x12\x17\n" +
@@ -2472,18 +2584,21 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x89\x02\n" +
 	"\bRootMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\x12.\n" +
 	"\x13last_observation_ms\x18\x03 \x01(\x03R\x11lastObservationMs\x12+\n" +
 	"\x11observation_count\x18\x04 \x01(\x04R\x10observationCount\x12(\n" +
-	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\"\xba\x02\n" +
+	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\x12&\n" +
+	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\"\xfc\x02\n" +
 	"\vRootCommand\x12R\n" +
 	"\x10update_directory\x18\x01 \x01(\v2%.holdfast.wire.UpdateDirectoryRequestH\x00R\x0fupdateDirectory\x12L\n" +
 	"\x0eimport_history\x18\x02 \x01(\v2#.holdfast.wire.ImportHistoryRequestH\x00R\rimportHistory\x12H\n" +
 	"\x0erecord_history\x18\x03 \x01(\v2\x1f.holdfast.catalog.RecordHistoryH\x00R\rrecordHistory\x124\n" +
-	"\x15raise_catalog_version\x18\x04 \x01(\rH\x00R\x13raiseCatalogVersionB\t\n" +
+	"\x15raise_catalog_version\x18\x04 \x01(\rH\x00R\x13raiseCatalogVersion\x12@\n" +
+	"\vaccept_loss\x18\x82\x01 \x01(\v2\x1c.holdfast.catalog.AcceptLossH\x00R\n" +
+	"acceptLossB\t\n" +
 	"\acommand\"x\n" +
 	"\rRecordHistory\x12'\n" +
 	"\x0fhistory_version\x18\x01 \x01(\x04R\x0ehistoryVersion\x12>\n" +
@@ -2502,7 +2617,7 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
@@ -2512,71 +2627,74 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*VolumeRecord)(nil),                // 5: holdfast.catalog.VolumeRecord
 	(*HolderRecord)(nil),                // 6: holdfast.catalog.HolderRecord
 	(*ShardCommand)(nil),                // 7: holdfast.catalog.ShardCommand
-	(*CommandBatch)(nil),                // 8: holdfast.catalog.CommandBatch
-	(*BeginUpload)(nil),                 // 9: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                // 10: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                 // 11: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),             // 12: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                   // 13: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                // 14: holdfast.catalog.ChangeHolder
-	(*EvictCopies)(nil),                 // 15: holdfast.catalog.EvictCopies
-	(*PurgeRecords)(nil),                // 16: holdfast.catalog.PurgeRecords
-	(*UpdateCopies)(nil),                // 17: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 18: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 19: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 20: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 21: holdfast.catalog.RecordHistory
-	nil,                                 // 22: holdfast.catalog.CopyUpdate.MarksEntry
-	(*wire.ShardHistory)(nil),           // 23: holdfast.wire.ShardHistory
-	(*wire.VersionState)(nil),           // 24: holdfast.wire.VersionState
-	(*wire.RecoverVolumeRequest)(nil),   // 25: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 26: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 27: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),      // 28: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),      // 29: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),     // 30: holdfast.wire.ForgetFilesRequest
-	(*wire.FileVersion)(nil),            // 31: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 32: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 33: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 34: holdfast.wire.Observation
+	(*AcceptLoss)(nil),                  // 8: holdfast.catalog.AcceptLoss
+	(*CommandBatch)(nil),                // 9: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                 // 10: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                // 11: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                 // 12: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),             // 13: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                   // 14: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                // 15: holdfast.catalog.ChangeHolder
+	(*EvictCopies)(nil),                 // 16: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                // 17: holdfast.catalog.PurgeRecords
+	(*UpdateCopies)(nil),                // 18: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                  // 19: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                    // 20: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                 // 21: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),               // 22: holdfast.catalog.RecordHistory
+	nil,                                 // 23: holdfast.catalog.CopyUpdate.MarksEntry
+	(*wire.ShardHistory)(nil),           // 24: holdfast.wire.ShardHistory
+	(*wire.VersionState)(nil),           // 25: holdfast.wire.VersionState
+	(*wire.RecoverVolumeRequest)(nil),   // 26: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 27: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 28: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),      // 29: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),      // 30: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),     // 31: holdfast.wire.ForgetFilesRequest
+	(*wire.FileVersion)(nil),            // 32: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 33: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 34: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 35: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	23, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
-	24, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
+	24, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	25, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
 	0,  // 2: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
 	4,  // 3: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
 	6,  // 4: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	9,  // 5: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	10, // 6: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	11, // 7: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	12, // 8: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	13, // 9: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	14, // 10: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	17, // 11: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	25, // 12: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	26, // 13: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	27, // 14: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	8,  // 15: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	15, // 16: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	16, // 17: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	28, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	29, // 19: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
-	30, // 20: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	7,  // 21: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	31, // 22: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	31, // 23: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 24: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	18, // 25: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	22, // 26: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	32, // 27: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	33, // 28: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	21, // 29: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	34, // 30: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	10, // 5: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	11, // 6: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	12, // 7: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	13, // 8: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	14, // 9: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	15, // 10: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	18, // 11: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	26, // 12: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	27, // 13: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	28, // 14: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	9,  // 15: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	16, // 16: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	17, // 17: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	29, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	30, // 19: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	31, // 20: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	8,  // 21: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	7,  // 22: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	32, // 23: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	32, // 24: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 25: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	19, // 26: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	23, // 27: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	33, // 28: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	34, // 29: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	22, // 30: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	8,  // 31: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	35, // 32: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2603,12 +2721,14 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_AcknowledgeFile)(nil),
 		(*ShardCommand_AdoptFiles)(nil),
 		(*ShardCommand_ForgetFiles)(nil),
+		(*ShardCommand_AcceptLoss)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[18].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[19].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
 		(*RootCommand_RaiseCatalogVersion)(nil),
+		(*RootCommand_AcceptLoss)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2616,7 +2736,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
