@@ -49,8 +49,9 @@ func (g *Group) runAttempt(options recovery.Options) *recovery.Attempt {
 		<-replies
 	}
 	if attempt.IsColdStarting() && attempt.Err == nil {
-		g.logger.Info("cold start finished", "ballot", g.GetStatus().Ballot)
-		if options.TrustsDisk {
+		ballot := g.GetStatus().Ballot
+		g.logger.Info("cold start finished", "ballot", ballot)
+		if recovery.IsTrusted(ballot) {
 			g.logger.Warn("--trust-disk has overridden the quorum of log stores; if the voters' disks are old, changes are lost")
 		}
 	}

@@ -44,6 +44,8 @@ type Status struct {
 	Voters, Learners   []string
 	// Ballot is the highest that the replica has synced.
 	Ballot uint64
+	// TrustedBallot is the latest ballot of the applied history whose cold start needed Config.TrustDisk, or zero.
+	TrustedBallot uint64
 	// Stores are the group's log stores. During a change, OldStores are the previous ones.
 	Stores, OldStores []string
 	// StoreProgress is set on Raft's leader. The caller must not modify it.

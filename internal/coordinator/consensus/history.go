@@ -61,6 +61,15 @@ func (l *raftLog) containsPosition(position Position) bool {
 	}
 }
 
+func (l *raftLog) getTrustedBallot() uint64 {
+	for _, start := range slices.Backward(l.ballotStarts) {
+		if recovery.IsTrusted(start.Term) {
+			return recovery.GetBallot(start.Term)
+		}
+	}
+	return 0
+}
+
 // isInBallots reports whether a history has an entry of the same ballot at entry's index. A history that goes back continues
 // in a new ballot, so that identifies a compacted entry. All entries of releases without ballots count as one ballot.
 func isInBallots(starts []*logstorepb.Position, entry entryID) bool {

@@ -194,7 +194,7 @@ func (r *replica) startAttemptIfDue() {
 		return
 	}
 	options := recovery.Options{
-		GroupID: r.id, Address: r.address, Own: r.describeState(), BallotSuffix: uint16(rand.Uint32()), Destroyed: r.destroyed.addresses,
+		GroupID: r.id, Address: r.address, Own: r.describeState(), BallotSuffix: rand.N[uint16](recovery.TrustedSuffix), Destroyed: r.destroyed.addresses,
 		MayPreempt: now.After(schedule.preemptionTime), IsStoreless: r.host.config.ListPossibleStores == nil,
 	}
 	// The delay gives the stores a chance to answer.

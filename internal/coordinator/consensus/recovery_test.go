@@ -220,6 +220,13 @@ func testTrustDisk(t *testing.T) {
 	}
 	startStores(c.stores...)
 	c.verifyReplicas(c.nodes[1:]...)
+	trusted := c.nodes[1].getStatus().TrustedBallot
+	stopNodes(c.nodes...)
+	startNodes(c.nodes[1:]...)
+	c.verifyReplicas(c.nodes[1:]...)
+	if later := c.nodes[1].getStatus().TrustedBallot; trusted <= before || later != trusted {
+		t.Fatalf("TrustedBallot is %d, and %d after a start with all stores; expected the same ballot above %d", trusted, later, before)
+	}
 }
 
 func testRandomFaults(t *testing.T) {

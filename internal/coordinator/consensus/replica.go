@@ -266,20 +266,21 @@ func (r *replica) getLeaderAddress() string {
 func (r *replica) publishStatus() {
 	last := r.log.getLastMembership()
 	status := Status{
-		Leader:       r.getLeaderAddress(),
-		IsLeader:     r.leadership != nil,
-		Recovering:   !r.member.IsComplete,
-		HasState:     r.log.applied.Index > 0,
-		Term:         r.getTerm(),
-		AppliedIndex: r.log.applied.Index,
-		Voters:       r.log.membership.GetVoters(),
-		Learners:     r.log.membership.GetLearners(),
-		Ballot:       r.member.Ballot,
-		Stores:       last.GetStores(),
-		OldStores:    last.GetOldStores(),
-		IsRestored:   r.isRestored(),
-		WaitReason:   r.getWaitReason(),
-		HaltReason:   r.haltReason,
+		Leader:        r.getLeaderAddress(),
+		IsLeader:      r.leadership != nil,
+		Recovering:    !r.member.IsComplete,
+		HasState:      r.log.applied.Index > 0,
+		Term:          r.getTerm(),
+		AppliedIndex:  r.log.applied.Index,
+		Voters:        r.log.membership.GetVoters(),
+		Learners:      r.log.membership.GetLearners(),
+		Ballot:        r.member.Ballot,
+		TrustedBallot: r.log.getTrustedBallot(),
+		Stores:        last.GetStores(),
+		OldStores:     last.GetOldStores(),
+		IsRestored:    r.isRestored(),
+		WaitReason:    r.getWaitReason(),
+		HaltReason:    r.haltReason,
 	}
 	if r.gate != nil {
 		status.StoreProgress = r.gate.progress

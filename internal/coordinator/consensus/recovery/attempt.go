@@ -23,7 +23,7 @@ type Options struct {
 	Own     *Answer
 	// Contacts are asked in addition to the members that the answers name.
 	Contacts []string
-	// BallotSuffix is random.
+	// BallotSuffix is random, and below TrustedSuffix.
 	BallotSuffix uint16
 	// MayPreempt is true once the replica has waited, for a random time, for another voter to start the group.
 	MayPreempt bool
@@ -195,6 +195,10 @@ func (a *Attempt) finishSurvey() []Call {
 	a.Survey.IsSufficient = false
 	reservationErr := a.dropReservedStores()
 	a.winner = o.selectWinner(a.surveyed)
+	a.options.TrustsDisk = false
+	if o.TrustsDisk && (a.options.checkWinner(a.surveyed, a.winner) != nil || a.options.checkPossibleStores(a.surveyed, a.winner) != nil) {
+		a.options.TrustsDisk, o.BallotSuffix = true, o.BallotSuffix|TrustedSuffix
+	}
 	if err := o.checkWinner(a.surveyed, a.winner); err != nil {
 		a.Err = cmp.Or(reservationErr, err)
 		return nil

@@ -11,11 +11,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
-// A Raft term consists, from its highest bit, of a 32-bit counter, a 16-bit random suffix and a 16-bit count of elections.
+// A Raft term consists, from its highest bit, of a 32-bit counter, a 16-bit suffix and a 16-bit count of elections.
 // A ballot is a term whose count of elections is zero.
 const (
 	electionBits = 16
 	counterShift = 32
+
+	// TrustedSuffix is the bit of a suffix that marks a cold start which needed Options.TrustsDisk. The others are random.
+	TrustedSuffix = 1 << 15
 
 	// FirstBallot is above every term of a release without ballots, which could be a Unix time in milliseconds.
 	FirstBallot = 1 << 48
@@ -23,6 +26,9 @@ const (
 
 // GetBallot returns the ballot of term.
 func GetBallot(term uint64) uint64 { return term >> electionBits << electionBits }
+
+// IsTrusted reports whether the ballot of term has TrustedSuffix.
+func IsTrusted(term uint64) bool { return term>>electionBits&TrustedSuffix != 0 }
 
 // MakeBallotAbove returns a ballot whose counter is higher than that of term.
 func MakeBallotAbove(term uint64, suffix uint16) uint64 {

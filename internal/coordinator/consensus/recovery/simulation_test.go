@@ -101,7 +101,7 @@ func (w *world) drawFault(interval int) bool { return w.isInjecting && w.random.
 
 func (w *world) drawName() string { return fmt.Sprint(w.random.Uint64()) }
 
-// drawSuffix returns suffixes in no order, but never the same twice. Real ones collide once in 65,536 times.
+// drawSuffix returns suffixes in no order, but never the same twice. Real ones collide once in 32,768 times.
 func (w *world) drawSuffix() uint16 {
 	w.suffixCount++
 	return w.suffixCount * 40503
