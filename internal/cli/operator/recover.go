@@ -91,6 +91,7 @@ type recovery struct {
 	*Session
 	RecoveryOptions
 	shardCount uint32
+	floor      int
 	view       *presence.View
 	// peersByVolume is complete before the first volume is listed.
 	peersByVolume map[uint64][]uint64
@@ -115,7 +116,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		return &RecoveryReport{IsFinished: true}, nil
 	}
 	r := &recovery{
-		Session: s, RecoveryOptions: options, shardCount: directory.Settings.ShardCount, view: presence.NewView(s.pool, nil),
+		Session: s, RecoveryOptions: options, shardCount: directory.Settings.ShardCount, floor: int(directory.Settings.Floor), view: presence.NewView(s.pool, nil),
 		peersByVolume: map[uint64][]uint64{}, outcomes: map[uint64]peerOutcome{},
 	}
 	defer r.view.Close()

@@ -161,6 +161,10 @@ func (r *recovery) verifyRecordedCopies(ctx context.Context, volumeID uint64, fi
 	if err != nil {
 		return err
 	}
+	// A few peers may have decided the recorded generation, and must not make many copies its duplicates.
+	if expected := min(r.floor, len(file.PeerIds)); len(copies.Copies) < expected {
+		return fmt.Errorf("the recorded generation has %d copies; expected %d once it is repaired", len(copies.Copies), expected)
+	}
 	isVerified := map[string]bool{}
 	for _, holder := range copies.Copies {
 		// A read names no generation, so in the same volume it would verify the copy that is to be removed.

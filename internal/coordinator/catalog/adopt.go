@@ -83,7 +83,6 @@ func (t *shardTransaction) adoptFiles(command *wire.AdoptFilesRequest) (result R
 		volume := t.editVolume(command.VolumeId)
 		t.skipEarlierNumbers(volume)
 		t.adoptFile(volume, found)
-		t.shard.nextRecoveryCount++
 		result.Generations = append(result.Generations, found.Entry.Generation)
 		for _, peerID := range found.PeerIds {
 			generationsByPeer[peerID] = append(generationsByPeer[peerID], found.Entry.Generation)

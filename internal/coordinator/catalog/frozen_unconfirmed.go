@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -204,17 +202,4 @@ func (t *shardTransaction) recordWrongShardCopies(command *wire.RecoverVolumeReq
 		}
 	}
 	return Result{}
-}
-
-// CountUnconfirmedCopies returns, by peer ID, the number of copies for which HasUnconfirmedCopy is true.
-func CountUnconfirmedCopies(reader pebble.Reader) (map[uint64]int64, error) {
-	counts := map[uint64]int64{}
-	return counts, scanRecords(reader, prefixUnrecorded, func(_ []byte, stored *wire.RecoverVolumeRequest) error {
-		for _, record := range splitGenerations(stored) {
-			for _, copies := range record.Copies {
-				counts[copies.PeerId]++
-			}
-		}
-		return nil
-	})
 }

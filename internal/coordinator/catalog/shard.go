@@ -24,13 +24,11 @@ type Shard struct {
 	// nextVolumes has nil for a purged volume.
 	nextVolumes       map[uint64]*Volume
 	nextPurgedVolumes seqset.Set
-	nextRecoveryCount uint64
 
 	mutex         sync.RWMutex
 	meta          *catalogpb.ShardMeta
 	volumes       map[uint64]*Volume
 	purgedVolumes seqset.Set
-	recoveryCount uint64
 	onChange      func(id uint64, volume *Volume)
 }
 
@@ -170,7 +168,6 @@ func (s *Shard) Publish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.meta, s.nextMeta, s.purgedVolumes = s.nextMeta, nil, s.nextPurgedVolumes
-	s.recoveryCount = s.nextRecoveryCount
 	for id, volume := range s.nextVolumes {
 		if s.volumes[id] = volume; volume == nil {
 			delete(s.volumes, id)
@@ -187,14 +184,6 @@ func (s *Shard) GetMeta() *catalogpb.ShardMeta {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.meta
-}
-
-// GetRecoveryCount counts the recoveries, by holdfast recover or by an upload, that may have changed which generations
-// are live. The count is local to this replica and is not stored.
-func (s *Shard) GetRecoveryCount() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.recoveryCount
 }
 
 // GetVolume returns a volume, or nil.

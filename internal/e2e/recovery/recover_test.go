@@ -104,6 +104,24 @@ func TestTwoLyingHoldersRemoveNoOtherCopy(t *testing.T) {
 	}
 }
 
+func TestLocationThatTwoHoldersDecidedLeavesFloorCopies(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(12), 8
+	})
+	backupPath := c.TakeBackup()
+	file, holders := c.uploadNewFile()
+	location, liars, honest := c.locateFile(file), holders[:2], holders[2:]
+	c.relabelCopies(location, location.VolumeId+1, 1, liars)
+	c.killHolders(honest...)
+	c.loseServers(backupPath, liars...)
+	c.requireRecovery(1)
+	c.startPeers(honest...)
+	c.waitForExitCode(cliutil.ExitSuccess, "recover")
+	if copies := c.ListDiskCopies(file); len(copies) < len(honest) {
+		t.Errorf("the copies are on %v; expected at least %d", copies, len(honest))
+	}
+}
+
 // An earlier release accepted a restore with a wrong shard count.
 func TestFileInVolumeOfAnotherShardIsMoved(t *testing.T) {
 	c := startCluster(t, nil)
