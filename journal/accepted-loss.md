@@ -22,6 +22,9 @@ another site would pass for a complete history.
 The operator's process replays a store's log itself, in a temporary database. Every source then yields the chunks of a backup, and the coordinators
 have one import path. Groups that still run are halted first, because they would acknowledge changes after their export.
 
+Wrong guess: that a replica which reports itself as leader can be skipped. A surviving voter does so for a moment after the others are destroyed, so
+`restore` skipped its group and then waited for ever (`TestRestoreIncludesSurvivingCoordinator`, real processes). It now asks for a confirmed leadership.
+
 ## The shard count
 
 The earlier `restore` took any `--shards`, and four mechanisms limited the damage of a wrong one. A file's ID and its volume's ID each determine a shard, so
@@ -41,7 +44,8 @@ wrong shards.
 | **Upload the content from the copy** | Chosen. One call of about 70 lines covers all three cases, and the upload path already keeps the copy limit and proves three groups. Its commit fails if a delete by hash came first. |
 
 A read names a volume and a file, but no generation. So within one volume the copy that is about to be removed would verify the recorded generation, and the
-check excludes its peers. The price of the choice is that such a file can end with three copies instead of `target`.
+check excludes its peers. Three verified copies would still let two lying holders, alone online at the first run, replace six honest copies by one. So the
+recorded generation must also have as many copies as are removed, or `floor`.
 
 `recover` makes two passes. With one, two peers that list a file in a false volume could be adopted first, and make the honest copies the duplicates.
 

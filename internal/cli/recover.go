@@ -88,7 +88,7 @@ func describeRecovery(report *operator.RecoveryReport) string {
 		{report.PeersFailed, "peers failed a listing, a read or a removal; run recover again"},
 		{report.UnconfirmedFiles, "files are on fewer than --min-copies online peers"},
 		{report.UnverifiedFiles, "files could not be read back and verified"},
-		{report.DuplicateFiles, "files keep unrecorded copies until they are stored in three churn groups; run recover again later"},
+		{report.DuplicateFiles, "files keep unrecorded copies until their recorded generations have enough; run recover again later"},
 		{report.UnreferencedNames, "names were given their missing references"},
 	} {
 		if line.count > 0 {
