@@ -147,7 +147,7 @@ func newCoordinatorCommand() *cobra.Command {
 	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", coordinator.DefaultIndexedFiles,
 		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
-		"vote without waiting for the other replicas to confirm this disk; can lose acknowledged data if the disk is an old copy")
+		"let a majority of coordinators start without the log stores' confirmation; can lose acknowledged data if their disks are old copies")
 	return command
 }
 

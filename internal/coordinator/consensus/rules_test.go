@@ -56,3 +56,17 @@ func FuzzDecodeSnapshotPayload(f *testing.F) {
 		})
 	})
 }
+
+func FuzzDecodeCommands(f *testing.F) {
+	f.Add(protowire.AppendBytes(protowire.AppendBytes([]byte{formatVersion}, []byte("command")), nil))
+	f.Add([]byte{formatVersion, 0xff})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		encodedBytes := 1
+		_ = DecodeCommands(&logstorepb.Entry{Data: data}, func(command []byte) error {
+			if encodedBytes += protowire.SizeBytes(len(command)); encodedBytes > len(data) || data[0] != formatVersion {
+				t.Fatalf("data %x yielded command %x", data, command)
+			}
+			return nil
+		})
+	})
+}

@@ -28,6 +28,8 @@ var mutations = []struct{ name, file, original, replacement string }{
 	{"one voter is a quorum", "coldstart.go", "len(silent) > 0 && len(counted) <= len(voters)/2", "false"},
 	{"the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},
 	{"a log without stores is trusted", "coldstart.go", "len(winner.configuration.Stores) > 0 ||", "true ||"},
+	{"a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
+	{"a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},
 	{"fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
 	{"a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
 	{"any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},
