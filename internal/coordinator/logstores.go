@@ -24,9 +24,12 @@ func (c *coordinator) registerLogStoreMethods(mux *link.Mux) {
 
 func (c *coordinator) recordAnnouncement(ctx context.Context, announcement *logstorepb.Announcement) (*logstorepb.AnnouncementResponse, error) {
 	c.logStores.RecordAnnouncement(announcement, time.Now())
-	syncutil.Sleep(ctx, logstore.AnnouncementInterval)
+	if !syncutil.Sleep(ctx, logstore.AnnouncementInterval) {
+		c.logStores.WithdrawAnnouncement(announcement)
+		return nil, ctx.Err()
+	}
 	_, root := c.getRoot()
-	return &logstorepb.AnnouncementResponse{CoordinatorAddresses: root.Directory.GetCoordinatorAddresses()}, ctx.Err()
+	return &logstorepb.AnnouncementResponse{CoordinatorAddresses: root.Directory.GetCoordinatorAddresses()}, nil
 }
 
 func (c *coordinator) retireStores(_ context.Context, request *logstorepb.RetireRequest) (*logstorepb.RetireResponse, error) {

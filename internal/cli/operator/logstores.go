@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -40,28 +41,25 @@ func (s *Session) CheckRetirement(ctx context.Context, request *logstorepb.Retir
 		if !slices.Contains(known, address) && !strings.Contains(strings.Join(log.Problems, " "), address) {
 			return link.Errorf(link.CodeNotFound, "%s is not a log store's link address; the stores are %v", address, slices.Compact(slices.Sorted(slices.Values(known))))
 		}
-		if request.AreDestroyed && s.hasLog(ctx, address) {
+		if _, hasLog := s.probeLogStore(ctx, address); hasLog && request.AreDestroyed {
 			return link.Errorf(link.CodeConflict, "log store %s is running and has a log, so it is not destroyed; omit it, or --confirm-destroyed", address)
 		}
 	}
-	if !slices.ContainsFunc(log.Stores, func(store client.LogStore) bool {
-		return store.State == "running" && !slices.Contains(request.Addresses, store.Address)
-	}) {
-		return link.Errorf(link.CodeConflict, "no other log store is running; start a gateway or 'holdfast log-store' first")
-	}
-	return nil
-}
-
-func (s *Session) hasLog(ctx context.Context, address string) bool {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	report, _ := logstore.ReportMethod.Call(ctx, s.getServer(address), &logstorepb.ReportRequest{})
-	for _, state := range report.GetStates() {
-		if logstore.IsFilled(state) {
-			return true
+	for _, store := range log.Stores {
+		if !slices.Contains(request.Addresses, store.Address) {
+			if isRunning, _ := s.probeLogStore(ctx, store.Address); isRunning {
+				return nil
+			}
 		}
 	}
-	return false
+	return link.Errorf(link.CodeConflict, "no other log store answers; start a gateway or 'holdfast log-store' first")
+}
+
+func (s *Session) probeLogStore(ctx context.Context, address string) (isRunning, hasLog bool) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	report, err := logstore.ReportMethod.Call(ctx, s.getServer(address), &logstorepb.ReportRequest{})
+	return err == nil, slices.ContainsFunc(slices.Collect(maps.Values(report.GetStates())), logstore.IsFilled)
 }
 
 // RetireLogStores returns once every group serves without the stores of request. It needs no root group. Coordinators

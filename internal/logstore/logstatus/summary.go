@@ -138,7 +138,9 @@ func listLimits(replica *logstorepb.ReplicaStatus, isTrial bool) (limits []strin
 	if limit := limitsByStoreCount[len(stores)]; limit != "" {
 		limits = append(limits, limit)
 	}
-	if !isTrial && slices.ContainsFunc(stores, func(store *logstorepb.StoreStatus) bool { return selection.SharesHost(store.Address, replica.Voters...) }) {
+	if !isTrial && slices.ContainsFunc(stores, func(store *logstorepb.StoreStatus) bool {
+		return selection.SharesHost(store.Address, replica.Voters...)
+	}) {
 		limits = append(limits, sharedHostLimit)
 	}
 	return limits

@@ -33,10 +33,10 @@ func (s *sender) refillStore(ctx context.Context) (index uint64, err error) {
 	return index, err
 }
 
-func (s *sender) isSnapshotDue(state *logstorepb.State) bool {
+func (r *Replicator) isSnapshotDue(state *logstorepb.State) bool {
 	newest := logstore.GetNewestSnapshot(state)
-	return state.GetAppendedBytes()-newest.GetAppendedBytes() >= max(s.config.MinSnapshotIntervalBytes, newest.GetSizeBytes()) &&
-		s.appliedIndex.Load() > newest.GetPosition().GetIndex()
+	return state.GetAppendedBytes()-newest.GetAppendedBytes() >= max(r.config.MinSnapshotIntervalBytes, newest.GetSizeBytes()) &&
+		r.appliedIndex.Load() > newest.GetPosition().GetIndex()
 }
 
 // compactStore gives the store a new snapshot while it receives entries, so that it can delete the oldest ones.

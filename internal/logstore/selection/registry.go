@@ -90,6 +90,15 @@ func (r *Registry) RecordAnnouncement(announcement *logstorepb.Announcement, now
 	}
 }
 
+// WithdrawAnnouncement records that the connection of an announcement was lost.
+func (r *Registry) WithdrawAnnouncement(announcement *logstorepb.Announcement) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if store := r.records[announcement.Address]; store.announcement == announcement {
+		store.announcedAt = time.Time{}
+	}
+}
+
 // RecordReplication records whether a group's leader is failing to replicate to a store.
 func (r *Registry) RecordReplication(groupID uint32, address string, isFailing bool, now time.Time) {
 	r.mutex.Lock()
