@@ -170,6 +170,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	case <-ctx.Done(): // If Open fails, it waits for this call to return.
 		return
 	}
+	c.acceptPossibleLoss(ctx, group)
 	var worker sync.WaitGroup
 	defer worker.Wait()
 	if group.ID() == wire.RootGroup {

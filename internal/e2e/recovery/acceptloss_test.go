@@ -218,3 +218,36 @@ func TestBackupFromBeforeAnotherLossNeedsChoice(t *testing.T) {
 	c.requireRecovery(1)
 	c.WaitForHolders(file, "online", len(holders))
 }
+
+// A cold start needs both of two log stores.
+func TestTrustedDiskIsAcceptedLossOnlyIfNeeded(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount = 2 })
+	content := clustertest.MakeContent(1000)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("photo"), content)
+	c.RequireCommand(cliutil.ExitSuccess, "bucket", "set", "archive", "--public-read")
+	arguments := append(c.GetNode(c.coordinators[0]).Command[1:], "--trust-disk")
+	c.ApplyToNodes(c.KillNode, c.coordinators[0], c.gateways[1])
+	kill := c.StartCommand(c.NewCommand(arguments...))
+	c.WaitUntil(func() error {
+		if directory := c.updateDirectory(&wire.UpdateDirectoryRequest{}); len(directory.Credentials) > 0 {
+			return fmt.Errorf("the credentials %v are not suspended", directory.Credentials)
+		}
+		return nil
+	})
+	c.waitForExitCode(cliutil.ExitDegraded, "fsck")
+	c.ApplyToNodes(c.StartNode, c.gateways[1])
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "resume", "--all")
+	c.RequireStatus(http.StatusUnauthorized, http.MethodGet, getObjectPath("photo"), nil, "Authorization", "")
+	c.requireUnavailable(getFilePath(absentFile))
+	c.startPeers()
+	c.requireRecovery(0, "--finish")
+	c.waitForStore(c.Client().GetDirectory().GatewayAddresses[0])
+	c.waitForStore(c.Client().GetDirectory().GatewayAddresses[1])
+
+	kill()
+	c.StartCommand(c.NewCommand(arguments...))
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(absentFile), nil)
+	c.requireContent(getObjectPath("photo"), content)
+	c.uploadNewFile()
+}
