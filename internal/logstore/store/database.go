@@ -70,8 +70,6 @@ func (d *database) loadDirectory() (err error) {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxUnflushedTableCount,
-		// Their goroutine outlives an Open that fails, and then panics.
-		DisableTableStats: true,
 	})
 	if err != nil {
 		return err

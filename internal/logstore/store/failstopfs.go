@@ -62,6 +62,15 @@ func (f *failStopFS) OpenDir(name string) (vfs.File, error) {
 	return &failStopFile{directory, f}, nil
 }
 
+// List hides a failure too, because pebble.Open calls it after it has started goroutines that an error would leave running.
+func (f *failStopFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return names, f.runChange(func() error { return err })
+}
+
 func (f *failStopFS) Rename(oldName, newName string) error {
 	return f.runChange(func() error { return f.FS.Rename(oldName, newName) })
 }
