@@ -583,95 +583,6 @@ func (x *RecoveryProgress) GetSeenPeerIds() []uint64 {
 	return nil
 }
 
-type ListSeenPeersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterPeerId   uint64                 `protobuf:"fixed64,1,opt,name=after_peer_id,json=afterPeerId,proto3" json:"after_peer_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSeenPeersRequest) Reset() {
-	*x = ListSeenPeersRequest{}
-	mi := &file_wire_history_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSeenPeersRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSeenPeersRequest) ProtoMessage() {}
-
-func (x *ListSeenPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSeenPeersRequest.ProtoReflect.Descriptor instead.
-func (*ListSeenPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ListSeenPeersRequest) GetAfterPeerId() uint64 {
-	if x != nil {
-		return x.AfterPeerId
-	}
-	return 0
-}
-
-type ListSeenPeersResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In ascending order. The last page is empty.
-	PeerIds       []uint64 `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSeenPeersResponse) Reset() {
-	*x = ListSeenPeersResponse{}
-	mi := &file_wire_history_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSeenPeersResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSeenPeersResponse) ProtoMessage() {}
-
-func (x *ListSeenPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSeenPeersResponse.ProtoReflect.Descriptor instead.
-func (*ListSeenPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ListSeenPeersResponse) GetPeerIds() []uint64 {
-	if x != nil {
-		return x.PeerIds
-	}
-	return nil
-}
-
 // PinFilesRequest gives committed files a hash reference.
 type PinFilesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -683,7 +594,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +606,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +619,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -738,7 +649,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +661,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +674,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{10}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -828,11 +739,7 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x14inventoried_peer_ids\x18\x03 \x03(\x06R\x12inventoriedPeerIds\x12.\n" +
 	"\x13are_names_recovered\x18\x04 \x01(\bR\x11areNamesRecovered\x12.\n" +
 	"\x13are_files_recovered\x18\x05 \x01(\bR\x11areFilesRecovered\x12\"\n" +
-	"\rseen_peer_ids\x18\x14 \x03(\x06R\vseenPeerIds\":\n" +
-	"\x14ListSeenPeersRequest\x12\"\n" +
-	"\rafter_peer_id\x18\x01 \x01(\x06R\vafterPeerId\"2\n" +
-	"\x15ListSeenPeersResponse\x12\x19\n" +
-	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\"B\n" +
+	"\rseen_peer_ids\x18\x14 \x03(\x06R\vseenPeerIds\"B\n" +
 	"\x0fPinFilesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"\xad\x02\n" +
@@ -856,34 +763,32 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_history_proto_goTypes = []any{
-	(*HistoryPosition)(nil),       // 0: holdfast.wire.HistoryPosition
-	(*PeerPosition)(nil),          // 1: holdfast.wire.PeerPosition
-	(*LogPosition)(nil),           // 2: holdfast.wire.LogPosition
-	(*ShardHistory)(nil),          // 3: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),        // 4: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),         // 5: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil),      // 6: holdfast.wire.RecoveryProgress
-	(*ListSeenPeersRequest)(nil),  // 7: holdfast.wire.ListSeenPeersRequest
-	(*ListSeenPeersResponse)(nil), // 8: holdfast.wire.ListSeenPeersResponse
-	(*PinFilesRequest)(nil),       // 9: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),        // 10: holdfast.wire.RecoveryStatus
-	nil,                           // 11: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*HistoryPosition)(nil),  // 0: holdfast.wire.HistoryPosition
+	(*PeerPosition)(nil),     // 1: holdfast.wire.PeerPosition
+	(*LogPosition)(nil),      // 2: holdfast.wire.LogPosition
+	(*ShardHistory)(nil),     // 3: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),   // 4: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),    // 5: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil), // 6: holdfast.wire.RecoveryProgress
+	(*PinFilesRequest)(nil),  // 7: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),   // 8: holdfast.wire.RecoveryStatus
+	nil,                      // 9: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
-	5,  // 0: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	6,  // 1: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	9,  // 2: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0,  // 3: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
-	0,  // 4: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	3,  // 5: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	11, // 6: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5, // 0: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	6, // 1: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	7, // 2: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0, // 3: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
+	0, // 4: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	3, // 5: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	9, // 6: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -904,7 +809,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 )
 
@@ -44,5 +45,20 @@ func TestRunningGatewaysFollowAcceptedLoss(t *testing.T) {
 		g.waitForLeasesToEnd()
 		g.waitForFile(undone)
 		g.waitForStatus(getPath(deleted), http.StatusServiceUnavailable)
+	}
+}
+
+func TestRestoreKeepsRemovalOfGateway(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	removed, backupPath := getGateway(c, 2), c.TakeBackup()
+	c.ApplyToNodes(c.KillNode, removed.name)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", removed.address, "--confirm-stopped")
+	for range 2 {
+		c.DestroyNodes(c.ListNodes(localcluster.RoleCoordinator)...)
+		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", backupPath)
+		var list struct{ Gateways []struct{ Address string } }
+		if c.RequireOperatorCommand(cliutil.ExitSuccess, &list, "gateways", "list"); len(list.Gateways) != 2 {
+			t.Fatalf("the gateways are %+v; expected all but %s", list.Gateways, removed.address)
+		}
 	}
 }
