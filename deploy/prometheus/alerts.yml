@@ -125,6 +125,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Raft group {{ $labels.group }} has no leader."
+      - alert: HoldfastCatalogHalted
+        expr: max by (group) (holdfast_raft_halted) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Raft group {{ $labels.group }} has lost changes. Run 'holdfast log-stores list'."
+      - alert: HoldfastCatalogWaiting
+        expr: max by (group) (holdfast_raft_waiting) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Raft group {{ $labels.group }} waits for servers. Run 'holdfast log-stores list'."
+      - alert: HoldfastLogStoreFailing
+        expr: max by (store) (holdfast_raft_log_store_failing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log store {{ $labels.store }} takes no entries, and has not been replaced."
       - alert: HoldfastRaftReplicaRecovering
         expr: holdfast_raft_recovering == 1
         for: 15m

@@ -45,7 +45,7 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 }
 
 func TestExampleConfigsAreValid(t *testing.T) {
-	for _, role := range []string{"coordinator", "gateway", "peer"} {
+	for _, role := range []string{"coordinator", "gateway", "log-store", "peer"} {
 		command, _, err := NewRootCommand().Find([]string{role})
 		if err != nil {
 			t.Fatal(err)

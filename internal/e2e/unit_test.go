@@ -19,7 +19,7 @@ func TestPeerUnitReturnsErrorForFilteredSystemCalls(t *testing.T) {
 
 // The Go runtime ends a process with exit code 2 after a panic or a fatal error, such as a lack of memory.
 func TestUnitsRestartAfterEveryFailure(t *testing.T) {
-	for _, role := range []string{"coordinator", "gateway", "peer"} {
+	for _, role := range []string{"coordinator", "gateway", "log-store", "peer"} {
 		unit, err := os.ReadFile("../../deploy/holdfast-" + role + ".service")
 		testutil.RequireNoError(t, err)
 		if text := string(unit); !strings.Contains(text, "\nRestart=on-failure\n") || strings.Contains(text, "\nRestartPreventExitStatus=") {
