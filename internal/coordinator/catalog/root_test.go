@@ -47,22 +47,3 @@ func TestCatalogVersionOnlyRisesAndEnablesNewFields(t *testing.T) {
 		t.Error("the replica applied a catalog version that it does not implement")
 	}
 }
-
-// applyDirectoryUpdates returns the directory of a root group that starts from initial.
-func applyDirectoryUpdates(t *testing.T, initial *wire.Directory, requests ...*wire.UpdateDirectoryRequest) *wire.Directory {
-	t.Helper()
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	requireSuccess(t, err)
-	defer db.Close()
-	batch, root := db.NewIndexedBatch(), NewRoot()
-	requireSuccess(t, SeedRoot(batch, initial))
-	requireSuccess(t, root.Load(batch))
-	for _, request := range requests {
-		data, err := proto.Marshal(&catalogpb.RootCommand{Command: &catalogpb.RootCommand_UpdateDirectory{UpdateDirectory: request}})
-		requireSuccess(t, err)
-		_, err = root.Apply(batch, data)
-		requireSuccess(t, err)
-		requireSuccess(t, root.Load(batch))
-	}
-	return root.GetState().Directory
-}

@@ -3,61 +3,16 @@
 package e2e
 
 import (
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
-
-func (c *testCluster) destroyCoordinators() {
-	c.T.Helper()
-	c.ApplyToNodes(c.WipeNode, c.ListNodes(localcluster.RoleCoordinator)...)
-	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleCoordinator)...)
-}
-
-func (c *testCluster) waitUntilReadable(files ...clustertest.File) {
-	c.T.Helper()
-	for _, file := range files {
-		c.WaitUntil(func() error { return c.CheckRead(file) })
-	}
-}
-
-func (c *testCluster) requireAbsent(files ...clustertest.File) {
-	c.T.Helper()
-	for _, file := range files {
-		if err := c.CheckRead(file); !errors.Is(err, client.ErrNotFound) {
-			c.T.Fatalf("read of absent file %s returned %v", file.Hash, err)
-		}
-	}
-}
-
-// uploadToAll uploads a file and waits for all of its copies.
-func (c *testCluster) uploadToAll(content []byte) clustertest.File {
-	c.T.Helper()
-	file := c.UploadOnce(content)
-	c.WaitForHolders(file, "online", int(c.Options.Settings.Target))
-	return file
-}
-
-func (c *testCluster) deleteFromDisks(file clustertest.File, remainingCount int) {
-	c.T.Helper()
-	c.Require(c.API.Delete(c.T.Context(), file.Hash))
-	c.WaitForDiskCopies(file, remainingCount)
-}
-
-func (c *testCluster) decodeFileID(file clustertest.File) []byte {
-	fileID, err := hex.DecodeString(file.FileID)
-	c.Require(err)
-	return fileID
-}
 
 func TestFsckClassifiesAndPagesFiles(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
