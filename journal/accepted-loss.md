@@ -44,8 +44,9 @@ wrong shards.
 | **Upload the content from the copy** | Chosen. One call of about 70 lines covers all three cases, and the upload path already keeps the copy limit and proves three groups. Its commit fails if a delete by hash came first. |
 
 A read names a volume and a file, but no generation. So within one volume the copy that is about to be removed would verify the recorded generation, and the
-check excludes its peers. Three verified copies would still let two lying holders, alone online at the first run, replace six honest copies by one. So the
-recorded generation must also have as many copies as are removed, or `floor`.
+check excludes its peers. Three verified copies would still let two lying holders, alone online at the first run, replace six honest copies by one. So an
+adopted generation must also have as many copies as are removed, or `floor`. Requiring that of every generation failed in repeated runs: holders with
+tombstones refuse the recorded generation, so it still had three copies after a minute.
 
 `recover` makes two passes. With one, two peers that list a file in a false volume could be adopted first, and make the honest copies the duplicates.
 

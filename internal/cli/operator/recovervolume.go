@@ -70,10 +70,19 @@ func (r *recovery) resolveVolume(ctx context.Context, volumeID uint64) error {
 	for _, file := range slices.Concat(listed[wire.CopyClass_COPY_CLASS_DELETED], refused[wire.CopyClass_COPY_CLASS_DELETED]) {
 		r.removeCopies(ctx, volumeID, file)
 	}
-	misplaced := r.selectVerifiedFiles(ctx, volumeID, listed[wire.CopyClass_COPY_CLASS_MISPLACED])
-	for _, file := range slices.Concat(misplaced, refused[wire.CopyClass_COPY_CLASS_MISPLACED], refused[wire.CopyClass_COPY_CLASS_ADOPTABLE]) {
-		if err := r.moveFile(ctx, volumeID, file); err != nil {
-			return err
+	for _, file := range refused[wire.CopyClass_COPY_CLASS_ADOPTABLE] {
+		r.countKeptFile(file, &r.report.DuplicateFiles)
+	}
+	for _, class := range []wire.CopyClass{wire.CopyClass_COPY_CLASS_MISPLACED, wire.CopyClass_COPY_CLASS_DISPUTED} {
+		for _, file := range slices.Concat(r.selectVerifiedFiles(ctx, volumeID, listed[class]), refused[class]) {
+			minCopyCount := wire.AcknowledgementGroups
+			// A few peers may have decided an adopted generation, and must not make many copies its duplicates.
+			if class == wire.CopyClass_COPY_CLASS_DISPUTED {
+				minCopyCount = min(r.floor, len(file.PeerIds))
+			}
+			if err := r.moveFile(ctx, volumeID, file, minCopyCount); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -128,10 +137,10 @@ func (r *recovery) adoptFiles(ctx context.Context, volumeID uint64, files []*wir
 
 // moveFile uploads a misplaced file's content, which gives its recorded generation copies in three churn groups, and then
 // removes the unrecorded copies.
-func (r *recovery) moveFile(ctx context.Context, volumeID uint64, file *wire.FoundFile) error {
+func (r *recovery) moveFile(ctx context.Context, volumeID uint64, file *wire.FoundFile, minCopyCount int) error {
 	response, err := wire.UploadFoundFile.Call(ctx, r.getGateway(file.PeerIds[0], file.Entry), &wire.UploadFoundFileRequest{VolumeId: volumeID, File: file})
 	if err == nil {
-		err = r.verifyRecordedCopies(ctx, volumeID, file)
+		err = r.verifyRecordedCopies(ctx, volumeID, file, minCopyCount)
 	}
 	if err == nil {
 		r.removeCopies(ctx, volumeID, file)
@@ -146,7 +155,8 @@ func (r *recovery) moveFile(ctx context.Context, volumeID uint64, file *wire.Fou
 }
 
 // verifyRecordedCopies reads back the recorded generation of a misplaced file in wire.AcknowledgementGroups churn groups.
-func (r *recovery) verifyRecordedCopies(ctx context.Context, volumeID uint64, file *wire.FoundFile) error {
+// It also requires minCopyCount copies on record.
+func (r *recovery) verifyRecordedCopies(ctx context.Context, volumeID uint64, file *wire.FoundFile, minCopyCount int) error {
 	shard := wire.GetFileShard(crypt.FileID(file.Entry.FileId), r.shardCount)
 	lookup := &wire.LookupRequest{Shard: shard, FileId: file.Entry.FileId, Linearizable: true}
 	recorded, err := wire.Lookup.Call(ctx, r.getShardLeader(shard), lookup)
@@ -161,9 +171,8 @@ func (r *recovery) verifyRecordedCopies(ctx context.Context, volumeID uint64, fi
 	if err != nil {
 		return err
 	}
-	// A few peers may have decided the recorded generation, and must not make many copies its duplicates.
-	if expected := min(r.floor, len(file.PeerIds)); len(copies.Copies) < expected {
-		return fmt.Errorf("the recorded generation has %d copies; expected %d once it is repaired", len(copies.Copies), expected)
+	if len(copies.Copies) < minCopyCount {
+		return fmt.Errorf("the recorded generation has %d copies; expected %d once it is repaired", len(copies.Copies), minCopyCount)
 	}
 	isVerified := map[string]bool{}
 	for _, holder := range copies.Copies {

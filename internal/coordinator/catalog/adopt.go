@@ -45,6 +45,11 @@ func (c *copyClassifier) classifyCopy(entry *wire.FileEntry) (wire.CopyClass, er
 		return wire.CopyClass_COPY_CLASS_DELETED, err
 	}
 	file, err := ReadFile(c.reader, entry.FileId)
+	if err == nil && HasGeneration(file) {
+		if isAdopted, err := readRecord(c.reader, makeIDKey(prefixRecovered, entry.FileId), &wire.Empty{}); isAdopted || err != nil {
+			return wire.CopyClass_COPY_CLASS_DISPUTED, err
+		}
+	}
 	// Only an upload counts the slots of a dead generation, and avoids the volume in which its removal covers lower ones.
 	previous := cmp.Or(c.getVolume(file.VolumeId), &Volume{})
 	isBeingRemoved := previous.countUnremoved(file.Generation) > 0 || file.VolumeId == c.volumeID && file.Generation > entry.Generation

@@ -70,3 +70,12 @@ func TestForgottenFileKeepsItsCopies(t *testing.T) {
 		t.Error("a copy of the forgotten file was not adopted")
 	}
 }
+
+func TestOtherCopiesOfAdoptedFileAreDisputed(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	s.restoreAndBeginTerm()
+	s.execute(&wire.AdoptFilesRequest{VolumeId: lostVolumeID, Files: []*wire.FoundFile{{Entry: makeFoundEntry(1, 1), Sha256: makeFileID(1), PeerIds: []uint64{1, 2}}}})
+	s.expectClass(lostVolumeID, 1, 1, wire.CopyClass_COPY_CLASS_RECORDED)
+	s.expectClass(otherVolumeID, 1, 1, wire.CopyClass_COPY_CLASS_DISPUTED)
+}
