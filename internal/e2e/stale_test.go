@@ -156,8 +156,9 @@ func TestCoordinatorThatMissedRepairsDoesNotAnswer(t *testing.T) {
 	c.Require(c.CheckRead(file))
 }
 
+// The coordinator restarts without one gateway, which needs three log stores.
 func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
-	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.PublicRead = 2, true })
+	c := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.PublicRead = 3, true })
 	gateways := c.Manifest().Gateways
 	c.API = c.Connect(gateways[0])
 	deleted, kept := c.UploadOnce(clustertest.MakeContent(1000)), c.UploadOnce(clustertest.MakeContent(1000))
@@ -176,22 +177,25 @@ func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
 	c.WaitUntil(func() error { return c.API.Delete(t.Context(), deleted.Hash) })
 
 	// The holder that missed the removal returns to restarted gateways during an outage.
-	c.ApplyToNodes(c.KillNode, "gateway-0", "gateway-1")
-	c.ApplyToNodes(c.StartNode, "gateway-0", "gateway-1")
+	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleGateway)...)
+	c.ApplyToNodes(c.StartNode, c.ListNodes(localcluster.RoleGateway)...)
 	for _, url := range gateways {
 		c.waitThroughUnavailability(url+"/healthz", "", http.StatusOK)
 	}
 	c.ApplyToNodes(c.KillNode, "coordinator-0")
 	c.ApplyToNodes(c.StartNode, offline)
-	for _, address := range c.Client().GetDirectory().GatewayAddresses {
-		c.WaitUntil(func() error {
-			seen, err := wire.GetLastSeen.Call(t.Context(), c.GetPool().Get(address), &wire.LastSeenRequest{PeerId: c.GetPeerID(offline)})
-			if !seen.GetSeen() {
-				return errors.Join(err, fmt.Errorf("%s has not connected to %s", offline, address))
+	c.WaitUntil(func() error {
+		linkCount := 0
+		for _, address := range c.Client().GetDirectory().GatewayAddresses {
+			if seen, err := wire.GetLastSeen.Call(t.Context(), c.GetPool().Get(address), &wire.LastSeenRequest{PeerId: c.GetPeerID(offline)}); err == nil && seen.Seen {
+				linkCount++
 			}
-			return nil
-		})
-	}
+		}
+		if linkCount < 2 {
+			return fmt.Errorf("%s has connected to %d gateways; expected both of its own", offline, linkCount)
+		}
+		return nil
+	})
 	for _, url := range gateways {
 		c.waitThroughUnavailability(url+"/v1/files/"+kept.Hash, "", http.StatusOK)
 		c.waitThroughUnavailability(url+"/v1/files/"+deleted.Hash, "", http.StatusServiceUnavailable)
