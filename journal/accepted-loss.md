@@ -50,6 +50,10 @@ tombstones refuse the recorded generation, so it still had three copies after a 
 
 `recover` makes two passes. With one, two peers that list a file in a false volume could be adopted first, and make the honest copies the duplicates.
 
+One lying peer could still destroy a file. It listed its own file under the generation of another whose holders were offline, and that was adopted. After a
+client deleted it, the leader removed the dead generation from the returning holders by their own file IDs: 0 of 5 copies remained, on real processes. An
+adopted generation now keeps its manifest entry, and the leader compares the file IDs before a removal or a drop.
+
 ## Deletes in the lost time
 
 They are undone, but usually the copies are gone. The records then have no hash by which to delete them, as with the parts of every multipart upload
@@ -61,3 +65,8 @@ removed, so a wrong decision costs only another run.
 Stored replicas can have unapplied commands of catalog versions 1 to 3. Their unit tests described a mechanism that no longer runs. Instead, the previous
 release's `Apply` was instrumented while its catalog and leader tests ran, and 10,993 commands in 425 sequences were recorded with a digest of each resulting state.
 The replay takes 0.3 s. It reaches every frozen function, but only 17% of the statements of `mergeDuplicate`, which only tests of real processes had covered.
+
+## Measurements
+
+One run of real processes on 4 cores of a busy machine, over loopback: 3 coordinators, 3 gateways, 12 peers, 4 shards, and 30,000 named files of 2 kB in eight copies.
+`restore` took 2.5 s, `restore --accept-loss` from the stores 5.7 s, and `recover` of all files into an empty catalog 4.7 s. Larger catalogs were not restored from stores.

@@ -18,7 +18,7 @@ import (
 // LossOptions configure AcceptLoss.
 type LossOptions struct {
 	RestoreOptions
-	// OnlySource, unless it is empty, is SourceBackup or a server's address. Other servers' histories are then discarded.
+	// OnlySource, unless it is empty, is SourceBackup or one of LogStores, which may be a coordinator. Other servers' histories are then discarded.
 	OnlySource string
 	// Settings are those of the lost cluster, or nil. They are required if nothing remains of the root group.
 	Settings *wire.Settings
@@ -65,8 +65,14 @@ func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 		}
 		return nil
 	})
-	if _, isStore := a.survey.stores[a.OnlySource]; a.OnlySource != "" && a.OnlySource != SourceBackup && !isStore && a.survey.coordinators[a.OnlySource] == nil {
-		return link.Errorf(link.CodeUnavailable, "no log store or coordinator answers at %s", a.OnlySource)
+	for _, address := range a.survey.addresses {
+		switch _, isStore := a.survey.stores[address]; {
+		case isStore, a.survey.coordinators[address] != nil:
+		case slices.Contains(a.LogStores, address):
+			return link.Errorf(link.CodeUnavailable, "no server with this cluster's key answers at %s", address)
+		default:
+			a.logger.Warn("a gateway or log store does not answer, so any later history on it is discarded", "address", address)
+		}
 	}
 	root, err := a.openHistory(ctx, wire.RootGroup)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // maxPurgedGenerations bounds the work of one command.
@@ -53,11 +54,15 @@ func (t *shardTransaction) purgeRecords(command *catalogpb.PurgeRecords) {
 	generations := t.listManifestGenerations(volume.ID, purgeable)
 	for _, generation := range generations {
 		fileID := t.readManifestEntry(volume.ID, generation).FileId
+		// Only a peer assigned an adopted generation, so its entry stays to tell the file from another that has the generation.
+		isAdopted := t.hasCatalogVersion4() && volume.Inherited.Contains(generation) && t.read(makeIDKey(prefixRecovered, fileID), &wire.Empty{})
 		if file := t.readFile(fileID); file.VolumeId == volume.ID && file.Generation == generation && !t.isNeededByRecovery(file) {
 			t.remove(makeFileKey(fileID))
 			t.forgetRecoveredHash(fileID)
 		}
-		t.remove(makeKey(prefixManifest, volume.ID, generation))
+		if !isAdopted {
+			t.remove(makeKey(prefixManifest, volume.ID, generation))
+		}
 	}
 	if len(generations) == maxPurgedGenerations {
 		volume.Purged = volume.Purged.Union(seqset.Of(generations...))

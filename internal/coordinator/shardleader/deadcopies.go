@@ -49,6 +49,10 @@ func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed
 func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
 	return r.peerClient.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
 		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
+		files, err := r.peerClient.selectRecordedFiles(holderKey{volumeID, peerID}, files)
+		if err != nil {
+			return err
+		}
 		for batch := range slices.Chunk(files, maxRemovalFiles) {
 			if _, err := wire.Remove.Call(ctx, r.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch}); err != nil {
 				return err

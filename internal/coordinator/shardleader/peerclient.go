@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -42,7 +44,38 @@ func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.V
 			return fmt.Errorf("peer %016x has files of volume %016x that holdfast recover has not recorded", holder.PeerID, volume.ID)
 		}
 	}
-	return nil
+	if volume.Inherited.IsEmpty() {
+		return nil
+	}
+	key := holderKey{volume.ID, holder.PeerID}
+	return c.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
+		recorded, err := c.selectRecordedFiles(key, files)
+		if err == nil && len(recorded) < len(files) {
+			return fmt.Errorf("peer %016x has other files than the catalog under generations of volume %016x", key.peerID, key.volumeID)
+		}
+		return err
+	})
+}
+
+// selectRecordedFiles omits those of a peer's listed files whose generations the catalog has for other files. After an
+// accepted loss, holdfast recover takes generations from peers, which can lie about them.
+func (c *peerClient) selectRecordedFiles(key holderKey, files []*wire.FileEntry) (recorded []*wire.FileEntry, err error) {
+	if volume := c.Shard.GetVolume(key.volumeID); volume == nil || volume.Inherited.IsEmpty() {
+		return files, nil
+	}
+	err = c.Group.View(func(reader pebble.Reader) error {
+		classes, err := c.Shard.ClassifyCopies(reader, key.volumeID, files)
+		for index, class := range classes {
+			if class == wire.CopyClass_COPY_CLASS_RECORDED {
+				recorded = append(recorded, files[index])
+			}
+		}
+		return err
+	})
+	if err == nil && len(recorded) < len(files) {
+		c.Logger.Warn("a peer has unrecorded files under recorded generations; run holdfast recover", "peer", fmt.Sprintf("%016x", key.peerID))
+	}
+	return recorded, err
 }
 
 // visitListedFiles passes each page of a peer's intact copies in a volume to visit.

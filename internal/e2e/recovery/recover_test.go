@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,46 @@ func TestLocationThatTwoHoldersDecidedLeavesFloorCopies(t *testing.T) {
 	if copies := c.ListDiskCopies(file); len(copies) < len(honest) {
 		t.Errorf("the copies are on %v; expected at least %d", copies, len(honest))
 	}
+}
+
+func TestDeleteOfFileWithFalseGenerationKeepsFileOfThatGeneration(t *testing.T) {
+	c := startCluster(t, useTwelvePeers)
+	backupPath := c.TakeBackup()
+	kept, holders := c.uploadNewFile()
+	deleted, _ := c.uploadNewFile()
+	keptLocation, deletedLocation := c.locateFile(kept), c.locateFile(deleted)
+	liar := c.ListDiskCopies(deleted)[0]
+	honest := slices.DeleteFunc(holders, func(name string) bool { return name == liar })
+	others := slices.DeleteFunc(slices.Clone(c.peers), func(name string) bool { return slices.Contains(honest, name) })
+	c.relabelCopies(deletedLocation, keptLocation.VolumeId+1, 1, []string{liar})
+	c.editPacks(c.peers, func(store *pack.Store) {
+		c.Require(store.Remove(&wire.RemoveRequest{VolumeId: deletedLocation.VolumeId, Files: []*wire.FileEntry{deletedLocation.File}}))
+	})
+	packs, err := filepath.Glob(filepath.Join(c.GetNode(liar).DataDirectory, "packs", fmt.Sprintf("%016x.*", keptLocation.VolumeId)))
+	c.Require(err)
+	for _, path := range packs {
+		c.Require(os.Remove(path))
+	}
+	deletedLocation.VolumeId, deletedLocation.File.Generation = keptLocation.VolumeId+1, 1
+	c.relabelCopies(deletedLocation, keptLocation.VolumeId, keptLocation.File.Generation, []string{liar})
+
+	c.loseServers(backupPath, others...)
+	c.requireRecovery(1)
+	c.deleteByHash(deleted)
+	c.WaitForDiskCopies(deleted, 0)
+	c.startPeers(honest...)
+	c.WaitUntil(func() error {
+		c.requireDiskCopies(kept, honest...)
+		log, err := os.ReadFile(c.GetNode(c.coordinators[0]).LogFile)
+		for _, name := range honest {
+			if expected := fmt.Sprintf(`run holdfast recover" shard=0 peer=%016x`, c.GetPeerID(name)); !strings.Contains(string(log), expected) {
+				return fmt.Errorf("the leader has not logged %s", expected)
+			}
+		}
+		return err
+	})
+	c.requireRecovery(1)
+	c.requireFiles(kept)
 }
 
 // An earlier release accepted a restore with a wrong shard count.
