@@ -205,7 +205,7 @@ func (r *simulatedReplica) processReady(snapshot chain) {
 	for r.node.HasReady() {
 		ready := r.node.Ready()
 		if !raft.IsEmptyHardState(ready.HardState) {
-			r.term, r.vote = ready.HardState.GetTerm(), ready.HardState.GetVote()
+			r.term, r.vote = ready.GetTerm(), ready.GetVote()
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			r.log, r.compactedIndex, r.appliedIndex, r.commitIndex = snapshot, snapshot.getLastIndex(), snapshot.getLastIndex(), snapshot.getLastIndex()

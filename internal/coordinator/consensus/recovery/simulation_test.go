@@ -382,7 +382,7 @@ func TestSimulation(t *testing.T) {
 
 // Each of these seeds needs a rule that few seeds need. They are valid only while the simulation draws the same numbers.
 func TestSimulationOfRareCases(t *testing.T) {
-	for name, seed := range map[string]uint64{"a removed voter is no empty member": 43587, "a learner's log ends after the winner": 19183} {
+	for name, seed := range map[string]uint64{"half of the voters are no survey": 17947, "a removed voter is no empty member": 43587, "a learner's log ends after the winner": 19183} {
 		if err := newWorld(seed, map[string]int{}).run(); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
