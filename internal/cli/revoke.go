@@ -148,7 +148,7 @@ func newReadmitCommand() *cobra.Command {
 }
 
 func commitReadmission(ctx context.Context, run *operatorRun, request *wire.UpdateDirectoryRequest, field string, id uint64) error {
-	directory, err := run.GetUpgradedDirectory(ctx)
+	directory, err := run.GetCurrentDirectory(ctx)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ A higher target applies to later uploads. Stored files gain copies only when the
 		if request.Target == nil && request.Spare == nil && request.Floor == nil {
 			return cliutil.UsageErrorf("expected at least one of --target, --spare and --floor")
 		}
-		directory, err := run.RaiseRedundancy(ctx, request)
+		directory, err := run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RaiseRedundancy: request})
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,10 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/upgrade"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/selection"
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -55,10 +58,12 @@ type coordinator struct {
 	// forwardingPool is separate from pool, so that forwarded calls do not count against the limits of Raft's connections.
 	forwardingPool *link.Pool
 	// opened is closed once host is set. Groups can start leading before Open returns.
-	opened       chan struct{}
-	view         *presence.View
-	changedPeers *changeset.Set[uint64, struct{}]
-	logStores    selection.Registry
+	opened          chan struct{}
+	view            *presence.View
+	changedPeers    *changeset.Set[uint64, struct{}]
+	logStores       selection.Registry
+	upgrader        *upgrade.Upgrader
+	positionReports upgrade.ReportTable
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
 	// indexBudget is the number of files that the indexes may still add.
@@ -100,13 +105,16 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	authority := identity.NewAuthority(config.Cluster.Key)
 	c := &coordinator{
-		config: config, pool: link.NewPool(authority.NewClientTLS()), opened: make(chan struct{}),
+		config: config, opened: make(chan struct{}),
 		changedPeers: changeset.New[uint64, struct{}](), rosterChanged: make(chan struct{}),
 		leaders: map[uint32]*shardleader.Leader{}, fillSemaphore: semaphore.NewWeighted(1),
 	}
+	// A cold start asks outdated gateways for a log too.
+	c.pool = compat.NewPool(authority, logstore.ReportMethod.ID)
+	c.upgrader = c.newUpgrader()
 	c.indexBudget.Store(config.IndexedFiles)
 	defer c.pool.Close()
-	c.forwardingPool = link.NewPool(authority.NewClientTLS())
+	c.forwardingPool = compat.NewPool(authority)
 	defer c.forwardingPool.Close()
 	c.view = presence.NewView(c.pool, func(peerID uint64) { c.changedPeers.Put(peerID, struct{}{}) })
 	defer c.view.Close()
@@ -116,6 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.registerOperatorMethods(mux)
 	c.registerMonitorMethods(mux)
 	c.registerLogStoreMethods(mux)
+	c.registerUpgradeMethods(mux)
 	wire.ForwardToLeader.HandleWithPayload(mux, c.forwardToLeader)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
@@ -150,7 +159,11 @@ func (c *coordinator) serve(ctx context.Context, authority *identity.Authority, 
 			if err == nil && principal.Role != identity.RoleServer {
 				err = link.Errorf(link.CodeDenied, "a coordinator accepts only the archive's servers; peers connect to gateways")
 			}
-			return link.Options{Handler: mux, MaxConcurrentRequests: maxConcurrentRequests}, err
+			options := link.Options{Handler: mux, MaxConcurrentRequests: maxConcurrentRequests}
+			if err == nil && compat.IsOutdated(state) {
+				options.Handler = link.CallerFunc(c.refuseOutdatedCall)
+			}
+			return options, err
 		})
 	})
 	group.Go(func() error { return c.followRoot(groupContext) })

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	modelFileName  = "peer-model"
-	followInterval = 100 * time.Millisecond
+	modelFileName     = "peer-model"
+	followInterval    = 100 * time.Millisecond
+	storePollInterval = 20 * time.Millisecond
 	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its roster
 	// from the history that it has. Uploads must not depend on the root group.
 	catchUpTimeout = 3 * time.Second
@@ -173,9 +174,8 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	c.acceptPossibleLoss(ctx, group)
 	var worker sync.WaitGroup
 	defer worker.Wait()
-	if group.ID() == wire.RootGroup {
-		worker.Go(func() { c.raiseCatalogVersion(ctx) })
-	} else {
+	worker.Go(func() { c.upgrader.RaiseVersion(ctx, group) })
+	if group.ID() != wire.RootGroup {
 		worker.Go(func() { c.maintainIndex(ctx, group) })
 	}
 	for ctx.Err() == nil {
@@ -186,7 +186,11 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 			serveContext, cancel := context.WithCancel(ctx)
 			stop := context.AfterFunc(current.ctx, cancel)
 			if group.ID() == wire.RootGroup {
-				worker.Go(func() { c.newPositionMonitor(group, current).Run(serveContext) })
+				worker.Go(func() {
+					if waitForLogStore(serveContext, group) {
+						c.newPositionMonitor(group, current).Run(serveContext)
+					}
+				})
 				c.recordHistory(serveContext, group, current)
 			} else {
 				c.leadShard(serveContext, ctx, group, current)
@@ -199,4 +203,15 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 		case <-changed:
 		}
 	}
+}
+
+// waitForLogStore reports whether a group's log names a store before ctx ends. Until then, only the coordinators would
+// have a change, and the group may have the catalog version of an earlier release.
+func waitForLogStore(ctx context.Context, group *consensus.Group) bool {
+	for len(group.GetStatus().Stores) == 0 {
+		if !syncutil.Sleep(ctx, storePollInterval) {
+			return false
+		}
+	}
+	return true
 }

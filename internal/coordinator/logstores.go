@@ -37,6 +37,7 @@ func (c *coordinator) retireStores(_ context.Context, request *logstorepb.Retire
 		c.logStores.RetireStore(address, time.Now())
 	}
 	if request.AreDestroyed {
+		c.upgrader.ConfirmDestroyed(request.Addresses)
 		for _, group := range c.host.ListGroups() {
 			group.ConfirmDestroyed(request.Addresses)
 		}
@@ -68,15 +69,17 @@ func (c *coordinator) selectLogStores(ctx context.Context) error {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {
 		_, root := c.getRoot()
 		for _, group := range c.host.ListGroups() {
-			group.SetStores(c.chooseLogStores(group.ID(), group.GetStatus()), root.Directory.GetSettings().GetIsTrial())
+			group.SetStores(c.chooseLogStores(group), root.Directory.GetSettings().GetIsTrial())
 		}
 	}
 	return nil
 }
 
-// chooseLogStores returns nil on a follower, whose choice would be out of date by its election.
-func (c *coordinator) chooseLogStores(groupID uint32, status consensus.Status) []string {
-	if status.Leader != c.config.AdvertiseAddress {
+// chooseLogStores returns nil on a follower, whose choice would be out of date by its election. It also does while an
+// upgrade may still find that the disks are old, because a store would then keep their history.
+func (c *coordinator) chooseLogStores(replica *consensus.Group) []string {
+	groupID, status := replica.ID(), replica.GetStatus()
+	if status.Leader != c.config.AdvertiseAddress || len(status.Stores) == 0 && !c.isUpgraded(replica) {
 		return nil
 	}
 	now := time.Now()
@@ -100,7 +103,7 @@ func (c *coordinator) getLogStatus(context.Context, *logstorepb.StatusRequest) (
 }
 
 func (c *coordinator) describeLog(group *consensus.Group) *logstorepb.ReplicaStatus {
-	status := group.GetStatus()
+	status := c.getGroupStatus(group)
 	replica := &logstorepb.ReplicaStatus{
 		GroupId: group.ID(), IsLeader: status.Leader == c.config.AdvertiseAddress, Term: status.Term, AppliedIndex: status.AppliedIndex,
 		Voters: status.Voters, WaitReason: status.WaitReason, HaltReason: status.HaltReason, IsChanging: len(status.OldStores) > 0,

@@ -41,7 +41,7 @@ func newFlagMetric(description *prometheus.Desc, isSet bool, labels ...string) p
 
 func (c *coordinator) collectGroupMetrics(metrics chan<- prometheus.Metric) {
 	for _, group := range c.host.ListGroups() {
-		status, label := group.GetStatus(), strconv.Itoa(int(group.ID()))
+		status, label := c.getGroupStatus(group), strconv.Itoa(int(group.ID()))
 		for description, isSet := range map[*prometheus.Desc]bool{
 			leaderMetric: status.IsLeader, hasLeaderMetric: status.Leader != "", recoveringMetric: status.Recovering,
 			waitingMetric: status.WaitReason != "", haltedMetric: status.HaltReason != "",
@@ -75,7 +75,7 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 				http.Error(writer, fmt.Sprintf("the replica of group %d has a storage fault: %v", group.ID(), fault), http.StatusServiceUnavailable)
 				return
 			}
-			if status := group.GetStatus(); status.HaltReason != "" {
+			if status := c.getGroupStatus(group); status.HaltReason != "" {
 				http.Error(writer, fmt.Sprintf("group %d is halted: %s", group.ID(), status.HaltReason), http.StatusServiceUnavailable)
 				return
 			} else if status.WaitReason != "" {

@@ -23,7 +23,6 @@ const (
 )
 
 func (c *coordinator) registerRootMethods(mux *link.Mux) {
-	wire.HandleProgramVersion(mux)
 	handleOnLeader(c, mux, wire.CountDependentFiles, (*shardleader.Leader).CountDependentFiles)
 	wire.Bootstrap.Handle(mux, c.bootstrap)
 	wire.WatchDirectory.Handle(mux, c.watchDirectory)

@@ -89,6 +89,9 @@ func (c *coordinator) makeRedirect(shard uint32) error {
 }
 
 func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.Group, current *loadedRoster) {
+	if !waitForLogStore(ctx, group) {
+		return
+	}
 	shard := wire.GetGroupShard(group.ID())
 	monitor := c.newPositionMonitor(group, current)
 	var worker sync.WaitGroup

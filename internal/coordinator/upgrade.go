@@ -1,57 +1,83 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/upgrade"
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const (
-	versionPollInterval = 500 * time.Millisecond
-	versionTimeout      = 5 * time.Second
-)
+const versionTimeout = 5 * time.Second
 
-// raiseCatalogVersion runs on the root group's leader until the cluster has this program's catalog version, or ctx ends.
-func (c *coordinator) raiseCatalogVersion(ctx context.Context) {
-	for previousReason := ""; ; {
-		// The format version is never above the directory's catalog version, and a restore may leave it below.
-		if _, root := c.getRoot(); root.Meta.GetFormatVersion() >= wire.CurrentCatalogVersion {
-			return
-		}
-		if err := c.proposeCatalogVersion(ctx); err == nil {
-			c.config.Logger.Info("catalog version raised; earlier releases can no longer run as coordinators", "version", wire.CurrentCatalogVersion)
-		} else if ctx.Err() == nil && err.Error() != previousReason {
-			previousReason = err.Error()
-			c.config.Logger.Info("the catalog version stays until every coordinator runs this release", "reason", err)
-		}
-		if !syncutil.Sleep(ctx, versionPollInterval) {
-			return
-		}
-	}
+func (c *coordinator) newUpgrader() *upgrade.Upgrader {
+	return upgrade.New(upgrade.Config{GetServer: c.pool.Get, Logger: c.config.Logger, GetDirectory: func() *wire.Directory {
+		_, root := c.getConfirmedRoot()
+		return root.Directory
+	}})
 }
 
-// proposeCatalogVersion asks every member of the root group, which includes the coordinators that are being removed. One
-// that is added or downgraded after the question stops at the command, which it does not know.
-func (c *coordinator) proposeCatalogVersion(ctx context.Context) error {
-	directory, err := c.readCurrentDirectory(ctx)
-	if err != nil {
+func (c *coordinator) registerUpgradeMethods(mux *link.Mux) {
+	wire.HandleProgramVersion(mux)
+	wire.ListReportedPositions.Handle(mux, c.positionReports.ListReports)
+	wire.ListShardVersions.Handle(mux, func(context.Context, *wire.Empty) (*wire.ShardVersions, error) {
+		return upgrade.ListShardVersions(c.host.ListGroups()), nil
+	})
+}
+
+// refuseOutdatedCall answers every request of an outdated server or operator command.
+func (c *coordinator) refuseOutdatedCall(_ context.Context, request link.Request) (link.Response, error) {
+	c.positionReports.RecordRequest(request)
+	// While outdated coordinators may have a quorum, a gateway should try them. Afterwards it should ask the peers at once.
+	code := link.CodeNotLeader
+	if _, root := c.getConfirmedRoot(); root.Directory != nil {
+		code = link.CodeUnavailable
+	}
+	return link.Response{}, compat.NewRefusal(code, c.config.AdvertiseAddress)
+}
+
+// isUpgraded reports whether both the cluster and group have a catalog version that this program serves.
+func (c *coordinator) isUpgraded(group *consensus.Group) bool {
+	_, root := c.getRoot()
+	return root.Directory.HasCatalogVersion(wire.MinCatalogVersion) && upgrade.GetCatalogVersion(group) >= wire.MinCatalogVersion
+}
+
+// getGroupStatus adds an upgrade that stops the group to the reasons for waiting.
+func (c *coordinator) getGroupStatus(group *consensus.Group) consensus.Status {
+	status := group.GetStatus()
+	if !status.HasState || len(status.Stores) > 0 || c.isUpgraded(group) {
+		return status
+	}
+	if status.WaitReason != "" {
+		status.WaitReason = "the upgrade needs every registered gateway, and this release on every coordinator: " + status.WaitReason
+	}
+	status.WaitReason = cmp.Or(status.WaitReason, c.upgrader.GetWaitReason(group.ID()), "the upgrade is unfinished")
+	return status
+}
+
+// checkUpgraded lets an unfinished upgrade change only the sets of servers, because it may wait for one that is lost.
+func (c *coordinator) checkUpgraded(ctx context.Context, request *wire.UpdateDirectoryRequest) error {
+	allowed := &wire.UpdateDirectoryRequest{
+		OperationId: request.OperationId, ExpectedVersion: request.ExpectedVersion, RemoveGateway: request.RemoveGateway,
+		AddCoordinator: request.AddCoordinator, RemoveCoordinator: request.RemoveCoordinator, ReleaseCoordinator: request.ReleaseCoordinator,
+	}
+	if _, root := c.getRoot(); root.Directory.HasCatalogVersion(wire.MinCatalogVersion) || proto.Equal(request, allowed) {
+		return nil
+	}
+	if directory, err := c.readCurrentDirectory(ctx); err != nil || directory.HasCatalogVersion(wire.MinCatalogVersion) {
 		return err
 	}
-	for _, address := range directory.Groups[wire.RootGroup].ListAddresses() {
-		if err := c.checkProgramVersion(ctx, address, wire.CurrentCatalogVersion); err != nil {
-			return err
-		}
-	}
-	return c.proposeToRoot(ctx, &catalogpb.RootCommand{
-		Command: &catalogpb.RootCommand_RaiseCatalogVersion{RaiseCatalogVersion: wire.CurrentCatalogVersion},
-	})
+	return link.Errorf(link.CodeUnavailable, "%s", cmp.Or(c.upgrader.GetWaitReason(wire.RootGroup), "the upgrade is unfinished"))
 }
 
 func (c *coordinator) checkProgramVersion(ctx context.Context, address string, version uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	return wire.CheckProgramVersion(ctx, c.pool.Get(address), address, version)
+	return wire.CheckProgramVersion(ctx, c.pool.Get(address), address, max(version, wire.MinCatalogVersion))
 }

@@ -60,6 +60,8 @@ type Options struct {
 	SizeScale float64
 	// EditNode, if set, may change each node's Command and DataDirectory before any node starts.
 	EditNode func(*Node)
+	// StartsNoNode leaves every node of an existing cluster to StartNode.
+	StartsNoNode bool
 	// BeforePeers, if set, runs when the servers are up and no peer has started.
 	BeforePeers func(context.Context, *Cluster) error
 	// Logger receives progress and unexpected exits of nodes. Nil discards them.

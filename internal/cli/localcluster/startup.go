@@ -26,6 +26,10 @@ const (
 )
 
 func (c *Cluster) startNodes(ctx context.Context) error {
+	if c.options.StartsNoNode {
+		c.startClient()
+		return c.WriteManifest()
+	}
 	logger := c.options.Logger
 	logger.Info("starting servers", "coordinators", c.layout.CoordinatorCount, "gateways", c.layout.GatewayCount, "base_port", c.layout.BasePort)
 	isReopened := c.clusterFile.Initialized
@@ -87,8 +91,12 @@ func (c *Cluster) startCoordinators(ctx context.Context) error {
 			return err
 		}
 	}
-	c.client = clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: addresses, Logger: c.options.Logger})
+	c.startClient()
 	return nil
+}
+
+func (c *Cluster) startClient() {
+	c.client = clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: c.layout.listCoordinatorAddresses(), Logger: c.options.Logger})
 }
 
 // adaptToDirectory prepares a reopened cluster. One that an earlier release created becomes a trial.

@@ -52,9 +52,6 @@ type objectCheck struct {
 // that matches nothing is an error, so that a misspelled one cannot pass.
 func (s *Session) CheckObjects(ctx context.Context, options ObjectCheckOptions) (*CheckReport, error) {
 	directory, err := s.GetNewestDirectory(ctx)
-	if err == nil {
-		err = requireCatalogVersion2(directory, "a check by name")
-	}
 	if err != nil {
 		return nil, err
 	}

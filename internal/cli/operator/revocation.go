@@ -8,15 +8,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// GetUpgradedDirectory returns the current directory, or CodeConflict while a coordinator may run release 1.
-func (s *Session) GetUpgradedDirectory(ctx context.Context) (*wire.Directory, error) {
-	directory, err := s.GetCurrentDirectory(ctx)
-	if err == nil && !directory.HasCatalogVersion(wire.CatalogVersion2) {
-		return nil, link.Errorf(link.CodeConflict, "the cluster has catalog version 1; upgrade and start every coordinator first")
-	}
-	return directory, err
-}
-
 // CloseInvitation stops enrolments with an invitation.
 func (s *Session) CloseInvitation(ctx context.Context, invitationID uint64) error {
 	directory, err := s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{CloseInvitationId: invitationID})

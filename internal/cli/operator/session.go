@@ -15,6 +15,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -41,7 +42,7 @@ type Session struct {
 // NewSession starts connecting to the cluster file's coordinators. logger receives progress.
 func NewSession(clusterFile *identity.ClusterFile, timeout time.Duration, logger *slog.Logger) *Session {
 	s := &Session{ClusterFile: clusterFile, Authority: identity.NewAuthority(clusterFile.Key), timeout: timeout, logger: logger}
-	s.pool = link.NewPool(s.Authority.NewClientTLS())
+	s.pool = compat.NewPool(s.Authority)
 	s.client = clusterclient.New(clusterclient.Options{Pool: s.pool, CoordinatorAddresses: clusterFile.CoordinatorAddresses, Logger: logger})
 	return s
 }

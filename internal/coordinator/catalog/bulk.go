@@ -45,7 +45,7 @@ func (s *BulkShard) WriteRecords(write func(key, value []byte) error) (err error
 		})
 	}
 	meta := &catalogpb.ShardMeta{
-		FormatVersion: FormatVersion, Shard: s.Shard, Epoch: s.Directory.Epoch,
+		FormatVersion: FormatVersion, Shard: s.Shard, Epoch: s.Directory.Epoch, CatalogVersion: s.Directory.CatalogVersion,
 		CopyLimit: uint32(s.Directory.Settings.GetCopyLimit()), NextVolumeCounter: s.VolumeCount + 1,
 	}
 	var volumes []*Volume

@@ -61,7 +61,7 @@ func NewShard() *Shard { return &Shard{nextVolumes: map[uint64]*Volume{}} }
 func SeedShard(batch *pebble.Batch, shard uint32, directory *wire.Directory) error {
 	t := transaction{batch: batch}
 	t.write(makeKey(prefixMeta), &catalogpb.ShardMeta{
-		FormatVersion: FormatVersion, Shard: shard, Epoch: directory.Epoch,
+		FormatVersion: FormatVersion, Shard: shard, Epoch: directory.Epoch, CatalogVersion: directory.CatalogVersion,
 		CopyLimit: uint32(directory.Settings.GetCopyLimit()), NextVolumeCounter: 1,
 	})
 	return t.err
@@ -75,6 +75,9 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	}
 	if err := checkFormatVersion(meta.FormatVersion); err != nil {
 		return err
+	}
+	if meta.CatalogVersion > wire.CurrentCatalogVersion {
+		return newCatalogVersionError(meta.CatalogVersion)
 	}
 	volumes := map[uint64]*Volume{}
 	err := scanRecords(reader, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
@@ -135,6 +138,8 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		t.raiseCatalogVersion(command.RaiseCatalogVersion)
 	case *catalogpb.ShardCommand_AcceptLoss:
 		result = t.acceptLoss(command.AcceptLoss)
+	case *catalogpb.ShardCommand_ClosePublicBuckets:
+		t.closePublicBuckets()
 	case *catalogpb.ShardCommand_AdoptFiles:
 		result = t.adoptFiles(command.AdoptFiles)
 	case *catalogpb.ShardCommand_ForgetFiles:

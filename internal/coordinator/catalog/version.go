@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -15,6 +18,9 @@ func (t *shardTransaction) hasCatalogVersion4() bool {
 }
 
 func (t *shardTransaction) raiseCatalogVersion(version uint32) {
+	if version > wire.CurrentCatalogVersion {
+		t.fail(newCatalogVersionError(version))
+	}
 	if version >= wire.CatalogVersion4 && !t.hasCatalogVersion4() {
 		t.convertUnfinishedRecovery()
 	}
@@ -34,4 +40,24 @@ func (t *shardTransaction) convertUnfinishedRecovery() {
 	for _, prefix := range []byte{prefixUnrecorded, prefixSeenPeer, prefixTermEnd} {
 		t.fail(t.batch.DeleteRange(makeKey(prefix), makeKey(prefix+1), nil))
 	}
+}
+
+// IsLaterPosition reports whether a shard below version 4 has lost a state that a gateway has seen, without a record of that
+// rollback. meta must be current, and reader at least as new.
+func IsLaterPosition(reader pebble.Reader, meta *catalogpb.ShardMeta, position *wire.HistoryPosition) (bool, error) {
+	if position.TermId == meta.History.GetTermId() && position.ChangeCount > meta.History.GetChangeCount() && !precedesRestore(position, meta) {
+		return true, nil
+	}
+	return isPositionLost(reader, meta, position)
+}
+
+// ListPublicBuckets returns the names of the buckets that permit anonymous reads.
+func ListPublicBuckets(reader pebble.Reader) (names []string, err error) {
+	err = scanRecords(reader, byte(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
+		if record.ClosePublicRead() { // It changes only the decoded copy.
+			names = append(names, string(key[1:]))
+		}
+		return nil
+	})
+	return names, err
 }

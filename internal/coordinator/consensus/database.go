@@ -19,12 +19,18 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
-// formatVersion is the version of the database's keys, entry data, snapshot chunks and tombstones.
-const formatVersion = 1
+const (
+	// formatVersion is the version of entry data, snapshot chunks and tombstones.
+	formatVersion = 1
+	// databaseVersion is that of the database's keys. An earlier release's database keeps versionWithoutBallots until its
+	// first ballot, after which that release refuses it.
+	databaseVersion       = 2
+	versionWithoutBallots = 1
+)
 
 // The first byte of each key in a replica's database.
 const (
-	versionPrefix    = 0x01 // formatVersion, one byte
+	versionPrefix    = 0x01 // databaseVersion, one byte
 	hardStatePrefix  = 0x02 // raftpb.HardState
 	appliedPrefix    = 0x03 // consensuspb.AppliedState
 	compactedPrefix  = 0x04 // logstorepb.Position of the entry before the log's first
@@ -90,9 +96,9 @@ func (h *Host) openDatabase(groupID uint32) (*database, error) {
 	}
 	version, err := readValue(db, versionPrefix)
 	if err == nil && version == nil {
-		err = db.Set([]byte{versionPrefix}, []byte{formatVersion}, pebble.Sync)
-	} else if err == nil && !bytes.Equal(version, []byte{formatVersion}) {
-		err = fmt.Errorf("format version is %v; this build supports %d", version, formatVersion)
+		err = db.Set([]byte{versionPrefix}, []byte{databaseVersion}, pebble.Sync)
+	} else if err == nil && !bytes.Equal(version, []byte{databaseVersion}) && !bytes.Equal(version, []byte{versionWithoutBallots}) {
+		err = fmt.Errorf("format version is %v; this build supports %d and %d", version, versionWithoutBallots, databaseVersion)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening database %s: %w", path, err), db.Close())
@@ -141,7 +147,7 @@ func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error 
 
 // writeBaseKeys calls set, in key order, with the keys of a replica that has state and an empty log.
 func writeBaseKeys(set func(key, value []byte) error, hardState *raftpb.HardState, state *consensuspb.AppliedState) error {
-	if err := set([]byte{versionPrefix}, []byte{formatVersion}); err != nil {
+	if err := set([]byte{versionPrefix}, []byte{databaseVersion}); err != nil {
 		return err
 	}
 	for _, record := range []struct {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -84,6 +85,9 @@ func (r *replica) leaveRaft(ballot uint64) error {
 	r.endLeadership()
 	r.followLeadership()
 	if ballot > r.getTerm() {
+		if err := r.db.Set([]byte{versionPrefix}, []byte{databaseVersion}, pebble.NoSync); err != nil {
+			return fmt.Errorf("writing the format version: %w", err)
+		}
 		r.log.hardState = &raftpb.HardState{Term: new(ballot)}
 		if err := r.writeLog([]writeTask{{hardState: r.log.hardState}}); err != nil {
 			return fmt.Errorf("writing ballot %d: %w", ballot, err)

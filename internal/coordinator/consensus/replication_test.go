@@ -121,7 +121,7 @@ func testApplyErrorIsFatal(t *testing.T) {
 
 func testUnknownFormatVersion(t *testing.T) {
 	node := startTestCluster(t, 1, 1).nodes[0]
-	testutil.RequireNoError(t, node.getGroup().db.Set([]byte{versionPrefix}, []byte{formatVersion + 1}, pebble.Sync))
+	testutil.RequireNoError(t, node.getGroup().db.Set([]byte{versionPrefix}, []byte{databaseVersion + 1}, pebble.Sync))
 	stopNodes(node)
 	if err := node.openHost(); err == nil || !strings.Contains(err.Error(), "format version") {
 		t.Fatalf("Open returned %v; expected a format version error", err)

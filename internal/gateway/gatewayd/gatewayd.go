@@ -36,6 +36,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/gateway/readproxy"
 	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -49,6 +50,7 @@ const (
 	// DefaultMaxFileBytes is the largest upload when Config.MaxFileBytes is zero.
 	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
 
+	spoolDirectoryName = "spool"
 	// Names are cached in a further one part in nameCacheShare of Config.CacheBytes.
 	nameCacheShare = 16
 	// drainTimeout is how long running requests may continue after a shutdown begins.
@@ -126,6 +128,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() { _ = unlock() }() // The lock also ends with the process.
+	if err := preventDowngrade(filepath.Join(config.DataDirectory, spoolDirectoryName)); err != nil {
+		return err
+	}
 	fdtable.Reserve()
 	defer ballast.Reserve()()
 	return runForEachShardCount(ctx, config, func(ctx context.Context, config Config) error { return listenAndRun(ctx, config, tlsConfig) })
@@ -148,7 +153,7 @@ func listenAndRun(ctx context.Context, config Config, tlsConfig *tls.Config) err
 // runDaemon starts the components in order of dependency, serves, and stops them in reverse order.
 func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkListener, httpListener net.Listener) error {
 	authority := identity.NewAuthority(config.Cluster.Key)
-	pool := link.NewPool(authority.NewClientTLS())
+	pool := compat.NewGatewayPool(authority)
 	defer pool.Close()
 	mux := link.NewMux()
 	logStore, err := storehost.Start(storehost.Config{
@@ -178,6 +183,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	wire.GetConfirmedDirectory.Handle(mux, d.registrar.serveConfirmedDirectory)
 	wire.GetStoredDirectory.Handle(mux, d.getStoredDirectory)
 	wire.AnnounceCoordinators.Handle(mux, d.watchAnnouncedCoordinators)
+	wire.ReadStoredPosition.Handle(mux, d.readStoredPosition)
 	wire.GetGatewayIdentity.Handle(mux, d.getIdentity)
 
 	metrics := prometheus.NewRegistry()
@@ -225,7 +231,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 
 func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, error) {
 	config := gateway.Config{
-		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, "spool"),
+		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, spoolDirectoryName),
 		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway,
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
 		MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -33,6 +34,9 @@ func (h *Hub) acceptConnection(state tls.ConnectionState) (link.Options, error) 
 		return link.Options{}, err
 	}
 	if principal.Role == identity.RoleServer {
+		if compat.IsOutdated(state) {
+			return link.Options{Handler: &outdatedHandler{serverHandler{hub: h}}, IdleTimeout: serverIdleTimeout}, nil
+		}
 		return link.Options{Handler: &serverHandler{hub: h}, IdleTimeout: serverIdleTimeout, TakeOver: h.config.ServerProtocols[state.ServerName]}, nil
 	}
 	if h.pendingCount.Load() >= maxPendingConnections {

@@ -89,13 +89,14 @@ var defaultTimeouts = timeouts{hello: 30 * time.Second, reconnect: 2 * time.Seco
 // settings is the part of the directory that a hub uses. It is immutable.
 type settings struct {
 	// directory is nil for a gateway that has an empty disk and reaches no coordinator.
-	directory            *wire.Directory
-	gatewayAddresses     []string
-	heartbeatInterval    time.Duration
-	isRegistered         bool
-	revokedPeerIDs       map[uint64]bool
-	revokedInvitationIDs map[uint64]bool
-	closedInvitationIDs  map[uint64]bool
+	directory              *wire.Directory
+	gatewayAddresses       []string
+	heartbeatInterval      time.Duration
+	isRegistered           bool
+	mayHaveOutdatedGateway bool
+	revokedPeerIDs         map[uint64]bool
+	revokedInvitationIDs   map[uint64]bool
+	closedInvitationIDs    map[uint64]bool
 }
 
 // listPeerGateways returns the gateways that a peer stores. A restored directory may list only gateways that no longer
@@ -174,13 +175,14 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 // SetDirectory applies a new directory, and disconnects the peers that it revokes. nil has no effect after an earlier call.
 func (h *Hub) SetDirectory(directory *wire.Directory) {
 	next := &settings{
-		directory:            directory,
-		gatewayAddresses:     directory.GetGatewayAddresses(),
-		heartbeatInterval:    directory.GetSettings().GetHeartbeatInterval(),
-		isRegistered:         slices.Contains(directory.GetGatewayAddresses(), h.config.AdvertiseAddress),
-		revokedPeerIDs:       makeSet(directory.GetRevokedPeerIds()),
-		revokedInvitationIDs: makeSet(directory.GetRevokedInvitationIds()),
-		closedInvitationIDs:  makeSet(directory.GetClosedInvitationIds()),
+		directory:              directory,
+		gatewayAddresses:       directory.GetGatewayAddresses(),
+		heartbeatInterval:      directory.GetSettings().GetHeartbeatInterval(),
+		isRegistered:           slices.Contains(directory.GetGatewayAddresses(), h.config.AdvertiseAddress),
+		mayHaveOutdatedGateway: directory.MayHaveOutdatedGateway(),
+		revokedPeerIDs:         makeSet(directory.GetRevokedPeerIds()),
+		revokedInvitationIDs:   makeSet(directory.GetRevokedInvitationIds()),
+		closedInvitationIDs:    makeSet(directory.GetClosedInvitationIds()),
 	}
 	if next.heartbeatInterval <= 0 {
 		next.heartbeatInterval = wire.NewDefaultSettings().GetHeartbeatInterval()

@@ -46,7 +46,7 @@ func openSpool(directory string, disk *cache.Disk) (*spool, error) {
 		return nil, fmt.Errorf("list spool directory: %w", err)
 	}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), spoolFilePrefix) {
+		if entry.IsDir() || !strings.HasPrefix(entry.Name(), spoolFilePrefix) {
 			continue
 		}
 		if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {

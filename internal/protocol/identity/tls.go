@@ -6,11 +6,25 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 )
 
 // ErrForeignCertificate is wrapped by the error for a certificate that the cluster's authority did not sign.
 var ErrForeignCertificate = errors.New("certificate belongs to another cluster")
+
+// ProtocolVersion numbers the protocol between this program's servers and operator commands. It is the serial number in the
+// subject of their certificates.
+const ProtocolVersion = 2
+
+// GetProtocolVersion returns the ProtocolVersion of a remote side that has RoleServer. Version 1 wrote no number.
+func GetProtocolVersion(state tls.ConnectionState) int {
+	version, err := strconv.Atoi(state.PeerCertificates[0].Subject.SerialNumber)
+	if err != nil {
+		return 1
+	}
+	return version
+}
 
 type serverCertificate struct {
 	certificate       *tls.Certificate
@@ -103,7 +117,8 @@ func (a *Authority) getServerCertificate() (*tls.Certificate, error) {
 		if err != nil {
 			return nil, fmt.Errorf("generate server key: %w", err)
 		}
-		encoded, err := a.issueCertificate(pkix.Name{OrganizationalUnit: []string{serverUnit}}, publicKey, serverCertificateLifetime)
+		subject := pkix.Name{OrganizationalUnit: []string{serverUnit}, SerialNumber: strconv.Itoa(ProtocolVersion)}
+		encoded, err := a.issueCertificate(subject, publicKey, serverCertificateLifetime)
 		if err != nil {
 			return nil, err
 		}

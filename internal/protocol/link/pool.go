@@ -25,6 +25,9 @@ var errPoolClosed = newTransportError("connection pool is closed: %w", net.ErrCl
 type Pool struct {
 	// DialSocket is as in Options. It must be set before the first call.
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
+	// RestrictCalls, if set, may return a check for a new connection. A call that fails it is not sent, as if the server
+	// were unreachable. It must be set before the first call.
+	RestrictCalls func(tls.ConnectionState) func(Request) error
 
 	config                   *tls.Config
 	idleTimeout, dialTimeout time.Duration
@@ -41,7 +44,7 @@ type Pool struct {
 type endpoint struct {
 	pool    *Pool
 	address string
-	conn    *Conn
+	conn    *pooledConn
 	// dialDone is not nil during a dial.
 	dialDone      chan struct{}
 	dialStartedAt time.Time
@@ -49,6 +52,12 @@ type endpoint struct {
 	downError   error
 	redialAt    time.Time
 	redialDelay time.Duration
+}
+
+type pooledConn struct {
+	*Conn
+	// checkCall is nil, or a result of Pool.RestrictCalls.
+	checkCall func(Request) error
 }
 
 // NewPool returns an empty pool whose connections use config.
@@ -99,10 +108,15 @@ func (e *endpoint) Call(ctx context.Context, request Request) (Response, error) 
 			return Response{}, noConnectionError{err}
 		}
 	}
+	if conn.checkCall != nil {
+		if err := conn.checkCall(request); err != nil {
+			return Response{}, noConnectionError{newTransportError("call %s: %w", e.address, err)}
+		}
+	}
 	return conn.Call(ctx, request)
 }
 
-func (e *endpoint) waitForConn(ctx context.Context, interrupt <-chan struct{}) (*Conn, error) {
+func (e *endpoint) waitForConn(ctx context.Context, interrupt <-chan struct{}) (*pooledConn, error) {
 	if dialDone, probeTimeout := e.startDial(); dialDone != nil {
 		select {
 		case <-dialDone:
@@ -158,9 +172,12 @@ func (e *endpoint) runConn() {
 	cancel()
 
 	pool.mu.Lock()
-	e.conn, e.downError = conn, err
+	e.conn, e.downError = nil, err
 	if err == nil {
-		e.redialDelay = 0
+		e.conn, e.redialDelay = &pooledConn{Conn: conn}, 0
+		if pool.RestrictCalls != nil {
+			e.conn.checkCall = pool.RestrictCalls(conn.GetTLSState())
+		}
 	} else {
 		e.redialDelay = min(max(2*e.redialDelay, minRedialDelay), maxRedialDelay)
 		e.redialAt = time.Now().Add(e.redialDelay)

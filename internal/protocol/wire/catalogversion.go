@@ -10,9 +10,8 @@ import (
 // GetProgramVersion is served by coordinators and gateways.
 var GetProgramVersion = link.Method[Empty, ProgramVersion]{ID: 72, Name: "GetProgramVersion"}
 
-// A catalog version names a set of Raft commands and their effects. During a rolling upgrade the replicas of a group run
-// different programs, so a leader proposes a command only once the directory has the version that introduced it.
-// State machines never read the version: a command's content alone determines its effect.
+// A catalog version names a set of Raft commands and their effects. Each group raises its own by a command, once every
+// coordinator implements it, and the directory's rises last. Only a command of a version above MinCatalogVersion needs a check.
 const (
 	// CatalogVersion2 has the commands that release 1 would reject or apply differently.
 	CatalogVersion2 uint32 = 2
@@ -20,6 +19,8 @@ const (
 	CatalogVersion3 uint32 = 3
 	// CatalogVersion4 has a log that never goes back, and so numbers no acknowledgement.
 	CatalogVersion4 uint32 = 4
+	// MinCatalogVersion is the lowest version at which this program serves. It only replays the commands of lower ones.
+	MinCatalogVersion = CatalogVersion4
 	// CurrentCatalogVersion is the highest version that this program implements.
 	CurrentCatalogVersion = CatalogVersion4
 )
@@ -36,13 +37,22 @@ func HandleProgramVersion(mux *link.Mux) {
 	})
 }
 
+// ReadProgramVersion returns the highest catalog version that a server implements.
+func ReadProgramVersion(ctx context.Context, server link.Caller) (uint32, error) {
+	program, err := GetProgramVersion.Call(ctx, server, &Empty{})
+	if link.GetCode(err) == link.CodeInvalid { // Version 1 lacks the method.
+		return 1, nil
+	}
+	return program.GetCatalogVersion(), err
+}
+
 // CheckProgramVersion returns CodeConflict if the server at address does not implement a catalog version.
 func CheckProgramVersion(ctx context.Context, server link.Caller, address string, version uint32) error {
-	program, err := GetProgramVersion.Call(ctx, server, &Empty{})
-	if err != nil && link.GetCode(err) != link.CodeInvalid { // Release 1 does not know the method.
+	implemented, err := ReadProgramVersion(ctx, server)
+	if err != nil {
 		return fmt.Errorf("ask %s for its version: %w", address, err)
 	}
-	if implemented := max(1, program.GetCatalogVersion()); implemented < version {
+	if implemented < version {
 		return link.Errorf(link.CodeConflict, "%s implements catalog version %d, not %d; upgrade it", address, implemented, version)
 	}
 	return nil

@@ -822,6 +822,7 @@ type ShardCommand struct {
 	//	*ShardCommand_AcknowledgeFile
 	//	*ShardCommand_AdoptFiles
 	//	*ShardCommand_ForgetFiles
+	//	*ShardCommand_ClosePublicBuckets
 	//	*ShardCommand_AcceptLoss
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
@@ -1027,6 +1028,15 @@ func (x *ShardCommand) GetForgetFiles() *wire.ForgetFilesRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetClosePublicBuckets() *wire.Empty {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_ClosePublicBuckets); ok {
+			return x.ClosePublicBuckets
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetAcceptLoss() *AcceptLoss {
 	if x != nil {
 		if x, ok := x.Command.(*ShardCommand_AcceptLoss); ok {
@@ -1115,6 +1125,10 @@ type ShardCommand_ForgetFiles struct {
 	ForgetFiles *wire.ForgetFilesRequest `protobuf:"bytes,131,opt,name=forget_files,json=forgetFiles,proto3,oneof"`
 }
 
+type ShardCommand_ClosePublicBuckets struct {
+	ClosePublicBuckets *wire.Empty `protobuf:"bytes,175,opt,name=close_public_buckets,json=closePublicBuckets,proto3,oneof"`
+}
+
 type ShardCommand_AcceptLoss struct {
 	AcceptLoss *AcceptLoss `protobuf:"bytes,132,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
@@ -1154,6 +1168,8 @@ func (*ShardCommand_AcknowledgeFile) isShardCommand_Command() {}
 func (*ShardCommand_AdoptFiles) isShardCommand_Command() {}
 
 func (*ShardCommand_ForgetFiles) isShardCommand_Command() {}
+
+func (*ShardCommand_ClosePublicBuckets) isShardCommand_Command() {}
 
 func (*ShardCommand_AcceptLoss) isShardCommand_Command() {}
 
@@ -2380,7 +2396,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\x80\x06\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\x80\x06\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2457,7 +2473,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12\x1a\n" +
 	"\bunmarked\x18\v \x01(\fR\bunmarked\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\fR\arefused\"\x84\n" +
+	"\arefused\x18\x14 \x01(\fR\arefused\"\xcf\n" +
 	"\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
@@ -2480,7 +2496,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10acknowledge_file\x18= \x01(\v2 .holdfast.wire.GenerationRequestH\x00R\x0facknowledgeFile\x12D\n" +
 	"\vadopt_files\x18\x82\x01 \x01(\v2 .holdfast.wire.AdoptFilesRequestH\x00R\n" +
 	"adoptFiles\x12G\n" +
-	"\fforget_files\x18\x83\x01 \x01(\v2!.holdfast.wire.ForgetFilesRequestH\x00R\vforgetFiles\x12@\n" +
+	"\fforget_files\x18\x83\x01 \x01(\v2!.holdfast.wire.ForgetFilesRequestH\x00R\vforgetFiles\x12I\n" +
+	"\x14close_public_buckets\x18\xaf\x01 \x01(\v2\x14.holdfast.wire.EmptyH\x00R\x12closePublicBuckets\x12@\n" +
 	"\vaccept_loss\x18\x84\x01 \x01(\v2\x1c.holdfast.catalog.AcceptLossH\x00R\n" +
 	"acceptLossB\t\n" +
 	"\acommand\"=\n" +
@@ -2651,10 +2668,11 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*wire.GenerationRequest)(nil),      // 29: holdfast.wire.GenerationRequest
 	(*wire.AdoptFilesRequest)(nil),      // 30: holdfast.wire.AdoptFilesRequest
 	(*wire.ForgetFilesRequest)(nil),     // 31: holdfast.wire.ForgetFilesRequest
-	(*wire.FileVersion)(nil),            // 32: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 33: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 34: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 35: holdfast.wire.Observation
+	(*wire.Empty)(nil),                  // 32: holdfast.wire.Empty
+	(*wire.FileVersion)(nil),            // 33: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 34: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 35: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 36: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	24, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
@@ -2678,23 +2696,24 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	29, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
 	30, // 19: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
 	31, // 20: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	8,  // 21: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	7,  // 22: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	32, // 23: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	32, // 24: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 25: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	19, // 26: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	23, // 27: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	33, // 28: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	34, // 29: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	22, // 30: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	8,  // 31: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	35, // 32: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	32, // 21: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
+	8,  // 22: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	7,  // 23: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	33, // 24: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	33, // 25: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 26: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	19, // 27: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	23, // 28: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	34, // 29: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	35, // 30: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	22, // 31: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	8,  // 32: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	36, // 33: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2721,6 +2740,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_AcknowledgeFile)(nil),
 		(*ShardCommand_AdoptFiles)(nil),
 		(*ShardCommand_ForgetFiles)(nil),
+		(*ShardCommand_ClosePublicBuckets)(nil),
 		(*ShardCommand_AcceptLoss)(nil),
 	}
 	file_catalog_catalog_proto_msgTypes[19].OneofWrappers = []any{
