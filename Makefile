@@ -1,6 +1,6 @@
 GO ?= go
 TEST_FLAGS ?=
-OLD_RELEASE ?= e21b538
+OLD_RELEASE ?= b2fc85d
 RACE_SEEDS ?= 15
 SIMULATION_PACKAGE = internal/coordinator/shardleader
 
@@ -40,12 +40,12 @@ check: build
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs
 
-# A rolling upgrade under load from OLD_RELEASE, a Git revision, to the working tree.
+# Upgrades under load from OLD_RELEASE, a Git revision, to the working tree: in the documented order, and in mistaken ones.
 check-upgrade:
 	rm -rf bin/.old-release && mkdir -p bin/.old-release
 	git archive $(OLD_RELEASE) | tar -x -C bin/.old-release
 	CGO_ENABLED=0 $(GO) build -C bin/.old-release -trimpath -buildvcs=false -o holdfast ./cmd/holdfast
-	$(GO) test -count 1 -v ./internal/e2e -run TestRollingUpgrade -old-executable '$(CURDIR)/bin/.old-release/holdfast'
+	$(GO) test -count 1 -v ./internal/e2e/upgrade -run TestOldRelease -old-executable '$(CURDIR)/bin/.old-release/holdfast'
 
 lint:
 	$(GO) vet ./...

@@ -55,7 +55,8 @@ func (c *coordinator) getGroupStatus(group *consensus.Group) consensus.Status {
 		return status
 	}
 	if status.WaitReason != "" {
-		status.WaitReason = "the upgrade needs every registered gateway, and this release on every coordinator: " + status.WaitReason
+		status.WaitReason += "; an upgrade needs this release on every coordinator, and every registered gateway to run " +
+			"or, if its disk is lost, 'holdfast log-stores remove --confirm-destroyed ADDRESS'"
 	}
 	status.WaitReason = cmp.Or(status.WaitReason, c.upgrader.GetWaitReason(group.ID()), "the upgrade is unfinished")
 	return status

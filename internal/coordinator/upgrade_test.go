@@ -58,6 +58,7 @@ func TestCatalogVersionRisesWithLastCoordinatorAndExcludesOlderOnes(t *testing.T
 	if isRaised() {
 		t.Fatal("the catalog version rose although a learner runs release 1")
 	}
+	wire.ListShardVersions.Handle(learner, func(context.Context, *wire.Empty) (*wire.ShardVersions, error) { return &wire.ShardVersions{}, nil })
 	wire.HandleProgramVersion(learner)
 	testutil.WaitUntil(t, "the catalog version rises", isRaised)
 	if _, err := wire.UpdateDirectory.Call(t.Context(), leader, &wire.UpdateDirectoryRequest{AddCoordinator: addedAddress}); link.GetCode(err) != link.CodeConflict {

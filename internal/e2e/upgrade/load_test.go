@@ -1,116 +1,31 @@
 //go:build unix
 
-package e2e
+package upgrade
 
 import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
-	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-var oldExecutable = flag.String("old-executable", "", "absolute path of the previous release's holdfast, for TestRollingUpgrade")
-
 const (
 	upgradeBucket      = "upgrade"
 	upgradeWorkerCount = 4
 )
-
-// TestRollingUpgrade follows the upgrade procedure of docs/deployment.md under load, and leaves half of the peers old.
-func TestRollingUpgrade(t *testing.T) {
-	if *oldExecutable == "" {
-		t.Skip("-old-executable is not set; run make check-upgrade")
-	}
-	c := startOldCluster(t)
-	c.Require(c.API.CreateBucket(t.Context(), upgradeBucket))
-	load := startUpgradeLoad(c)
-	load.waitForRounds()
-	for _, role := range []string{localcluster.RoleCoordinator, localcluster.RoleGateway, localcluster.RolePeer} {
-		for index, node := range c.Manifest().Nodes {
-			if node.Role != role || role == localcluster.RolePeer && index%2 == 0 {
-				continue
-			}
-			if role == localcluster.RoleCoordinator && c.Client().GetDirectory().HasCatalogVersion(wire.CurrentCatalogVersion) {
-				t.Fatalf("the catalog version rose before the upgrade of %s", node.Name)
-			}
-			c.upgradeNode(node)
-			load.waitForRounds()
-		}
-	}
-	expectS3Value(t, "the catalog version", c.Client().GetDirectory().CatalogVersion, wire.CurrentCatalogVersion)
-	load.stopWorkers()
-	load.checkFinalState()
-	c.RequireOperatorCommand(cliutil.ExitSuccess, &map[string]any{}, "fsck", "--verify", "--names")
-
-	files := map[string]string{"note": "text", "photo": string(clustertest.MakeContent(300_000))}
-	environment, outputDirectory := []string{"HOLDFAST_CLUSTER=" + c.GetManifestPath()}, t.TempDir()
-	runProgram(t, environment, *oldExecutable, "put", c.writeTree(files), upgradeBucket+"/old-client/")
-	runProgram(t, environment, *oldExecutable, "get", upgradeBucket+"/old-client/", outputDirectory)
-	c.expectTree(outputDirectory, files)
-}
-
-// startOldCluster runs a cluster that the old release has created. Each node's program is a symbolic link of its own.
-func startOldCluster(t *testing.T) *testCluster {
-	return startCluster(t, func(options *localcluster.Options) {
-		directory, programDirectory := options.Directory, t.TempDir()
-		command := exec.CommandContext(t.Context(), *oldExecutable,
-			"cluster", "up", "--directory", directory, "--base-port=0", "--coordinators=3", "--gateways=2", "--peers=16")
-		launcher := mustSucceed(childprocess.Start(command, filepath.Join(programDirectory, "launcher.log"), func(*os.ProcessState) {}))(t)
-		(&clustertest.Cluster{T: t}).WaitUntil(func() error {
-			_, err := os.Stat(filepath.Join(directory, localcluster.ManifestFileName))
-			return err
-		})
-		testutil.RequireNoError(t, launcher.Stop(clustertest.WaitTimeout))
-		stored, _, err := localcluster.LoadOptions(directory)
-		testutil.RequireNoError(t, err)
-		*options = stored
-		options.Executable = *oldExecutable
-		options.EditNode = func(node *localcluster.Node) {
-			node.Command[0] = filepath.Join(programDirectory, node.Name)
-			testutil.RequireNoError(t, os.Symlink(*oldExecutable, node.Command[0]))
-		}
-	})
-}
-
-// upgradeNode restarts a node with the current build, and waits until it is ready.
-func (c *testCluster) upgradeNode(node localcluster.Node) {
-	c.Require(errors.Join(os.Remove(node.Command[0]), os.Symlink(clustertest.Executable, node.Command[0]), syscall.Kill(node.PID, syscall.SIGTERM)))
-	// StartNode fails until the old process has exited.
-	c.WaitUntil(func() error { return c.StartNode(node.Name) })
-	for _, argument := range node.Command {
-		if name, address, _ := strings.Cut(argument, "="); name == "--http-address" || name == "--metrics-address" {
-			c.WaitUntil(func() error {
-				_, err := httpfetch.FetchBody(c.T.Context(), "http://"+address+"/healthz")
-				return err
-			})
-		}
-	}
-	c.WaitForPeersOnline(len(c.Options.Peers))
-}
 
 // statusCounter is an http.RoundTripper that counts responses by status code, and transport errors under 0.
 type statusCounter struct {
@@ -132,7 +47,7 @@ func (s *statusCounter) RoundTrip(request *http.Request) (*http.Response, error)
 
 // upgradeLoad sends requests through a client that retries. Any error that outlasts the retries fails the test.
 type upgradeLoad struct {
-	*testCluster
+	testCluster
 	workers     []*upgradeWorker
 	responses   *statusCounter
 	stopWorkers func()
@@ -140,23 +55,25 @@ type upgradeLoad struct {
 
 // upgradeWorker is the only writer of its files and names, so it knows the one correct answer to each read.
 type upgradeWorker struct {
-	archive       *client.Client
-	keyPrefix     string
-	live, deleted []clustertest.File
-	objects       map[string][]byte
-	roundCount    atomic.Int64
-	longestRound  time.Duration
+	archive, singleAttempt *client.Client
+	keyPrefix              string
+	live, deleted          []clustertest.File
+	// pending has the files whose delete an outdated gateway has not confirmed.
+	pending      []clustertest.File
+	objects      map[string][]byte
+	roundCount   atomic.Int64
+	longestRound time.Duration
 }
 
-func startUpgradeLoad(c *testCluster) *upgradeLoad {
+func startUpgradeLoad(c testCluster) *upgradeLoad {
 	load := &upgradeLoad{testCluster: c, responses: &statusCounter{counts: map[int]int{}}}
-	options := client.Options{Gateways: c.Manifest().Gateways, Token: c.Manifest().Token, HTTPClient: &http.Client{Transport: load.responses}}
+	options := client.Options{Gateways: c.Manifest().Gateways, Token: c.Manifest().Token, MaxAttempts: 20, HTTPClient: &http.Client{Transport: load.responses}}
 	running, cancel := context.WithCancel(c.T.Context())
 	var workers sync.WaitGroup
 	load.stopWorkers = func() { cancel(); workers.Wait() }
 	c.T.Cleanup(load.stopWorkers)
 	for index := range upgradeWorkerCount {
-		worker := &upgradeWorker{keyPrefix: fmt.Sprint(index, "/"), objects: map[string][]byte{}}
+		worker := &upgradeWorker{singleAttempt: c.API, keyPrefix: fmt.Sprint(index, "/"), objects: map[string][]byte{}}
 		load.workers = append(load.workers, worker)
 		workers.Go(func() {
 			for syncutil.Sleep(running, 50*time.Millisecond) {
@@ -226,10 +143,15 @@ func (w *upgradeWorker) runHashRound(ctx context.Context) error {
 	}
 	index := rand.N(len(w.live))
 	file := w.live[index]
-	if err := w.archive.Delete(ctx, file.Hash); err != nil {
+	w.live = slices.Delete(w.live, index, index+1)
+	// A client that retries would wait for the upgrade of the last gateway.
+	if err := w.singleAttempt.Delete(ctx, file.Hash); len(w.deleted) > 0 && (errors.Is(err, client.ErrDeletePending) || errors.Is(err, client.ErrUnavailable)) {
+		w.pending = append(w.pending, file)
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("delete %s: %w", file.Hash, err)
 	}
-	w.live, w.deleted = slices.Delete(w.live, index, index+1), append(w.deleted, file)
+	w.deleted = append(w.deleted, file)
 	return w.checkFile(ctx, file.Hash, nil)
 }
 
@@ -281,8 +203,16 @@ func (l *upgradeLoad) checkFinalState() {
 		l.T.Logf("worker %d: %d rounds, the longest of %v", index, worker.roundCount.Load(), worker.longestRound)
 		for _, file := range worker.live {
 			l.Require(worker.checkFile(ctx, file.Hash, file.Content))
-			expectS3Value(l.T, "the confirmation of "+file.Hash, mustSucceed(worker.archive.Confirm(ctx, file.Hash))(l.T), true)
+			if !mustSucceed(worker.archive.Confirm(ctx, file.Hash))(l.T) {
+				l.T.Errorf("the copies of %s are not confirmed", file.Hash)
+			}
 		}
+		for _, file := range worker.pending {
+			if err := worker.archive.Delete(ctx, file.Hash); !errors.Is(err, client.ErrNotFound) {
+				l.Require(err)
+			}
+		}
+		worker.deleted = append(worker.deleted, worker.pending...)
 		for _, file := range worker.deleted {
 			l.Require(worker.checkFile(ctx, file.Hash, nil))
 		}
@@ -292,11 +222,15 @@ func (l *upgradeLoad) checkFinalState() {
 			l.Require(worker.checkObject(ctx, object.Key))
 			objectCount++
 		}
-		expectS3Value(l.T, "the number of keys under "+worker.keyPrefix, objectCount, len(worker.objects))
+		if objectCount != len(worker.objects) {
+			l.T.Errorf("%d keys are under %s; expected %d", objectCount, worker.keyPrefix, len(worker.objects))
+		}
 	}
 	l.WaitUntil(l.checkDiskCopies)
 	l.T.Logf("responses by status code: %v", l.responses.counts)
-	expectS3Value(l.T, "the number of internal errors", l.responses.counts[http.StatusInternalServerError], 0)
+	if count := l.responses.counts[http.StatusInternalServerError]; count > 0 {
+		l.T.Errorf("%d responses were internal errors", count)
+	}
 }
 
 func (l *upgradeLoad) checkDiskCopies() error {
