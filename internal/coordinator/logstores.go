@@ -68,6 +68,9 @@ func (c *coordinator) listPossibleStores(groupID uint32) []string {
 func (c *coordinator) selectLogStores(ctx context.Context) error {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {
 		_, root := c.getRoot()
+		if root.Directory != nil {
+			c.logStores.SetGateways(root.Directory.GatewayAddresses, time.Now())
+		}
 		for _, group := range c.host.ListGroups() {
 			group.SetStores(c.chooseLogStores(group), root.Directory.GetSettings().GetIsTrial())
 		}

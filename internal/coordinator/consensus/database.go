@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
@@ -57,7 +58,7 @@ func makeLogKey(index uint64) []byte {
 
 func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          zeroFillingFS{markerOrderingFS{h.config.filesystem}},
+		FS:                          pebbleutil.WrapFilesystem(h.config.filesystem),
 		Cache:                       h.cache,
 		Logger:                      pebbleLogger{libraryLogger{h.config.Logger.With("group", groupID, "library", "pebble")}},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

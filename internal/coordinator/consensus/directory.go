@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
@@ -35,7 +36,7 @@ func (h *Host) scanDirectory() ([]uint32, error) {
 	if err := filesystem.MkdirAll(h.config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(filesystem, filesystem.PathDir(h.config.Directory)); err != nil {
+	if err := pebbleutil.SyncDirectory(filesystem, filesystem.PathDir(h.config.Directory)); err != nil {
 		return nil, err
 	}
 	names, err := filesystem.List(h.config.Directory)
@@ -72,7 +73,7 @@ func (h *Host) deleteDatabase(groupID uint32) error {
 	if err := filesystem.Rename(h.getPath(groupID, databaseSuffix), temporaryPath); err != nil {
 		return err
 	}
-	if err := syncDirectory(filesystem, h.config.Directory); err != nil {
+	if err := pebbleutil.SyncDirectory(filesystem, h.config.Directory); err != nil {
 		return err
 	}
 	return filesystem.RemoveAll(temporaryPath)
@@ -95,7 +96,7 @@ func (h *Host) DiscardGroup(groupID uint32) error {
 	delete(h.groups, groupID)
 	delete(h.tombstones, groupID)
 	h.mutex.Unlock()
-	return errors.Join(filesystem.RemoveAll(h.getPath(groupID, tombstoneSuffix)), syncDirectory(filesystem, h.config.Directory))
+	return errors.Join(filesystem.RemoveAll(h.getPath(groupID, tombstoneSuffix)), pebbleutil.SyncDirectory(filesystem, h.config.Directory))
 }
 
 func (h *Host) discardDatabase(group *Group) error {
@@ -132,7 +133,7 @@ func (h *Host) writeFileAtomically(path, temporaryPath string, data []byte) erro
 	if err := filesystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(filesystem, h.config.Directory)
+	return pebbleutil.SyncDirectory(filesystem, h.config.Directory)
 }
 
 func (h *Host) readTombstone(groupID uint32) (*logstorepb.Configuration, error) {
@@ -158,12 +159,4 @@ func readFile(filesystem vfs.FS, path string) ([]byte, error) {
 	}
 	data, err := io.ReadAll(file)
 	return data, errors.Join(err, file.Close())
-}
-
-func syncDirectory(filesystem vfs.FS, path string) error {
-	directory, err := filesystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

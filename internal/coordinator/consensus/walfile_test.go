@@ -41,17 +41,3 @@ func TestZeroFilledLogSurvivesTornWrites(t *testing.T) {
 		testutil.RequireNoError(t, db.Close())
 	}
 }
-
-func TestOnlyLogsAreExtendedWithZeros(t *testing.T) {
-	for category, expectedSize := range map[vfs.DiskWriteCategory]int64{walCategory: 1 + minWALExtensionBytes, vfs.WriteCategoryUnspecified: 2} {
-		file, err := zeroFillingFS{vfs.NewMem()}.Create("file", category)
-		testutil.RequireNoError(t, err)
-		for range 2 {
-			_, err = file.Write([]byte{1})
-			testutil.RequireNoError(t, err)
-		}
-		if info, err := file.Stat(); err != nil || info.Size() != expectedSize {
-			t.Errorf("category %q: Stat returned %v, %v; expected %d bytes", category, info, err, expectedSize)
-		}
-	}
-}

@@ -45,6 +45,16 @@ func TestGatewaysCanBeRemovedOneAfterAnother(t *testing.T) {
 	c.requireObjects()
 }
 
+func TestStoreWithANewAddressCountsOnce(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	address := strings.Replace(c.listLinkAddresses("gateway-0")[0], "127.0.0.1", "localhost", 1)
+	c.Require(c.StopNode("gateway-0"))
+	c.StartCommand(c.NewCommand(slices.Concat(c.GetNode("gateway-0").Command[1:], []string{"--advertise-address=" + address})...))
+	c.waitForStores(address)
+	c.writeObjects()
+	c.requireObjects()
+}
+
 func TestSharedHostsAreALimitOutsideATrial(t *testing.T) {
 	c := startCluster(t, 1, 2)
 	for _, argument := range []string{"off", "on"} {

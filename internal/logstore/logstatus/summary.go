@@ -11,7 +11,6 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
-	"github.com/selwyn-commons/holdfast/internal/logstore/selection"
 )
 
 var (
@@ -139,7 +138,7 @@ func listLimits(replica *logstorepb.ReplicaStatus, isTrial bool) (limits []strin
 		limits = append(limits, limit)
 	}
 	if !isTrial && slices.ContainsFunc(stores, func(store *logstorepb.StoreStatus) bool {
-		return selection.SharesHost(store.Address, replica.Voters...)
+		return logstore.SharesHost(store.Address, replica.Voters...)
 	}) {
 		limits = append(limits, sharedHostLimit)
 	}

@@ -5,12 +5,9 @@ package selection
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"net"
 	"slices"
-	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 )
@@ -62,10 +59,10 @@ func ChooseStores(group Group, candidates []Candidate) []string {
 	}
 	slices.SortFunc(ranked, func(a, b rankedCandidate) int { return bytes.Compare(a.rank, b.rank) })
 	// A host with two of three stores would stop the group by failing alone. With a single host, that cannot be avoided.
-	isSingleHost := !slices.ContainsFunc(ranked, func(other rankedCandidate) bool { return !SharesHost(other.address, ranked[0].address) })
+	isSingleHost := !slices.ContainsFunc(ranked, func(other rankedCandidate) bool { return !logstore.SharesHost(other.address, ranked[0].address) })
 	var chosen []string
 	for _, candidate := range ranked {
-		if len(chosen) < logstore.MaxStoreCount && (isSingleHost || !SharesHost(candidate.address, chosen...)) {
+		if len(chosen) < logstore.MaxStoreCount && (isSingleHost || !logstore.SharesHost(candidate.address, chosen...)) {
 			chosen = append(chosen, candidate.address)
 		}
 	}
@@ -79,7 +76,7 @@ func computeRank(group Group, candidate Candidate, isCurrent bool) []byte {
 	for _, isWorse := range []bool{
 		candidate.Health != Absent, // A restart moves nothing.
 		candidate.Health == Lost,
-		SharesHost(candidate.Address, group.Voters...),
+		logstore.SharesHost(candidate.Address, group.Voters...),
 		!candidate.IsStandalone,
 		candidate.Health == Started && !isCurrent,
 	} {
@@ -91,13 +88,4 @@ func computeRank(group Group, candidate Candidate, isCurrent bool) []byte {
 	}
 	hash := sha256.Sum256(binary.BigEndian.AppendUint32([]byte(candidate.Address), group.ID))
 	return append(rank, hash[:]...)
-}
-
-// SharesHost reports whether address has the same advertised host as any of others.
-func SharesHost(address string, others ...string) bool {
-	getHost := func(address string) string {
-		host, _, _ := net.SplitHostPort(address)
-		return cmp.Or(host, address)
-	}
-	return slices.ContainsFunc(others, func(other string) bool { return strings.EqualFold(getHost(address), getHost(other)) })
 }

@@ -24,8 +24,9 @@ const (
 
 // Registry is what one coordinator has observed of the stores since it started. The zero value is empty, and it is safe for concurrent use.
 type Registry struct {
-	mutex   sync.Mutex
-	records map[string]*record
+	mutex            sync.Mutex
+	records          map[string]*record
+	gatewayAddresses []string
 }
 
 type record struct {
@@ -118,6 +119,22 @@ func (r *Registry) RetireStore(address string, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.getRecord(address, now).isRetired = true
+}
+
+// SetGateways retires each silent store whose address is no longer a registered gateway's. The former address of a
+// gateway may still lead to it, and its disk would then count as two stores.
+func (r *Registry) SetGateways(addresses []string, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if slices.Equal(addresses, r.gatewayAddresses) {
+		return
+	}
+	for _, address := range r.gatewayAddresses {
+		if store := r.getRecord(address, now); !store.isAnnouncing(now) && !slices.Contains(addresses, address) {
+			store.isRetired = true
+		}
+	}
+	r.gatewayAddresses = addresses
 }
 
 // ListAnnouncements returns those of the running stores, by address.

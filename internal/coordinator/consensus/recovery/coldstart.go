@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -147,14 +145,8 @@ func (o Options) checkVoters(r reports, winner reportedLog) error {
 
 // SharesHost reports whether one old disk could hold both a voter and a store, outside a trial cluster.
 func SharesHost(configuration *Configuration) bool {
-	getHost := func(address string) string {
-		if host, _, err := net.SplitHostPort(address); err == nil {
-			return host
-		}
-		return address
-	}
 	return !configuration.GetIsTrial() && slices.ContainsFunc(ListStores(configuration), func(store string) bool {
-		return slices.ContainsFunc(configuration.Voters, func(voter string) bool { return strings.EqualFold(getHost(voter), getHost(store)) })
+		return logstore.SharesHost(store, configuration.Voters...)
 	})
 }
 
