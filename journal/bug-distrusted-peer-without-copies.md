@@ -5,6 +5,7 @@
 **Cause.** A peer fails reads for 27 s and is distrusted. Its last copy is evicted, so it can pass no audit, and only the hourly halving of its score ends the distrust. By the code, that takes three hours.
 Every other online peer is full, slow or refusing, so a file stays below `floor` meanwhile.
 
-**Open.** No fix was tried. A repair could use a distrusted peer as its last resort, but that also sends copies to a peer that discards them.
+**Fix.** When a due repair has no other destination, a distrusted or slow peer without copies gets one file. The copy is recorded, and every leader of that coordinator trusts the peer again, only
+after all of it was read back. Sending the whole repair, or restoring trust after a timeout, would give many copies to a peer that discards them. Such a peer costs at most six files in 20 minutes.
 
-**Test.** `TestDistrustedPeerWithoutCopiesDelaysNoRepair` runs that seed, and accepts its failure only if that peer is distrusted and has no volume.
+**Tests.** `TestDistrustedPeerWithoutCopiesDelaysNoRepair` and `TestPeerThatFailsItsProbesStaysDistrustedAndCostsFewCopies`. Seed 322 is now a regression seed, and passed 40 of 40 runs.

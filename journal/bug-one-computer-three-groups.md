@@ -11,9 +11,10 @@ A model tester of this fix restarted a coordinator, after which a peer that was 
 
 At first the invitation was part of every computer ID, so a volunteer with three personal invitations still supplied three groups (`TestOneComputerWithSeveralInvitationsIsOneComputer`).
 
-**Limits.** A cluster that would be left with fewer than three groups could acknowledge nothing, so there the declarations apply. That keeps the documented trial on one machine working.
-`TestClusterOnOneComputerHasOneChurnGroup` shows that as an expected failure; a fix would refuse every upload of such a trial. On loopback and in the lab's address range, each invitation stands for a computer.
-A peer of an earlier release sends no digest, and a modified program can send any. An address alone cannot replace it, because all peers behind one proxy would be one group.
+**Second fix.** The declarations applied in any cluster with fewer than three groups, and each invitation stood for a computer on loopback, where a proxy on the gateway's host also puts real peers.
+Both now need a trial cluster (`TestClusterOnOneComputerHasOneChurnGroup`).
+
+**Limits.** A peer of an earlier release sends no digest, and a modified program can send any. An address alone cannot replace it, because all peers behind one proxy would be one group.
 
 **Tests.** `TestOneComputerIsOneChurnGroupWhateverItDeclares` and `TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible`.
 

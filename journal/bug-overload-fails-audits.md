@@ -20,7 +20,10 @@ That count outlasts offline periods. An audit that passes or waits, or a served 
 
 **Cost.** Two fields in `CopyFilesResponse`. A peer that refuses every read counts for about 35 minutes, instead of 3.
 
-**Limits.** A gateway of an earlier release still reports a plain failure (`TestOverloadedPeerAtGatewayOfEarlierReleaseStaysTrusted`). A new leader starts the count again. An eviction still prefers a copy that it
+**Second fix.** A peer that served only other gateways' clients was still distrusted. From the 30th refusal on, the leader asks every gateway (`TestOverloadedPeerThatServesOtherGatewaysStaysTrusted`).
+Reserving admission for audits on the peer was not built, because released peers would lack it.
+
+**Limits.** A new leader starts the count again. An eviction still prefers a copy that it
 could not read back, whatever the reason, once it has verified another.
 
 **Tests.** `TestOverloadedPeerThatServesClientsStaysTrusted`, `TestOverloadedPeerThatPassesSomeAuditsStaysTrusted`, `TestOverloadedPeerThatServesNothingStopsCounting`,

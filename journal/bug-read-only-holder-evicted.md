@@ -9,6 +9,6 @@ Its copy no longer counted and kept its slot, so the leader evicted a second one
 
 **Test.** `TestReadOnlyDiskFailsRemovalProbe`.
 
-**Open.** A peer of an earlier release, or one that has not written since its disk became read-only, still answers the probe. The effect is that of `TestUnconfirmedRemovalOfSurplusCopyCausesNoSecondOne`.
+**Second fix.** A peer that had not written since its disk became read-only still answered the probe. The probe now makes an unsynced write. A peer of the third release lacks that, with the effect of `TestUnconfirmedRemovalOfSurplusCopyCausesNoSecondOne`.
 
 **Cost.** None.
