@@ -33,6 +33,9 @@ func TestCopyReportsOverloadedSource(t *testing.T) {
 			if err != nil || response.IsSourceOverloaded != isOverloaded || response.IsSourceServing != isServing {
 				t.Errorf("%s: the response is %v, with error %v; expected is_source_overloaded %t and is_source_serving %t", name, response, err, isOverloaded, isServing)
 			}
+			if service, err := g.getPeerService(t.Context(), &wire.PeerServiceRequest{PeerId: 1}); err != nil || service.IsServing != isServing {
+				t.Errorf("%s: GetPeerService returned %v, with error %v; expected is_serving %t", name, service, err, isServing)
+			}
 		}
 		checkResponse("success", false, false, 0, served.entry)
 		checkResponse("refusal and damage", false, false, 0, refused.entry, corrupt.entry)
