@@ -98,7 +98,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.term.beginTerm(ctx)
 	close(l.term.hasStarted)
 	l.maintenance.runner.tasks.Go(func() { l.history.run(ctx) })
-	l.maintenance.runner.tasks.Go(func() { l.nameService.expireVersions(ctx) })
+	l.maintenance.runner.tasks.Go(func() { l.expireVersions(ctx) })
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.term.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.
