@@ -153,14 +153,17 @@ func (c *cleanupScheduler) startTrim(ctx context.Context, state *volumeState, ex
 // startDistrustedEviction frees a slot of each file that is at risk and has none that a repair may use, if a
 // distrusted peer has one, or a peer whose copy is damaged and cannot be rewritten.
 func (c *cleanupScheduler) startDistrustedEviction(ctx context.Context, state *volumeState) {
+	// Unless a file is at risk, its departed holders may yet return it to floor.
+	useful := countCopies(state.volume, c.index.getAssessedClass, classCounted|classTrusted|classTimely)
+	lacking := state.work.atRisk.Union(state.work.belowFloor.Intersect(useful.listBelow(int(c.Settings.Floor))))
 	var files seqset.Set
 	for _, holder := range state.volume.Holders {
 		switch peer := c.index.peers[holder.PeerID]; {
 		case !peer.IsOnline():
 		case peer.Distrusted:
-			files = files.Union(holder.SelectReserved(state.work.atRisk))
+			files = files.Union(holder.SelectReserved(lacking))
 		case !holder.Corrupt.IsEmpty() && (!peer.Accepting || state.isFailedDestination(peer.ID)):
-			files = files.Union(holder.SelectReserved(state.work.atRisk).Intersect(holder.Corrupt))
+			files = files.Union(holder.SelectReserved(lacking).Intersect(holder.Corrupt))
 		}
 	}
 	if files.IsEmpty() || state.work.transfer.isRunning() {

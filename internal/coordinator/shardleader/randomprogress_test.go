@@ -32,7 +32,8 @@ type progressRun struct {
 }
 
 func TestRandomFaultsEndWithEveryReadableFileAtFloor(t *testing.T) {
-	runProgressSeeds(t, *faultSeedCount/4, false)
+	// In seed 65, distrusted peers have the slots of a file that is below floor but not at risk.
+	runProgressSeeds(t, *faultSeedCount/4, false, 65)
 }
 
 func runProgressSeeds(t *testing.T, seedCount int, hasFurtherFaults bool, extraSeeds ...int) {

@@ -151,7 +151,7 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
 		// A file is at risk only if the copies that online holders are undelivered do not suffice.
-		if holder.Undelivered.Contains(generation) && !(class.includes(classPresumed) && state.work.atRisk.Contains(generation)) {
+		if holder.Undelivered.Contains(generation) && (!class.includes(classPresumed) || !state.work.atRisk.Contains(generation)) {
 			result.UndeliveredHolders = append(result.UndeliveredHolders, peer.Index)
 		}
 		// The holders of overdue undelivered copies may all be on slow links, so they are the last choice.
