@@ -66,6 +66,8 @@ type coordinator struct {
 	positionReports upgrade.ReportTable
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
+	// isBootstrapped is set if this process created its replicas, which then cannot be old.
+	isBootstrapped atomic.Bool
 	// indexBudget is the number of files that the indexes may still add.
 	indexBudget atomic.Int64
 	// exportBarriers has the shards whose views a backup is fixing.

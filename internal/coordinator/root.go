@@ -106,6 +106,7 @@ func (c *coordinator) bootstrap(_ context.Context, request *wire.BootstrapReques
 		if c.host.GetGroup(groupID) != nil || !slices.Contains(members.ListAddresses(), address) {
 			continue
 		}
+		c.isBootstrapped.Store(true)
 		err := c.host.Bootstrap(groupID, members.Voters, members.Learners, func(batch *pebble.Batch) error {
 			if groupID == wire.RootGroup {
 				return catalog.SeedRoot(batch, directory)

@@ -97,7 +97,10 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	var worker sync.WaitGroup
 	defer worker.Wait()
 	worker.Go(func() { monitor.Run(ctx) })
-	if current.waitForPeerPositions(ctx, monitor); ctx.Err() != nil {
+	if !c.isBootstrapped.Load() {
+		current.waitForPeerPositions(ctx, monitor)
+	}
+	if ctx.Err() != nil {
 		return
 	}
 	var seed [32]byte

@@ -76,7 +76,7 @@ func NewMonitor(config Config) *Monitor {
 	return &Monitor{config: config, answered: make(chan struct{}), checked: make(chan struct{}), peers: map[uint64]peerState{}}
 }
 
-// Answered is closed once most of the candidates, if there are any, have revealed no loss.
+// Answered is closed once most of the candidates have revealed no loss.
 func (m *Monitor) Answered() <-chan struct{} { return m.answered }
 
 // Checked is closed once most of the candidates have revealed no loss and one had a position, or else ReconnectTimeout
@@ -112,7 +112,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			closeChecked()
 			interval = roundInterval
 		}
-		if hasMajority || len(candidates) == 0 {
+		if hasMajority {
 			closeAnswered()
 		}
 	}

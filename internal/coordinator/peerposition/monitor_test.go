@@ -127,7 +127,7 @@ func TestMonitorWaitsForPeers(t *testing.T) {
 		isAnswered, isChecked bool
 	}{
 		"none has connected":           {policy.StateUnknown, 0, true, time.Minute, false, false},
-		"all are offline":              {policy.StateDeparted, 0, true, time.Minute, true, false},
+		"all are offline":              {policy.StateDeparted, 0, true, time.Minute, false, false},
 		"a minority":                   {policy.StateUnknown, 3, true, ReconnectTimeout - time.Second, false, false},
 		"a minority after the timeout": {policy.StateUnknown, 3, true, ReconnectTimeout + time.Second, false, true},
 		"a majority without positions": {policy.StateUnknown, 4, false, ReconnectTimeout - time.Second, true, false},
