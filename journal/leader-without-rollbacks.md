@@ -45,5 +45,5 @@ while a file's other holders are outdated. The real programs of all three releas
 
 ## Parts
 
-`Leader` and `maintenance` were in effect one object of 58 fields and 291 methods. They are now 25 types, wired in `parts.go` without a cycle; the largest has 22 methods.
+`Leader` and `maintenance` were in effect one object of 58 fields and 291 methods. They are now 24 types, wired in `parts.go` without a cycle; the largest has 22 methods.
 Separate packages were not tried: nearly all tests run the whole leader against mock peers, and the parts share about twenty unexported types.
