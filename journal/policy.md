@@ -1,6 +1,6 @@
 # Placement and repair: a quarter of Carbonite's traffic
 
-Later work changed several of these choices; see [placement by uplink](uplink-placement.md).
+Later work changed several of these choices; see [placement by uplink](uplink-placement.md) and [durability](durability.md).
 
 ## Problem
 
