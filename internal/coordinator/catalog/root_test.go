@@ -47,3 +47,22 @@ func TestCatalogVersionOnlyRisesAndEnablesNewFields(t *testing.T) {
 		t.Error("the replica applied a catalog version that it does not implement")
 	}
 }
+
+func TestLossWithinEpochExceedsLostDirectoryVersions(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	requireSuccess(t, err)
+	defer db.Close()
+	batch, root := db.NewIndexedBatch(), NewRoot()
+	requireSuccess(t, SeedRoot(batch, &wire.Directory{Version: 5, Credentials: []*wire.Credential{{AccessKey: "revoked later"}}}))
+	requireSuccess(t, root.Load(batch))
+	command, err := proto.Marshal(&catalogpb.RootCommand{Command: &catalogpb.RootCommand_AcceptLoss{AcceptLoss: &catalogpb.AcceptLoss{Ballot: 1}}})
+	requireSuccess(t, err)
+	for range 2 {
+		_, err = root.Apply(batch, command)
+		requireSuccess(t, err)
+		root.Publish()
+		if directory := root.GetState().Directory; directory.Version != 6+lossVersionStep || len(directory.Credentials) > 0 {
+			t.Fatalf("the directory is {%v}; expected version %d and no valid credential", directory, 6+lossVersionStep)
+		}
+	}
+}

@@ -251,3 +251,29 @@ func TestTrustedDiskIsAcceptedLossOnlyIfNeeded(t *testing.T) {
 	c.requireContent(getObjectPath("photo"), content)
 	c.uploadNewFile()
 }
+
+func TestUnknownPeerIDCanBeRevoked(t *testing.T) {
+	const peerID = 0x0123456789abcdef
+	c, text := startCluster(t, nil), fmt.Sprintf("%016x", peerID)
+	c.RequireOperatorCommand(cliutil.ExitNotFound, nil, "revoke", "peer", text)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "peer", text, "--confirm")
+	directory, err := wire.UpdateDirectory.Call(t.Context(), c.Client().GetLeader(wire.RootGroup), &wire.UpdateDirectoryRequest{})
+	if c.Require(err); !slices.Contains(directory.RevokedPeerIds, peerID) {
+		t.Fatalf("the revoked peers are %x; expected %s", directory.RevokedPeerIds, text)
+	}
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "readmit", "peer", text)
+}
+
+func TestCoordinatorDiskFromBeforeLossRollsForward(t *testing.T) {
+	c, content := startCluster(t, nil), clustertest.MakeContent(1000)
+	backupPath := c.TakeBackup()
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	restoreDisks := c.CopyDisks(c.coordinators...)
+	c.loseServers(backupPath)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("photo"), content)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+	c.requireContent(getObjectPath("photo"), content)
+	c.uploadNewFile()
+}
