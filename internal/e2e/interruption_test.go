@@ -142,7 +142,7 @@ func TestInterruptedAcceptanceOfLossCanBeRepeated(t *testing.T) {
 			session := cluster.openSession(hook)
 			backup := mustSucceed(operator.OpenBackup(path, session.ClusterFile.Key))(t)
 			defer backup.Close()
-			options := operator.LossOptions{Credential: &wire.Credential{AccessKey: identity.NewAccessKey()}, RestoreOptions: operator.RestoreOptions{
+			options := operator.LossOptions{Credential: &wire.Credential{AccessKey: identity.NewAccessKey(), Name: "restored"}, RestoreOptions: operator.RestoreOptions{
 				Coordinators: session.ClusterFile.CoordinatorAddresses, BackupFile: backup, EditSettings: func(*wire.Settings) error { return nil }, WaitTimeout: time.Minute,
 			}}
 			if _, err := session.AcceptLoss(ctx, options); err == nil || !strings.Contains(err.Error(), "run restore again") {

@@ -32,6 +32,8 @@ type lossAcceptance struct {
 	LossOptions
 	survey *survey
 	report RestoreReport
+	// restoredEpoch, unless it is zero, began with an earlier run for the same backup, and so includes it.
+	restoredEpoch uint32
 }
 
 // AcceptLoss starts a new epoch from the most complete history of each group that it can reach, which may be none. It
@@ -79,9 +81,11 @@ func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 		return err
 	}
 	defer root.Close()
-	if a.survey.coordinators.isServing() {
-		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept; if an earlier restore was interrupted, "+
-			"continue with holdfast credentials create and holdfast recover")
+	// An interrupted run can leave serving groups whose only credential it never printed. Continuing from those loses nothing.
+	credentials := root.directory.GetCredentials()
+	isRepetition := a.OnlySource == "" && len(credentials) == 1 && credentials[0].Name == a.Credential.Name
+	if a.survey.coordinators.isServing() && !isRepetition {
+		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept; to finish an interrupted restore, omit --only-from")
 	}
 	if root.directory == nil {
 		if root.directory, err = a.makeEmptyDirectory(ctx); err != nil {

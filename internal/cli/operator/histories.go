@@ -89,7 +89,12 @@ func (a *lossAcceptance) openHistory(ctx context.Context, groupID uint32) (*hist
 		return found, nil
 	}
 	saved := &history{GroupSource: GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, length: a.BackupFile.lengths[groupID], directory: a.BackupFile.Directory}
+	if found.directory.GetRestoredBackupMs() == saved.LastKnownTime.UnixMilli() {
+		a.restoredEpoch = found.directory.GetEpoch()
+	}
 	switch {
+	case a.restoredEpoch != 0 && found.length.GetEpoch() == a.restoredEpoch:
+		return found, nil
 	case found.length.GetEpochTimeMs() > saved.length.GetEpochTimeMs():
 		return nil, errors.Join(link.Errorf(link.CodeConflict, "%s %s has a history of group %d that began with an accepted loss after the backup, so either may "+
 			"have changes that the other lacks; omit the backup, or pass --only-from backup", found.Source, found.Address, groupID), found.Close())

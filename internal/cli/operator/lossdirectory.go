@@ -44,6 +44,9 @@ func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Direc
 		epoch = 1 + rand.Uint32N(wire.MaxEpoch)
 	}
 	directory.BeginEpoch(epoch, timeMs)
+	if directory.RestoredBackupMs = 0; a.BackupFile != nil {
+		directory.RestoredBackupMs = a.BackupFile.Summary.Created.UnixMilli()
+	}
 	directory.CatalogVersion, directory.Credentials = wire.CurrentCatalogVersion, []*wire.Credential{a.Credential}
 	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
 	directory.Version++

@@ -203,8 +203,8 @@ func (c testCluster) waitForStore(address string) {
 
 func TestBackupFromBeforeAnotherLossNeedsChoice(t *testing.T) {
 	c := startCluster(t, nil)
-	backupPath := c.TakeBackup()
-	c.loseServers(backupPath)
+	earlierPath, backupPath := c.TakeBackup(), c.TakeBackup()
+	c.loseServers(earlierPath)
 	file, holders := c.uploadNewFile()
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "raise", "--spare=9")
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "create", "awaits the gateway")

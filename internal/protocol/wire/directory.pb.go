@@ -303,6 +303,8 @@ type Directory struct {
 	IsShardCountUnverified bool `protobuf:"varint,70,opt,name=is_shard_count_unverified,json=isShardCountUnverified,proto3" json:"is_shard_count_unverified,omitempty"`
 	// An accepted loss may include the revocation of these credentials, so they authorize nothing until they are resumed.
 	SuspendedCredentials []*Credential `protobuf:"bytes,130,rep,name=suspended_credentials,json=suspendedCredentials,proto3" json:"suspended_credentials,omitempty"`
+	// BackupHeader.created_ms of the backup, if any, that was given to the accepted loss which began the epoch.
+	RestoredBackupMs int64 `protobuf:"varint,131,opt,name=restored_backup_ms,json=restoredBackupMs,proto3" json:"restored_backup_ms,omitempty"`
 	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
 	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
@@ -484,6 +486,13 @@ func (x *Directory) GetSuspendedCredentials() []*Credential {
 		return x.SuspendedCredentials
 	}
 	return nil
+}
+
+func (x *Directory) GetRestoredBackupMs() int64 {
+	if x != nil {
+		return x.RestoredBackupMs
+	}
+	return 0
 }
 
 func (x *Directory) GetBucketRetentionMs() map[string]int64 {
@@ -1623,7 +1632,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xf0\r\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\x9f\x0e\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1646,7 +1655,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10registration_ids\x18< \x03(\v2-.holdfast.wire.Directory.RegistrationIdsEntryR\x0fregistrationIds\x12e\n" +
 	"\x14gateway_incarnations\x18\x8c\x01 \x03(\v21.holdfast.wire.Directory.GatewayIncarnationsEntryR\x13gatewayIncarnations\x129\n" +
 	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12O\n" +
-	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12`\n" +
+	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12-\n" +
+	"\x12restored_backup_ms\x18\x83\x01 \x01(\x03R\x10restoredBackupMs\x12`\n" +
 	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
