@@ -98,7 +98,8 @@ Files are below floor 6 for 12 to 39% of the time, so each use of `floor` had to
 | --- | --- |
 | Which files may be copied, and when a transfer is cancelled | `floor` |
 | Releases | Three. Six would double the read-back, copy at night, and block in a small cluster. |
-| Urgent completions and transfers, audits, eviction of distrusted copies, files at risk | Three |
+| Urgent completions and transfers, audits, files at risk | Three |
+| Eviction of a distrusted copy for a slot | Three at first, which a random fault test refuted. It also covers files that would stay below `floor` if all departed holders returned. |
 | `fsck` | Three, and not while the policy's conditions for waiting hold |
 | The alert and the dashboard's header | 5% of the files. In 90 simulated days at floor 3, the median night peaked at 1.4% below three, and no six hours stayed above 3.8%. The old 1% was within a normal night. |
 | The leader's scan of volumes with work | Waiting volumes are in a heap. Otherwise it would scan a third of all volumes continuously. |
@@ -122,3 +123,8 @@ At a tenth of the bytes, the largest zone's outage left 84 ppm unreachable again
 In the first 60 days of the held-out runs, repair rose from 4.07 to 6.07 on `tiered`, and from 1.03 to 4.47 on `online-75`, where departures destroy 4.1.
 On the cleaned Skype trace it rose from 0.84 to 9.7, and the last quarter's loss fell from 510 to 97. In hindsight, 3.8 of that was for holders that returned.
 Its usable uplink fell from 92 to 82%. A survival estimate that knows each peer's weekends might avoid part of that repair, and was not tried.
+
+## Half of the peers leave
+
+A separate script removes half of 600 peers within an hour on day 358, and allows the 12,500 lost files of 8 independent copies. b2fc85d lost 18,500 and 29,700 on seeds 101 and 103.
+Seeds 101, 103, 11 and 12 now lose 8,900, 4,806, 8,010 and 3,738. Carbonite, with 10 copies, loses 1,246, 3,916, 1,958 and 1,068.

@@ -86,11 +86,11 @@ func Compare(ctx context.Context, source *trace.Trace, options Options) (*Compar
 // WriteSummary writes one row per run.
 func (c *Comparison) WriteSummary(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "Policy\tFloor\tDelay\tRepair %/day\tEvening %\tWritten\tUnreachable ppm\tWorst hour\tLost\tMax copies\tStable bytes\tStable reads")
+	fmt.Fprintln(table, "Policy\tFloor\tDelay\tRepair %/day\tEvening %\tWritten\tUnreachable ppm\tWorst hour\tExpected loss ppm\tLost\tMax copies\tStable bytes\tStable reads")
 	for _, r := range c.Runs {
-		fmt.Fprintf(table, "%s\t%d\t%.0f min\t%.2f\t%.2f\t%.1f\t%.2f\t%.0f\t%d\t%d\t%.1f%%\t%.1f%%\n",
+		fmt.Fprintf(table, "%s\t%d\t%.0f min\t%.2f\t%.2f\t%.1f\t%.2f\t%.0f\t%.0f\t%d\t%d\t%.1f%%\t%.1f%%\n",
 			r.Policy, r.Floor, r.RepairDelayMinutes, r.RepairPercentPerDay, r.EveningRepairPercent, r.CopiesWrittenPerFile, r.UnavailablePPM,
-			r.WorstHourUnavailablePPM, r.LostFiles, r.MaxCountedCopies, 100*r.StablePeerStorageShare, 100*r.StablePeerReadShare)
+			r.WorstHourUnavailablePPM, r.ExpectedLossPPM, r.LostFiles, r.MaxCountedCopies, 100*r.StablePeerStorageShare, 100*r.StablePeerReadShare)
 	}
 	return table.Flush()
 }
@@ -111,22 +111,26 @@ func (c *Comparison) SavePlot(path string) error {
 			return float64(hour.Hour) / 24, 100 * hour.StableStorageShare
 		}))
 	}
-	own := c.findRun(policy.NameHoldfast)
+	return plot.SavePNG(path, []plot.Panel{storm, pileUp, c.buildTradeOffPanel()})
+}
+
+func (c *Comparison) buildTradeOffPanel() plot.Panel {
+	own, baselineFloor := c.findRun(policy.NameHoldfast), c.findRun(policy.NameCarbonite).Floor
 	getPoint := func(run ComparedRun) (x, y float64) { return run.UnavailablePPM, run.RepairPercentPerDay }
 	curve := plot.Panel{
 		Title: "Repair against unreachable time", XLabel: "unreachable file-time, ppm", YLabel: "repair, % of stored bytes per day",
 		HasMarkers: true, Series: []plot.Series{buildSeries(own.Policy, []ComparedRun{own}, getPoint)},
 	}
-	for _, floor := range []int{own.Floor, own.Floor - 1} {
+	for _, floor := range []int{baselineFloor, baselineFloor - 1} {
 		runs := slices.DeleteFunc(slices.Clone(c.Runs), func(run ComparedRun) bool { return run.Policy != policy.NameCarbonite || run.Floor != floor })
 		if len(runs) > 0 {
 			curve.Series = append(curve.Series, buildSeries(fmt.Sprintf("carbonite, floor %d, delay 0 to 2 h", floor), runs, getPoint))
 		}
 	}
-	return plot.SavePNG(path, []plot.Panel{storm, pileUp, curve})
+	return curve
 }
 
-// findRun returns the policy's run with the given floor and no delay.
+// findRun returns the policy's first run, which has its default floor and no delay.
 func (c *Comparison) findRun(name string) ComparedRun {
 	return c.Runs[slices.IndexFunc(c.Runs, func(run ComparedRun) bool { return run.Policy == name })]
 }

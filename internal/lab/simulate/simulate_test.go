@@ -123,6 +123,9 @@ func TestPoliciesRankAsExpected(t *testing.T) {
 	if share := comparison.findRun(policy.NameMostAvailable).StablePeerStorageShare; share < 0.25 {
 		t.Errorf("most-available stores %.2f of the bytes on the stable peers; expected a pile-up", share)
 	}
+	if series := comparison.buildTradeOffPanel().Series; len(series) != 3 {
+		t.Errorf("the trade-off panel has %d series; expected Holdfast and two floors of Carbonite", len(series))
+	}
 }
 
 func TestScenarioCutsOffSelectedPeersAndHidesLabels(t *testing.T) {
