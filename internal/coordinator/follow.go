@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	modelFileName     = "peer-model"
-	followInterval    = 100 * time.Millisecond
-	storePollInterval = 20 * time.Millisecond
+	modelFileName  = "peer-model"
+	followInterval = 100 * time.Millisecond
 	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its roster
 	// from the history that it has. Uploads must not depend on the root group.
 	catchUpTimeout = 3 * time.Second
@@ -203,15 +202,4 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 		case <-changed:
 		}
 	}
-}
-
-// waitForLogStore reports whether a group's log names a store before ctx ends. Until then, only the coordinators would
-// have a change, and the group may have the catalog version of an earlier release.
-func waitForLogStore(ctx context.Context, group *consensus.Group) bool {
-	for len(group.GetStatus().Stores) == 0 {
-		if !syncutil.Sleep(ctx, storePollInterval) {
-			return false
-		}
-	}
-	return true
 }

@@ -72,17 +72,16 @@ func (c *coordinator) selectLogStores(ctx context.Context) error {
 			c.logStores.SetGateways(root.Directory.GatewayAddresses, time.Now())
 		}
 		for _, group := range c.host.ListGroups() {
-			group.SetStores(c.chooseLogStores(group), root.Directory.GetSettings().GetIsTrial())
+			group.SetStores(c.chooseLogStores(ctx, group), root.Directory.GetSettings().GetIsTrial())
 		}
 	}
 	return nil
 }
 
-// chooseLogStores returns nil on a follower, whose choice would be out of date by its election. It also does while an
-// upgrade may still find that the disks are old, because a store would then keep their history.
-func (c *coordinator) chooseLogStores(replica *consensus.Group) []string {
+// chooseLogStores returns nil on a follower, whose choice would be out of date by its election.
+func (c *coordinator) chooseLogStores(ctx context.Context, replica *consensus.Group) []string {
 	groupID, status := replica.ID(), replica.GetStatus()
-	if status.Leader != c.config.AdvertiseAddress || len(status.Stores) == 0 && !c.isUpgraded(replica) {
+	if status.Leader != c.config.AdvertiseAddress || len(status.Stores) == 0 && !c.mayChooseFirstStores(ctx, replica) {
 		return nil
 	}
 	now := time.Now()

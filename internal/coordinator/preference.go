@@ -41,7 +41,7 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 		_, root := c.getConfirmedRoot()
 		ownCount, reportedCount := lostGateways.addSample(c.view.CountLostGateways(), isolationTimeout+root.Directory.GetSettings().GetHeartbeatInterval())
 		c.unreachedGatewayCount.Store(reportedCount)
-		statuses := map[string]*wire.CoordinatorStatus{c.config.AdvertiseAddress: {HasRoster: c.getRoster() != nil}}
+		statuses := map[string]*wire.CoordinatorStatus{c.config.AdvertiseAddress: {HasRoster: c.getRoster() != nil, UnreachedGatewayCount: &ownCount}}
 		for _, group := range c.host.ListGroups() {
 			if int(group.ID()) >= len(root.Directory.GetGroups()) {
 				continue
@@ -57,14 +57,10 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 				if _, isKnown := statuses[address]; !isKnown && group.GetStatus().IsLeader {
 					statuses[address] = c.askForStatus(ctx, address)
 				}
-				switch status := statuses[address]; {
-				case !status.GetHasRoster():
-					return math.MaxUint32
-				case status.UnreachedGatewayCount == nil:
-					return ownCount
-				default:
-					return *status.UnreachedGatewayCount
+				if status := statuses[address]; status.GetHasRoster() {
+					return status.GetUnreachedGatewayCount()
 				}
+				return math.MaxUint32
 			}
 			leastCount := getUnreachedCount(c.config.AdvertiseAddress)
 			for _, address := range members.Voters {

@@ -28,7 +28,7 @@ func (c *coordinator) readCurrentDirectory(ctx context.Context) (*wire.Directory
 
 // checkDirectoryUpdate checks the conditions that depend on other servers, which the state machine cannot.
 func (c *coordinator) checkDirectoryUpdate(ctx context.Context, request *wire.UpdateDirectoryRequest) error {
-	if err := c.checkUpgraded(ctx, request); err != nil {
+	if err := c.checkRootHasStore(ctx, request); err != nil {
 		return err
 	}
 	if request.Clock == nil && request.AddCoordinator == "" {

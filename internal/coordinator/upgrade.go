@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/upgrade"
 	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
@@ -60,21 +58,6 @@ func (c *coordinator) getGroupStatus(group *consensus.Group) consensus.Status {
 	}
 	status.WaitReason = cmp.Or(status.WaitReason, c.upgrader.GetWaitReason(group.ID()), "the upgrade is unfinished")
 	return status
-}
-
-// checkUpgraded lets an unfinished upgrade change only the sets of servers, because it may wait for one that is lost.
-func (c *coordinator) checkUpgraded(ctx context.Context, request *wire.UpdateDirectoryRequest) error {
-	allowed := &wire.UpdateDirectoryRequest{
-		OperationId: request.OperationId, ExpectedVersion: request.ExpectedVersion, RemoveGateway: request.RemoveGateway,
-		AddCoordinator: request.AddCoordinator, RemoveCoordinator: request.RemoveCoordinator, ReleaseCoordinator: request.ReleaseCoordinator,
-	}
-	if _, root := c.getRoot(); root.Directory.HasCatalogVersion(wire.MinCatalogVersion) || proto.Equal(request, allowed) {
-		return nil
-	}
-	if directory, err := c.readCurrentDirectory(ctx); err != nil || directory.HasCatalogVersion(wire.MinCatalogVersion) {
-		return err
-	}
-	return link.Errorf(link.CodeUnavailable, "%s", cmp.Or(c.upgrader.GetWaitReason(wire.RootGroup), "the upgrade is unfinished"))
 }
 
 func (c *coordinator) checkProgramVersion(ctx context.Context, address string, version uint32) error {

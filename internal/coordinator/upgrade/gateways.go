@@ -11,11 +11,12 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cluster/liveness"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-var errLaterHistory = errors.New("it has seen changes that the coordinators' disks from before the upgrade lack")
+var errLaterHistory = errors.New("it has seen changes that the coordinators' disks lack")
 
 // checkGateways returns nil once no gateway has a later history of the group. The cold start has already asked each for a log.
 func (r *raise) checkGateways(ctx context.Context, gateways, coordinators []string) error {
@@ -25,7 +26,7 @@ func (r *raise) checkGateways(ctx context.Context, gateways, coordinators []stri
 			return nil
 		}
 		if r.group.ID() == wire.RootGroup {
-			err = r.checkDirectory(ctx, server)
+			err = checkDirectory(ctx, r.group, server)
 		} else {
 			err = r.checkPosition(ctx, address, server, listReports)
 		}
@@ -41,7 +42,22 @@ func (r *raise) checkGateways(ctx context.Context, gateways, coordinators []stri
 	})
 }
 
-func (r *raise) checkDirectory(ctx context.Context, gateway link.Caller) error {
+// CheckDirectories runs on the leader of a root group without stores, at any version. It halts the group if one of the gateways
+// has a later directory, and ignores those that do not answer.
+func (u *Upgrader) CheckDirectories(ctx context.Context, root *consensus.Group, gateways []string) error {
+	err := u.callServers(ctx, gateways, func(ctx context.Context, address string, server link.Caller) error {
+		if err := checkDirectory(ctx, root, server); err != nil && liveness.IsResponse(err) {
+			return fmt.Errorf("gateway %s: %w", address, err)
+		}
+		return nil
+	})
+	if errors.Is(err, errLaterHistory) {
+		root.Halt(err.Error())
+	}
+	return err
+}
+
+func checkDirectory(ctx context.Context, root *consensus.Group, gateway link.Caller) error {
 	seen, err := wire.GetStoredDirectory.Call(ctx, gateway, &wire.Empty{})
 	if link.GetCode(err) == link.CodeInvalid { // The method needs catalog version 3.
 		seen, err = wire.GetConfirmedDirectory.Call(ctx, gateway, &wire.Empty{})
@@ -51,11 +67,13 @@ func (r *raise) checkDirectory(ctx context.Context, gateway link.Caller) error {
 		return err
 	}
 	// The gateway may have a change that another replica applied first.
-	if err := r.group.ConfirmLeadership(ctx); err != nil {
+	if err := root.ConfirmLeadership(ctx); err != nil {
 		return err
 	}
-	own := r.group.StateMachine().(*catalog.Root).GetState().Directory
-	if seen.GetEpoch() == own.Epoch && seen.Version > own.Version || seen.GetEpoch() != own.Epoch && seen.GetEpochTimeMs() > own.EpochTimeMs {
+	own := root.StateMachine().(*catalog.Root).GetState().Directory
+	// From version 4, another epoch may be one that an operator has given up, with a clock that was ahead.
+	isLaterEpoch := seen.GetEpoch() != own.Epoch && seen.GetEpochTimeMs() > own.EpochTimeMs && !own.HasCatalogVersion(wire.CatalogVersion4)
+	if isLaterEpoch || seen.GetEpoch() == own.Epoch && seen.Version > own.Version {
 		return errLaterHistory
 	}
 	return nil

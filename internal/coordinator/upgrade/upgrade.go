@@ -211,13 +211,13 @@ func (r *raise) checkShards(ctx context.Context, directory *wire.Directory) (has
 }
 
 // callServers runs call for all addresses at once. Of several errors it returns an errLaterHistory, or else the first.
-func (r *raise) callServers(ctx context.Context, addresses []string, call func(ctx context.Context, address string, server link.Caller) error) (err error) {
+func (u *Upgrader) callServers(ctx context.Context, addresses []string, call func(ctx context.Context, address string, server link.Caller) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	failures := make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
-		calls.Go(func() { failures[index] = call(ctx, address, r.config.GetServer(address)) })
+		calls.Go(func() { failures[index] = call(ctx, address, u.config.GetServer(address)) })
 	}
 	calls.Wait()
 	for _, failure := range failures {

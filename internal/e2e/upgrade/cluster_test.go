@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -100,23 +101,13 @@ func (c testCluster) upgradeNodes(names ...string) {
 	c.restartNodes(clustertest.Executable, names...)
 }
 
-// getFlag returns the value of one of a node's flags, or "".
-func (c testCluster) getFlag(name, flag string) string {
-	for _, argument := range c.GetNode(name).Command {
-		if value, isMatch := strings.CutPrefix(argument, flag+"="); isMatch {
-			return value
-		}
-	}
-	return ""
-}
-
-func (c testCluster) getAddress(name string) string { return c.getFlag(name, "--link-address") }
+func (c testCluster) getAddress(name string) string { return c.GetNodeFlag(name, "--link-address") }
 
 func (c testCluster) waitForGateways(names ...string) {
 	c.T.Helper()
 	for _, name := range names {
 		c.WaitUntil(func() error {
-			_, err := httpfetch.FetchBody(c.T.Context(), "http://"+c.getFlag(name, "--http-address")+"/healthz")
+			_, err := httpfetch.FetchBody(c.T.Context(), "http://"+c.GetNodeFlag(name, "--http-address")+"/healthz")
 			return err
 		})
 	}
@@ -158,7 +149,9 @@ func (c testCluster) waitForLog(text string, names ...string) {
 
 // runOldCommand runs an operator's command of the earlier release. Its error includes the standard error.
 func (c testCluster) runOldCommand(arguments ...string) (output []byte, err error) {
-	output, err = exec.CommandContext(c.T.Context(), *oldExecutable, append(arguments, "--json", "--cluster-file", c.Manifest().ClusterFile)...).Output()
+	ctx, cancel := context.WithTimeout(c.T.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	output, err = exec.CommandContext(ctx, *oldExecutable, append(arguments, "--json", "--cluster-file", c.Manifest().ClusterFile)...).Output()
 	if failure, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		err = fmt.Errorf("holdfast %q: %w: %s%s", arguments, err, failure.Stderr, output)
 	}

@@ -60,7 +60,7 @@ func TestLostCoordinatorIsReplacedDuringUpgrade(t *testing.T) {
 	c := openFixture(t, restoredFixtureName)
 	c.upgradeNodes(slices.DeleteFunc(c.listAllNodes(), func(name string) bool { return name == "coordinator-0" })...)
 	c.waitForProblem("every coordinator must run this release", c.getAddress("coordinator-0"))
-	address := c.getFlag("coordinator-0", "--metrics-address")
+	address := c.GetNodeFlag("coordinator-0", "--metrics-address")
 	c.StartCommand(c.NewCommand("coordinator", "--cluster-file", c.Manifest().ClusterFile, "--data-directory", t.TempDir(), "--link-address", address))
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", c.getAddress("coordinator-0"), address)
 	c.requireBackedUpContent()

@@ -244,7 +244,7 @@ func (l *upgradeLoad) checkDiskCopies() error {
 	}
 	for _, worker := range l.workers {
 		for _, file := range worker.live {
-			if count, limit := copyCounts[file.FileID], l.Options.Settings.GetCopyLimit(); count < wire.AcknowledgementGroups || count > limit {
+			if count, limit := copyCounts[file.FileID], l.Client().GetDirectory().Settings.GetCopyLimit(); count < wire.AcknowledgementGroups || count > limit {
 				return fmt.Errorf("file %s has %d copies; expected %d to %d", file.Hash, count, wire.AcknowledgementGroups, limit)
 			}
 		}

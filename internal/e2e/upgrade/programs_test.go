@@ -166,7 +166,7 @@ func TestOldReleaseIsRefused(t *testing.T) {
 	if err := current.Delete(t.Context(), deleted.Hash); !errors.Is(err, client.ErrDeletePending) {
 		t.Errorf("a delete beside the outdated gateway returned %v; expected %v", err, client.ErrDeletePending)
 	}
-	for _, arguments := range [][]string{{"recover"}, {"fsck"}, {"restore", backup}, {"gateways", "remove", c.getAddress("gateway-2")}, {"credentials", "create", "refused"}} {
+	for _, arguments := range [][]string{{"recover"}, {"fsck"}, {"restore", backup, "--wait=2s"}, {"gateways", "remove", c.getAddress("gateway-2")}, {"credentials", "create", "refused"}} {
 		if _, err := c.runOldCommand(append(arguments, "--timeout=2s")...); !strings.Contains(fmt.Sprint(err), refusalText) {
 			t.Errorf("the earlier holdfast %q returned %v; expected a refusal", arguments, err)
 		}

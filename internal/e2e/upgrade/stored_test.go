@@ -63,6 +63,9 @@ func TestStoredClustersOpen(t *testing.T) {
 			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify", "--names")
 			c.requireRetention()
 			c.requireFiles(c.Upload(clustertest.MakeContent(100)))
+			// The peers find these files in the earlier release's packs.
+			c.ApplyToNodes(c.KillNode, c.listCoordinators()...)
+			c.requireFiles(storedFiles...)
 		})
 	}
 }

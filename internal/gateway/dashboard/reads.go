@@ -2,12 +2,13 @@ package dashboard
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -88,7 +89,7 @@ func (d *Dashboard) loadReads(ctx context.Context, _ *Reads) (*Reads, error) {
 func describeGateway(address string, status *wire.GatewayStatus, err error) Gateway {
 	gateway := Gateway{Address: address, State: "serving", ReadFigures: summarizeReads(status)}
 	switch {
-	case link.GetCode(err) == link.CodeInvalid: // The method is unknown.
+	case errors.Is(err, compat.ErrOutdated):
 		gateway.State = "outdated"
 	case err != nil:
 		gateway.State = "unreachable"

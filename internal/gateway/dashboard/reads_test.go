@@ -11,13 +11,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// addGateways gives the cluster a gateway for each status. One with a nil status hangs. "gateway" stays, and serves no status.
+// addGateways gives the cluster a gateway for each status. One with a nil status hangs. "gateway" stays, and is outdated.
 func (c *mockCluster) addGateways(statuses ...*wire.GatewayStatus) {
 	muxes := map[string]*link.Mux{"gateway": c.mux}
+	wire.GetGatewayStatus.Handle(c.mux, func(context.Context, *wire.Empty) (*wire.GatewayStatus, error) { return nil, compat.ErrOutdated })
 	for index, status := range statuses {
 		address := fmt.Sprint("gateway-", index)
 		muxes[address], c.directory.GatewayAddresses = link.NewMux(), append(c.directory.GatewayAddresses, address)

@@ -109,7 +109,7 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.addOrigin(spec, request, conn, settings.directory.GetSettings().GetIsTrial()); err != nil {
+	if err := p.addOrigin(spec, request, conn, settings.isTrial); err != nil {
 		return nil, err
 	}
 	if err := h.checkAdmission(p.principal); err != nil {

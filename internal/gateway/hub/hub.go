@@ -93,6 +93,7 @@ type settings struct {
 	gatewayAddresses       []string
 	heartbeatInterval      time.Duration
 	isRegistered           bool
+	isTrial                bool
 	mayHaveOutdatedGateway bool
 	revokedPeerIDs         map[uint64]bool
 	revokedInvitationIDs   map[uint64]bool
@@ -179,6 +180,7 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 		gatewayAddresses:       directory.GetGatewayAddresses(),
 		heartbeatInterval:      directory.GetSettings().GetHeartbeatInterval(),
 		isRegistered:           slices.Contains(directory.GetGatewayAddresses(), h.config.AdvertiseAddress),
+		isTrial:                directory.GetSettings().GetIsTrial(),
 		mayHaveOutdatedGateway: directory.MayHaveOutdatedGateway(),
 		revokedPeerIDs:         makeSet(directory.GetRevokedPeerIds()),
 		revokedInvitationIDs:   makeSet(directory.GetRevokedInvitationIds()),
@@ -211,6 +213,8 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 	for s := range h.iterateSessions {
 		if err := next.checkRevocation(s.principal.PeerID, s.principal.InvitationID); err != nil {
 			h.closeSession(s, "revoked")
+		} else if previous != nil && previous.isTrial != next.isTrial {
+			h.closeSession(s, "the trial setting changes the computer's ID")
 		}
 	}
 	h.closeRevokedDataLinks(next)

@@ -72,6 +72,8 @@ func (h *Hub) installSession(s, incumbent *session, sent *settings) (isInstalled
 	switch {
 	case h.serveCtx.Err() != nil:
 		return false, link.Errorf(link.CodeUnavailable, "gateway %s is stopping", h.config.AdvertiseAddress)
+	case sent.isTrial != h.settings.Load().isTrial:
+		return false, link.Errorf(link.CodeUnavailable, "the settings of gateway %s have changed", h.config.AdvertiseAddress)
 	case h.getSession(peerID) != incumbent:
 		return false, nil
 	case incumbent == nil && h.sessionCount >= maxSessions:

@@ -27,7 +27,8 @@ var (
 	peerReadMethods = []uint16{wire.Probe.ID, wire.Ping.ID, wire.Locate.ID, wire.Read.ID, wire.DialGateway.ID}
 )
 
-var errOutdated = errors.New("it runs an earlier release; upgrade it")
+// ErrOutdated is wrapped by the error of a call that a pool of this package did not send.
+var ErrOutdated = errors.New("it runs an earlier release; upgrade it")
 
 // IsOutdated reports whether the remote side, which has identity.RoleServer, is outdated.
 func IsOutdated(state tls.ConnectionState) bool {
@@ -69,7 +70,7 @@ func newPool(authority *identity.Authority, isAllowed func(link.Request) bool) *
 			if isAllowed(request) || request.Target == 0 && slices.Contains(inspectionMethods, request.Method) {
 				return nil
 			}
-			return errOutdated
+			return ErrOutdated
 		}
 	}
 	return pool
