@@ -238,12 +238,12 @@ var plantedBugs = []struct {
 		{"internal/coordinator/shardleader/cleanup.go", "volume.Live && holder.Corrupt.IsEmpty() &&", "volume.Live &&"},
 	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/cleanup.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
+		{"internal/coordinator/shardleader/remover.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
 	}},
 	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, raisedLimitEdits},
 	{"RepairWritesAtLimit", RuleWriteLimit, smallCluster, stopTwoHoldersInTurn, raisedLimitEdits},
 	{"ExcessIsNeverTrimmed", RuleRejoinLimit, expiringCluster, returnExpiredHolder, []SourceEdit{
-		{"internal/coordinator/shardleader/cleanup.go", "m.startTrim(ctx, state, plan.excess)", ""},
+		{"internal/coordinator/shardleader/cleanup.go", "c.startTrim(ctx, state, plan.excess)", ""},
 	}},
 	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
 		{"internal/coordinator/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
@@ -273,7 +273,7 @@ var plantedBugs = []struct {
 		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/cleanup.go", "if verdict != nil {", "if verdict == nil {\nrequest.Files = nil\n} else {"},
+		{"internal/coordinator/shardleader/remover.go", "if verdict != nil {", "if verdict == nil {\nrequest.Files = nil\n} else {"},
 	}},
 	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
