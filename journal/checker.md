@@ -563,3 +563,25 @@ the overlays. `make check-upgrade` passed before and after the fixes.
 | `--max-in-flight` | The default is still 4,096. The new reference workload has its own bound of 16,384. |
 | `TestMassReturnVerifiesEachCopyOnce` rounds down to whole files. | As strict: a seventh verification still fails it. |
 | `TestPlanRepairsKeepsInvariants` allows the last slot if no holder is departed. | Narrower, and right: the planner had that exception before. |
+
+## The catalog log
+
+Five exemptions for rollbacks are gone, and that of a restarted gateway no longer covers its wait for readiness. `availability` and `versions` are new. Each cluster was real
+processes on one machine, with three or four clusters on four shared cores, the default retention, and at most 1,000 reads a second.
+
+| Seeds | Faults | Requests by hash | Violations |
+| --- | --- | --- | --- |
+| 1 to 4 | Old disks on all coordinators, absent or emptied stores, a lost minority | 271,000 | None |
+| 9 to 17 | All but those that need loop disks, `strace` or a skewable build | 1,176,000 | One file broke `copy-limit` and `rejoin-limit` in seed 16. |
+| 19 to 22 | Restores, old and empty disks, changes of servers, an impaired minority | 422,000 | None |
+
+In seed 16, a peer removed a deleted generation, and a partition delayed the commit of that removal. The peer returned on an old disk. Its inventory skipped the copy, whose removal
+was still pending, and the commit followed, so the copy stayed until the hourly inventory. That order is inferred from the history and the code;
+`TestRemovalThatOldDiskUndoesBeforeItsCommitIsRepeated` reproduces it. The leader now repeats the inventory of a peer that reconnected during a request. Letting the inventory
+remove such copies itself was rejected: on a read-only disk, every inventory would then fail.
+
+Wrong guesses:
+
+- `availability` never applied during a fault in seeds 1 to 4, because each power cut followed a replaced disk so closely that a cold start could still need every server. Those
+  sequences now wait 12 s first. In seeds 9 to 17, the rule then applied to 2,862 requests during a server's fault.
+- `ApplyPrecedesStores` and `ColdStartIgnoresStores` were expected to break `name-order`. The catalog stops answering instead, which breaks `convergence`. `OneStoreIsReadQuorum` does lose names.

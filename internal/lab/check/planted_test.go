@@ -112,6 +112,7 @@ var plantedBugs = []struct {
 	{"TwoGroupsSuffice", RuleAcknowledgement, defaultCluster, uploadToTwoGroups, []SourceEdit{
 		{"internal/protocol/wire/ids.go", "AcknowledgementGroups = 3", "AcknowledgementGroups = 2"},
 		{"internal/policy/policy.go", "RequiredGroupCount = 3", "RequiredGroupCount = 2"},
+		{"internal/policy/absence.go", "[RequiredGroupCount]time.Duration{math.MaxInt64, ", "[RequiredGroupCount]time.Duration{"},
 	}},
 	{"CompletionSkipsConfirmation", RuleAcknowledgement, smallCluster, completeUploadWithOneHolder, []SourceEdit{
 		{"internal/gateway/names/known.go", "s.config.Files.Confirm(ctx, [32]byte(object.Sha256))", "error(nil)"},
@@ -132,12 +133,14 @@ var plantedBugs = []struct {
 		{"internal/gateway/locate/lookup.go", "r.config.Metrics.UnconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
+		{"internal/gateway/names/purge.go", "s.countUsedReferences(ctx, shards, fileID)\n\tif err != nil || referenceCount == 0 {", "int64(0), error(nil)\nif true {"},
 		{"internal/gateway/delete.go", "answer, err := wire.DeleteFile.Call(", "request.Deadline, request.RequestKey = nil, nil\nanswer, err := wire.DeleteFile.Call("},
-		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, s.getLeader(), &wire.LookupRequest{Shard: s.index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
-		{"internal/gateway/delete.go", "wire.GetNames.Call(ctx, s.getLeader(), &wire.GetNamesRequest{Shard: s.index})", "&wire.GetNamesResponse{LeaderTime: &wire.LeaderTime{}}, error(nil)"},
+		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
+		{"internal/gateway/delete.go", "wire.GetNames.Call(ctx, shard.GetLeader(), &wire.GetNamesRequest{Shard: shard.Index})", "&wire.GetNamesResponse{LeaderTime: &wire.LeaderTime{}}, error(nil)"},
 		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
+		{"internal/gateway/names/commit.go", "sequence, deadline, err := s.readFence(ctx, shard)", "sequence, deadline, err := uint64(0), changeguard.Deadline{}, error(nil)"},
 		{"internal/coordinator/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
 		{"internal/gateway/names/commit.go", "attempt, &sequence, deadline, 0", "attempt, nil, nil, 0"},
 		{"internal/gateway/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
@@ -202,10 +205,11 @@ var plantedBugs = []struct {
 	{"UnconfirmedGatewayProxiesNothing", RuleReadability, smallCluster, readAtGatewayRestartedWithoutCatalog, []SourceEdit{
 		{"internal/gateway/readproxy/proxy.go", "&& isProxied(request) {", "&& false {"},
 	}},
-	{"ApplyPrecedesStores", RuleNameOrder, smallCluster, deleteNamesWithoutStores, []SourceEdit{
+	// After the next two bugs, the group stops instead of serving an older history.
+	{"ApplyPrecedesStores", RuleConvergence, smallCluster, deleteNamesWithoutStores, []SourceEdit{
 		{recoveryDirectory + "gate.go", "len(values) > 0 {", "false {"},
 	}},
-	{"ColdStartIgnoresStores", RuleNameOrder, smallCluster, deleteNamesBeforeOldDisks, []SourceEdit{
+	{"ColdStartIgnoresStores", RuleConvergence, smallCluster, deleteNamesBeforeOldDisks, []SourceEdit{
 		{recoveryDirectory + "coldstart.go", "; logstore.IsFilled(state) {", "; false {"},
 	}},
 	{"OneStoreIsReadQuorum", RuleNameOrder, smallCluster, readNamesBesideLaggingStore, []SourceEdit{
@@ -224,6 +228,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/undelete.go", "version.VersionId == *o.VersionID", "version.Retention != nil"},
 	}},
 	{"PurgeKeepsFile", RuleConvergence, smallCluster, changeVersions, []SourceEdit{
+		{"internal/gateway/names/purge.go", "cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()))", "cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()[:0]))"},
 		{"internal/gateway/names/sweep.go", "releaseReferences(ctx context.Context, nameShard *shard) error {", "releaseReferences(ctx context.Context, nameShard *shard) error {\nreturn nil"},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{

@@ -351,10 +351,10 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 			})
 		}
 	}
-	if v.mustBeReleased(f) && last.Method == MethodGet {
+	if f.isPurged() && last.Method == MethodGet {
 		v.require(RuleConvergence, last.Status == http.StatusNotFound, f.key, last.Start, func() string { return "the file was purged, but " + v.describeOperation(last) })
 	}
-	if f.mustBeAbsent(last.Start, maxTime) || v.mustBeReleased(f) {
+	if f.mustBeAbsent(last.Start, maxTime) || f.isPurged() {
 		v.require(RuleConvergence, len(holders) == 0, f.key, last.Start, func() string { return fmt.Sprint(holders, " still have copies of the deleted file") })
 	}
 	for _, o := range slices.Backward(f.operations) {
@@ -370,13 +370,9 @@ func (v *verifier) checkFinalState(f *fileHistory) {
 	}
 }
 
-// mustBeReleased reports whether the file's last write is an acknowledged purge, and its gateway ran for long enough to release
-// the file. Otherwise that waits for a sweep, which is minutes away.
-func (v *verifier) mustBeReleased(f *fileHistory) bool {
-	return slices.ContainsFunc(f.operations, func(o *Operation) bool {
-		return o.IsPurged && f.countPuts(o.Start) == len(f.puts) &&
-			!v.hasFault(o.Gateway, restartsProcess, o.Start, v.findRecoveryEnd(o.End+v.recoveryTime, v.isServer)+2*v.recoveryTime)
-	})
+// isPurged reports whether the file's last write is an acknowledged purge.
+func (f *fileHistory) isPurged() bool {
+	return slices.ContainsFunc(f.operations, func(o *Operation) bool { return o.IsPurged && f.countPuts(o.Start) == len(f.puts) })
 }
 
 // listFinalHolders returns the peers whose last sample follows start and has the file.
