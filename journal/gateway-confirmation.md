@@ -31,6 +31,7 @@ further evidence could fix them. Without a quorum it also bypassed both caches, 
 
 - The dead generations that a holder has not removed looked sufficient. But the tombstone file had also covered a holder that confirms its removal and returns with an old disk. A first load now includes the catalog's latest deletes.
 - With caches in use, a valid lease no longer sufficed to confirm a delete. After a renewal that omits deletes, a search can cache a dead file's location, and the holder can remove its copy before the next load. A confirmation now awaits that load, which drops the cached locations. Reading the code found this; the random seeds did not.
+- The proxy first tried one gateway for each read. With that one paused, 7 to 10 of 30 reads hung or got 503 on real processes, although another served. A timeout cannot tell a pause from the verification of a large file, so each waiting read now follows the shared search for targets.
 - A pending delete first named addresses, which responses must not reveal. It names the gateways' public IDs.
 - Reads during an outage now go to the block's owner, and each of the two gateways waited 500 ms for the leader. The wait is 60 ms once a renewal has failed and the lease has ended.
 

@@ -7,6 +7,7 @@ package readproxy
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
@@ -32,6 +34,11 @@ const (
 	dialTimeout        = 2 * time.Second
 	idleTimeout        = 30 * time.Second
 	maxIdleConnections = 256
+
+	// maxAttempts bounds the gateways to which one request goes.
+	maxAttempts = 4
+	// maxRefusals bounds those that answer 503. One may be cut off from the peers, but after two the cause is probably common to all.
+	maxRefusals = 2
 )
 
 // Endpoint names one of a gateway's HTTP servers.
@@ -83,19 +90,29 @@ func (p *Proxy) Close() { p.transport.CloseIdleConnections() }
 func (p *Proxy) Wrap(endpoint Endpoint, local http.Handler, isProxied func(*http.Request) bool) http.Handler {
 	targets := &targetFinder{config: p.config, endpoint: endpoint}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !p.config.IsConfirmed() && isRead(request) && isProxied(request) {
-			if address := targets.findTarget(); address != "" {
-				err := p.forwardRequest(writer, request, address, endpoint)
-				if err == nil {
-					return
-				}
-				if !errors.Is(err, errTargetUnavailable) && request.Context().Err() == nil {
-					targets.forgetTarget()
-				}
-			}
+		if p.config.IsConfirmed() || !isRead(request) || !isProxied(request) || !p.tryTargets(writer, request, targets) {
+			local.ServeHTTP(writer, request)
 		}
-		local.ServeHTTP(writer, request)
 	})
+}
+
+// tryTargets passes a request to one gateway after another, and reports whether one has answered it.
+func (p *Proxy) tryTargets(writer http.ResponseWriter, request *http.Request, targets *targetFinder) bool {
+	var addresses []string
+	for refusalCount := 0; len(addresses) < maxAttempts && refusalCount < maxRefusals && request.Context().Err() == nil; {
+		address := targets.findTarget(request.Context(), addresses)
+		if address == "" {
+			break
+		}
+		addresses = append(addresses, address)
+		switch err := p.forwardRequest(writer, request, &attempt{targets: targets, addresses: addresses}); {
+		case err == nil:
+			return true
+		case errors.Is(err, errTargetUnavailable):
+			refusalCount++
+		}
+	}
+	return false
 }
 
 func isRead(request *http.Request) bool {
@@ -103,15 +120,30 @@ func isRead(request *http.Request) bool {
 }
 
 // forwardRequest writes no response if it returns an error.
-func (p *Proxy) forwardRequest(writer http.ResponseWriter, request *http.Request, address string, endpoint Endpoint) (failure error) {
+func (p *Proxy) forwardRequest(writer http.ResponseWriter, request *http.Request, current *attempt) (failure error) {
+	ctx, cancel := context.WithCancel(request.Context())
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() {
+		current.waitForSilence(ctx)
+		cancel()
+	})
 	proxy := httputil.ReverseProxy{
-		Transport:      p.transport,
-		Rewrite:        func(proxied *httputil.ProxyRequest) { rewriteRequest(proxied, address, endpoint) },
-		ModifyResponse: p.prepareResponse,
-		ErrorHandler:   func(_ http.ResponseWriter, _ *http.Request, err error) { failure = err },
-		ErrorLog:       slog.NewLogLogger(p.config.Logger.Handler(), slog.LevelDebug),
+		Transport: p.transport,
+		Rewrite: func(proxied *httputil.ProxyRequest) {
+			rewriteRequest(proxied, current.getAddress(), current.targets.endpoint)
+		},
+		ModifyResponse: func(response *http.Response) error {
+			if current.isDecided.Swap(true) {
+				return context.Canceled
+			}
+			return p.prepareResponse(response)
+		},
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) { failure = err },
+		ErrorLog:     slog.NewLogLogger(p.config.Logger.Handler(), slog.LevelDebug),
 	}
-	proxy.ServeHTTP(pacedWriter{writer, httpbody.NewWriter(writer, httpbody.DefaultStallTimeout)}, request)
+	proxy.ServeHTTP(pacedWriter{writer, httpbody.NewWriter(writer, httpbody.DefaultStallTimeout)}, request.WithContext(ctx))
 	return failure
 }
 

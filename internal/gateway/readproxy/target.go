@@ -2,6 +2,7 @@ package readproxy
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,64 +11,88 @@ import (
 
 const (
 	searchTimeout = 500 * time.Millisecond
-	// targetLifetime bounds the time for which new requests go to a gateway that has become silent.
-	targetLifetime = time.Second
-	// failureLifetime bounds the rate of searches while no gateway is confirmed.
-	failureLifetime = 100 * time.Millisecond
+	// searchInterval bounds the rate of searches, which run only while reads are being proxied.
+	searchInterval = 250 * time.Millisecond
 )
 
-// targetFinder selects the confirmed gateway that serves one endpoint's reads.
+// targetFinder tracks the confirmed gateways that can serve one endpoint's reads. Concurrent requests share its searches.
 type targetFinder struct {
 	config   Config
 	endpoint Endpoint
 
-	// mutex is held during a search, so that concurrent requests share it.
-	mutex     sync.Mutex
-	address   string
-	expiresAt time.Time
+	// mutex also guards the fields of every search.
+	mutex  sync.Mutex
+	latest *search
 }
 
-// findTarget returns a link address, or "" if no suitable gateway answers.
-func (f *targetFinder) findTarget() string {
+// search is one query of all other gateways.
+type search struct {
+	startedAt time.Time
+	// addresses are those of the suitable gateways, in the order of their answers.
+	addresses    []string
+	pendingCount int
+	// changed is closed and replaced when a call ends.
+	changed chan struct{}
+}
+
+// findTarget returns the link address of a suitable gateway outside excluded, or "" if none answers.
+func (f *targetFinder) findTarget(ctx context.Context, excluded []string) string {
+	return f.findAddress(ctx, func(address string) bool { return !slices.Contains(excluded, address) })
+}
+
+// isResponsive reports whether the gateway at address still answers as a suitable one.
+func (f *targetFinder) isResponsive(ctx context.Context, address string) bool {
+	return f.findAddress(ctx, func(other string) bool { return other == address }) != ""
+}
+
+// findAddress returns at the first matching answer, so a silent gateway delays no request that another can serve.
+func (f *targetFinder) findAddress(ctx context.Context, isMatch func(address string) bool) string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !time.Now().Before(f.expiresAt) {
-		lifetime := targetLifetime
-		if f.address = f.searchGateways(); f.address == "" {
-			lifetime = failureLifetime
+	if f.latest == nil || f.latest.pendingCount == 0 && time.Since(f.latest.startedAt) >= searchInterval {
+		f.latest = f.startSearch()
+	}
+	for current := f.latest; ; {
+		if index := slices.IndexFunc(current.addresses, isMatch); index >= 0 {
+			return current.addresses[index]
 		}
-		f.expiresAt = time.Now().Add(lifetime)
+		if current.pendingCount == 0 || ctx.Err() != nil {
+			return ""
+		}
+		changed := current.changed
+		f.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		f.mutex.Lock()
 	}
-	return f.address
 }
 
-func (f *targetFinder) forgetTarget() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.address != "" {
-		f.expiresAt = time.Time{}
+// startSearch needs the mutex. It ignores stop records, because the directory may be old.
+func (f *targetFinder) startSearch() *search {
+	started := &search{startedAt: time.Now(), changed: make(chan struct{})}
+	for _, address := range f.config.GetDirectory().GetGatewayAddresses() {
+		if address != f.config.Address {
+			started.pendingCount++
+			go f.queryGateway(started, address)
+		}
 	}
+	return started
 }
 
-// searchGateways returns the suitable gateway that answers first. It ignores stop records, because the directory may be old.
-func (f *targetFinder) searchGateways() (found string) {
+// queryGateway ends within searchTimeout.
+func (f *targetFinder) queryGateway(current *search, address string) {
 	ctx, cancel := context.WithTimeout(context.Background(), searchTimeout)
 	defer cancel()
-	var first sync.Once
-	var calls sync.WaitGroup
-	for _, address := range f.config.GetDirectory().GetGatewayAddresses() {
-		if address == f.config.Address {
-			continue
-		}
-		calls.Go(func() {
-			if other, err := wire.GetGatewayIdentity.Call(ctx, f.config.GetGateway(address), &wire.Empty{}); err == nil && f.isSuitable(other) {
-				first.Do(func() { found = address })
-				cancel()
-			}
-		})
+	other, err := wire.GetGatewayIdentity.Call(ctx, f.config.GetGateway(address), &wire.Empty{})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if current.pendingCount--; err == nil && f.isSuitable(other) {
+		current.addresses = append(current.addresses, address)
 	}
-	calls.Wait()
-	return found
+	close(current.changed)
+	current.changed = make(chan struct{})
 }
 
 // isSuitable excludes a gateway that has missed an accepted loss, because it has the credentials of the replaced epoch.
