@@ -96,6 +96,8 @@ type testNode struct {
 	pool *link.Pool
 	// isIsolated drops the Raft messages and snapshots to and from the node. isPaused blocks calls to it.
 	isIsolated, isPaused atomic.Bool
+	// blocksStores makes the node's connections to the stores fail.
+	blocksStores atomic.Bool
 	// dropsAppends loses the appends to the node, which then follows a leader without catching up.
 	dropsAppends atomic.Bool
 	// snapshotGate is held to block snapshot chunks after the first.
@@ -218,6 +220,7 @@ func (n *testNode) openHost() error {
 		logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.address)
 	}
 	pool := link.NewPool(c.clientTLS)
+	pool.DialSocket = n.dialSocket
 	host, err := Open(Config{
 		Directory: n.directory, Address: n.address, Pool: pool, Logger: logger, TrustDisk: n.trustDisk, Lead: c.lead,
 		NewStateMachine:    func(uint32) StateMachine { return &testMachine{} },

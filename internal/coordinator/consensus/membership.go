@@ -143,8 +143,8 @@ func (r *replica) resetProgress(address string) {
 	}
 }
 
-// reconcileMembership takes the leader's next step toward the intended membership, or away from faulty storage. It runs
-// once per heartbeat. A replica whose disk stalls as it is elected is Raft's leader without ever having a leadership.
+// reconcileMembership takes the leader's next step toward the intended membership, or away from faulty storage or unreachable
+// stores. It runs once per heartbeat. A replica that is elected with either fault is Raft's leader without ever having a leadership.
 func (r *replica) reconcileMembership() {
 	copy(r.commitHistory[:], r.commitHistory[1:])
 	r.commitHistory[len(r.commitHistory)-1] = r.log.hardState.GetCommit()
@@ -154,6 +154,8 @@ func (r *replica) reconcileMembership() {
 	var step membershipStep
 	if r.mustStepDown() {
 		step = r.planTransfer(r.log.getRaftMembership().Voters)
+	} else if r.storeProbe.access == storesUnreachable {
+		step = r.planTransfer(r.listVotersReachingStores())
 	}
 	if step.kind == stepNone {
 		if membership := r.planStoreChange(); membership != nil {

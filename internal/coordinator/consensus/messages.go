@@ -22,6 +22,9 @@ type contact struct {
 	appliedIndex    uint64
 	isRecovering    bool
 	hasStorageFault bool
+	// storeAccess has not changed since storeAccessSince.
+	storeAccess      consensuspb.StoreAccess
+	storeAccessSince time.Time
 }
 
 // inboundMessage is a message from sender. A nil message reports that sender is unreachable.
@@ -63,6 +66,9 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	}
 	sender.heardAt, sender.incarnation = time.Now(), envelope.Incarnation
 	sender.appliedIndex, sender.isRecovering, sender.hasStorageFault = envelope.AppliedIndex, envelope.Recovering, envelope.HasStorageFault
+	if sender.storeAccess != envelope.StoreAccess {
+		sender.storeAccess, sender.storeAccessSince = envelope.StoreAccess, sender.heardAt
+	}
 	if r.haltReason != "" && envelope.LossBallot > r.log.last.Term {
 		return r.endHalt()
 	}
@@ -136,6 +142,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		DurableIndex:    r.durableIndex,
 		Recovering:      !r.member.IsComplete,
 		HasStorageFault: r.hasStorageFault(),
+		StoreAccess:     r.storeProbe.access,
 	}
 	if !r.host.transport.send(receiver.address, envelope, message) {
 		r.node.ReportUnreachable(message.GetTo())

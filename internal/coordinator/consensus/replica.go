@@ -43,6 +43,7 @@ type replica struct {
 	durableIndex uint64
 	gate         *gate // nil unless the replica is Raft's leader
 	destroyed    destroyedStores
+	storeProbe   storeProbe
 	leadership   *leadership // nil unless the replica leads and has applied an entry of its term
 	// commitHistory has the commit index at the latest heartbeats, oldest first.
 	commitHistory [maxLagHeartbeats]uint64
@@ -195,6 +196,7 @@ func (r *replica) handleTick() {
 	r.startAttemptIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
 		r.checkStorage()
+		r.checkStoreAccess()
 		r.campaignAtStart()
 		r.requestReadIndex()
 		r.reconcileMembership()

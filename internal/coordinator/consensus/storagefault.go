@@ -49,11 +49,11 @@ func (r *replica) mustStepDown() bool {
 	return status.readFault != nil || status.writeFault != nil && r.commitHistory[0] > r.log.committedIndex
 }
 
-// planTransfer selects the first healthy one of successors, other than this replica, that has no storage fault.
+// planTransfer selects the first healthy one of successors, other than this replica, that reports neither a storage fault nor unreachable stores.
 func (r *replica) planTransfer(successors []string) membershipStep {
 	canLead := r.findHealthyMembers()
 	for _, member := range r.contacts {
-		if member.hasStorageFault {
+		if member.hasStorageFault || member.storeAccess == storesUnreachable {
 			delete(canLead, member.address)
 		}
 	}

@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// StoreAccess is whether a write quorum of the group's log stores answers a replica.
+type StoreAccess int32
+
+const (
+	// The replica has no reason to probe them.
+	StoreAccess_STORE_ACCESS_UNSPECIFIED StoreAccess = 0
+	StoreAccess_STORE_ACCESS_REACHABLE   StoreAccess = 1
+	// The leadership is not transferred to the replica. From a leader, this makes the followers probe.
+	StoreAccess_STORE_ACCESS_UNREACHABLE StoreAccess = 2
+)
+
+// Enum value maps for StoreAccess.
+var (
+	StoreAccess_name = map[int32]string{
+		0: "STORE_ACCESS_UNSPECIFIED",
+		1: "STORE_ACCESS_REACHABLE",
+		2: "STORE_ACCESS_UNREACHABLE",
+	}
+	StoreAccess_value = map[string]int32{
+		"STORE_ACCESS_UNSPECIFIED": 0,
+		"STORE_ACCESS_REACHABLE":   1,
+		"STORE_ACCESS_UNREACHABLE": 2,
+	}
+)
+
+func (x StoreAccess) Enum() *StoreAccess {
+	p := new(StoreAccess)
+	*p = x
+	return p
+}
+
+func (x StoreAccess) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreAccess) Descriptor() protoreflect.EnumDescriptor {
+	return file_consensus_consensus_proto_enumTypes[0].Descriptor()
+}
+
+func (StoreAccess) Type() protoreflect.EnumType {
+	return &file_consensus_consensus_proto_enumTypes[0]
+}
+
+func (x StoreAccess) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreAccess.Descriptor instead.
+func (StoreAccess) EnumDescriptor() ([]byte, []int) {
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{0}
+}
+
 // AppliedState describes the state machine's keys. It is written atomically with them.
 type AppliedState struct {
 	state      protoimpl.MessageState    `protogen:"open.v1"`
@@ -104,7 +156,8 @@ type Envelope struct {
 	// Replicas of the sender's ballot may apply their committed entries up to this index.
 	DurableIndex uint64 `protobuf:"varint,101,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// Configuration.loss_ballot of the sender's history.
-	LossBallot    uint64 `protobuf:"varint,102,opt,name=loss_ballot,json=lossBallot,proto3" json:"loss_ballot,omitempty"`
+	LossBallot    uint64      `protobuf:"varint,102,opt,name=loss_ballot,json=lossBallot,proto3" json:"loss_ballot,omitempty"`
+	StoreAccess   StoreAccess `protobuf:"varint,190,opt,name=store_access,json=storeAccess,proto3,enum=holdfast.consensus.StoreAccess" json:"store_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +260,13 @@ func (x *Envelope) GetLossBallot() uint64 {
 		return x.LossBallot
 	}
 	return 0
+}
+
+func (x *Envelope) GetStoreAccess() StoreAccess {
+	if x != nil {
+		return x.StoreAccess
+	}
+	return StoreAccess_STORE_ACCESS_UNSPECIFIED
 }
 
 // DeliverRequest is a batch of messages from one host, for any of its groups.
@@ -782,7 +842,7 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2 .holdfast.logstore.ConfigurationR\n" +
 	"membership\x12@\n" +
-	"\rballot_starts\x18\x03 \x03(\v2\x1b.holdfast.logstore.PositionR\fballotStarts\"\xe6\x02\n" +
+	"\rballot_starts\x18\x03 \x03(\v2\x1b.holdfast.logstore.PositionR\fballotStarts\"\xab\x03\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12 \n" +
@@ -796,7 +856,8 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\fapplied_term\x18d \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rdurable_index\x18e \x01(\x04R\fdurableIndex\x12\x1f\n" +
 	"\vloss_ballot\x18f \x01(\x04R\n" +
-	"lossBallot\"d\n" +
+	"lossBallot\x12C\n" +
+	"\fstore_access\x18\xbe\x01 \x01(\x0e2\x1f.holdfast.consensus.StoreAccessR\vstoreAccess\"d\n" +
 	"\x0eDeliverRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12:\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x1c.holdfast.consensus.EnvelopeR\tenvelopes\"\a\n" +
@@ -848,7 +909,11 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\x06sender\x18\x05 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x126\n" +
 	"\x05state\x18\a \x01(\v2 .holdfast.consensus.AppliedStateR\x05state\x12%\n" +
-	"\x0eformat_version\x18\b \x01(\rR\rformatVersionBOZMgithub.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspbb\x06proto3"
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion*e\n" +
+	"\vStoreAccess\x12\x1c\n" +
+	"\x18STORE_ACCESS_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16STORE_ACCESS_REACHABLE\x10\x01\x12\x1c\n" +
+	"\x18STORE_ACCESS_UNREACHABLE\x10\x02BOZMgithub.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspbb\x06proto3"
 
 var (
 	file_consensus_consensus_proto_rawDescOnce sync.Once
@@ -862,37 +927,40 @@ func file_consensus_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_consensus_proto_rawDescData
 }
 
+var file_consensus_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_consensus_consensus_proto_goTypes = []any{
-	(*AppliedState)(nil),             // 0: holdfast.consensus.AppliedState
-	(*Envelope)(nil),                 // 1: holdfast.consensus.Envelope
-	(*DeliverRequest)(nil),           // 2: holdfast.consensus.DeliverRequest
-	(*Empty)(nil),                    // 3: holdfast.consensus.Empty
-	(*SurveyRequest)(nil),            // 4: holdfast.consensus.SurveyRequest
-	(*Decision)(nil),                 // 5: holdfast.consensus.Decision
-	(*SurveyResponse)(nil),           // 6: holdfast.consensus.SurveyResponse
-	(*HaltRequest)(nil),              // 7: holdfast.consensus.HaltRequest
-	(*SnapshotChunk)(nil),            // 8: holdfast.consensus.SnapshotChunk
-	(*logstorepb.Position)(nil),      // 9: holdfast.logstore.Position
-	(*logstorepb.Configuration)(nil), // 10: holdfast.logstore.Configuration
+	(StoreAccess)(0),                 // 0: holdfast.consensus.StoreAccess
+	(*AppliedState)(nil),             // 1: holdfast.consensus.AppliedState
+	(*Envelope)(nil),                 // 2: holdfast.consensus.Envelope
+	(*DeliverRequest)(nil),           // 3: holdfast.consensus.DeliverRequest
+	(*Empty)(nil),                    // 4: holdfast.consensus.Empty
+	(*SurveyRequest)(nil),            // 5: holdfast.consensus.SurveyRequest
+	(*Decision)(nil),                 // 6: holdfast.consensus.Decision
+	(*SurveyResponse)(nil),           // 7: holdfast.consensus.SurveyResponse
+	(*HaltRequest)(nil),              // 8: holdfast.consensus.HaltRequest
+	(*SnapshotChunk)(nil),            // 9: holdfast.consensus.SnapshotChunk
+	(*logstorepb.Position)(nil),      // 10: holdfast.logstore.Position
+	(*logstorepb.Configuration)(nil), // 11: holdfast.logstore.Configuration
 }
 var file_consensus_consensus_proto_depIdxs = []int32{
-	9,  // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.logstore.Position
-	10, // 1: holdfast.consensus.AppliedState.membership:type_name -> holdfast.logstore.Configuration
-	9,  // 2: holdfast.consensus.AppliedState.ballot_starts:type_name -> holdfast.logstore.Position
-	1,  // 3: holdfast.consensus.DeliverRequest.envelopes:type_name -> holdfast.consensus.Envelope
-	5,  // 4: holdfast.consensus.SurveyRequest.decision:type_name -> holdfast.consensus.Decision
-	9,  // 5: holdfast.consensus.Decision.floor:type_name -> holdfast.logstore.Position
-	9,  // 6: holdfast.consensus.SurveyResponse.last_entry:type_name -> holdfast.logstore.Position
-	9,  // 7: holdfast.consensus.SurveyResponse.applied_entry:type_name -> holdfast.logstore.Position
-	10, // 8: holdfast.consensus.SurveyResponse.membership:type_name -> holdfast.logstore.Configuration
-	10, // 9: holdfast.consensus.SurveyResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
-	0,  // 10: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.logstore.Position
+	11, // 1: holdfast.consensus.AppliedState.membership:type_name -> holdfast.logstore.Configuration
+	10, // 2: holdfast.consensus.AppliedState.ballot_starts:type_name -> holdfast.logstore.Position
+	0,  // 3: holdfast.consensus.Envelope.store_access:type_name -> holdfast.consensus.StoreAccess
+	2,  // 4: holdfast.consensus.DeliverRequest.envelopes:type_name -> holdfast.consensus.Envelope
+	6,  // 5: holdfast.consensus.SurveyRequest.decision:type_name -> holdfast.consensus.Decision
+	10, // 6: holdfast.consensus.Decision.floor:type_name -> holdfast.logstore.Position
+	10, // 7: holdfast.consensus.SurveyResponse.last_entry:type_name -> holdfast.logstore.Position
+	10, // 8: holdfast.consensus.SurveyResponse.applied_entry:type_name -> holdfast.logstore.Position
+	11, // 9: holdfast.consensus.SurveyResponse.membership:type_name -> holdfast.logstore.Configuration
+	11, // 10: holdfast.consensus.SurveyResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
+	1,  // 11: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_consensus_consensus_proto_init() }
@@ -905,13 +973,14 @@ func file_consensus_consensus_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_consensus_proto_rawDesc), len(file_consensus_consensus_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_consensus_consensus_proto_goTypes,
 		DependencyIndexes: file_consensus_consensus_proto_depIdxs,
+		EnumInfos:         file_consensus_consensus_proto_enumTypes,
 		MessageInfos:      file_consensus_consensus_proto_msgTypes,
 	}.Build()
 	File_consensus_consensus_proto = out.File

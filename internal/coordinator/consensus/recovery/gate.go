@@ -47,7 +47,8 @@ func ComputeQuorumValue(configuration *Configuration, getValue func(store string
 	return result
 }
 
-func hasWriteQuorum(configuration *Configuration, isCounted func(store string) bool) bool {
+// HasWriteQuorum reports whether isCounted is true for a write quorum of each of configuration's sets of stores.
+func HasWriteQuorum(configuration *Configuration, isCounted func(store string) bool) bool {
 	return ComputeQuorumValue(configuration, func(store string) uint64 {
 		if isCounted(store) {
 			return 1
@@ -84,7 +85,7 @@ type StoreChange struct {
 func (c StoreChange) Plan() *Configuration {
 	next := proto.CloneOf(c.Current)
 	next.Index, next.OldStores = 0, nil
-	next.IsForced = !hasWriteQuorum(c.Current, func(store string) bool { return c.IsFilled(store) || !slices.Contains(c.Destroyed, store) })
+	next.IsForced = !HasWriteQuorum(c.Current, func(store string) bool { return c.IsFilled(store) || !slices.Contains(c.Destroyed, store) })
 	switch {
 	case next.IsForced:
 		next.Stores, next.IsTrial = filterAddresses(c.Intended, c.IsFilled), c.IsTrial
@@ -94,7 +95,7 @@ func (c StoreChange) Plan() *Configuration {
 		next.Stores, next.IsTrial = c.Intended, c.IsTrial
 		isUnchanged := slices.Equal(slices.Sorted(slices.Values(c.Intended)), slices.Sorted(slices.Values(c.Current.Stores))) && c.IsTrial == c.Current.IsTrial
 		isUnready := func(store string) bool { return !c.IsFilled(store) && !slices.Contains(c.Current.Stores, store) }
-		if isUnchanged || slices.ContainsFunc(c.Intended, isUnready) || !hasWriteQuorum(next, c.IsFilled) {
+		if isUnchanged || slices.ContainsFunc(c.Intended, isUnready) || !HasWriteQuorum(next, c.IsFilled) {
 			return nil
 		}
 		next.OldStores = c.Current.Stores

@@ -42,7 +42,7 @@ func (l *simulatedLeader) advanceGate() {
 	r := l.replica
 	configuration := r.log.getLastConfiguration()
 	r.durableIndex = max(r.durableIndex, ComputeDurableIndex(configuration, l.startIndex, r.commitIndex, func(store string) uint64 { return l.syncedIndexes[store] }))
-	if read := l.read; read != nil && read.index > 0 && hasWriteQuorum(configuration, func(store string) bool { return slices.Contains(read.confirmedStores, store) }) {
+	if read := l.read; read != nil && read.index > 0 && HasWriteQuorum(configuration, func(store string) bool { return slices.Contains(read.confirmedStores, store) }) {
 		l.read = nil
 		r.world.recordRead(r, read)
 	}
