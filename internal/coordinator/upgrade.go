@@ -32,9 +32,9 @@ func (c *coordinator) registerUpgradeMethods(mux *link.Mux) {
 // refuseOutdatedCall answers every request of an outdated server or operator command.
 func (c *coordinator) refuseOutdatedCall(_ context.Context, request link.Request) (link.Response, error) {
 	c.positionReports.RecordRequest(request)
-	// While outdated coordinators may have a quorum, a gateway should try them. Afterwards it should ask the peers at once.
+	// While outdated coordinators may have a quorum, a gateway should try them. A final error makes a read ask the peers at once.
 	code := link.CodeNotLeader
-	if _, root := c.getConfirmedRoot(); root.Directory != nil {
+	if _, root := c.getConfirmedRoot(); root.Directory != nil || request.Method == wire.Lookup.ID || request.Method == wire.LookupBatch.ID {
 		code = link.CodeUnavailable
 	}
 	return link.Response{}, compat.NewRefusal(code, c.config.AdvertiseAddress)

@@ -153,7 +153,7 @@ func (s *simulation) startRoster() {
 
 func (s *simulation) createShard() {
 	s.group = &memoryGroup{shard: catalog.NewShard(), batch: s.db.NewIndexedBatch()}
-	s.require(catalog.SeedShard(s.group.batch, 0, &wire.Directory{Epoch: 1, Settings: s.settings}))
+	s.require(catalog.SeedShard(s.group.batch, 0, &wire.Directory{Epoch: 1, Settings: s.settings, CatalogVersion: wire.CurrentCatalogVersion}))
 	s.require(s.group.shard.Load(s.group.batch))
 }
 

@@ -33,7 +33,6 @@ func (t *leaderTerm) beginTerm(ctx context.Context) {
 	for t.Shard.GetMeta().History.GetTermId() != t.termID {
 		term := &wire.HistoryCommand{TimeMs: time.Now().UnixMilli(), Command: &wire.HistoryCommand_BeginTermId{BeginTermId: t.termID}}
 		batch := &catalogpb.CommandBatch{Commands: []*catalogpb.ShardCommand{
-			{Command: &catalogpb.ShardCommand_RaiseCatalogVersion{RaiseCatalogVersion: wire.CatalogVersion4}},
 			{Command: &catalogpb.ShardCommand_RaiseCopyLimit{RaiseCopyLimit: uint32(t.Settings.GetCopyLimit())}},
 			{Command: &catalogpb.ShardCommand_History{History: term}},
 		}}
