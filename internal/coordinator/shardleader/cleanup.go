@@ -110,7 +110,7 @@ func (c *cleanupScheduler) startCleanup(ctx context.Context, state *volumeState,
 		if work.requests[step.holder.Placement] == nil {
 			work.requests[step.holder.Placement] = &taskSlot{}
 		}
-		c.runner.startTask(ctx, taskPeerRequest, work.requests[step.holder.Placement], func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, nil)
+		c.startRequest(ctx, work.requests[step.holder.Placement], volume, step)
 	}
 	if len(plan.emptyHolders)+len(plan.unusedSlots) > 0 {
 		c.runner.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {
@@ -121,6 +121,18 @@ func (c *cleanupScheduler) startCleanup(ctx context.Context, state *volumeState,
 		c.runner.startTask(ctx, taskCleanup, &work.purge, func(ctx context.Context) error { return c.purgeRecords(ctx, volume.ID) }, nil)
 	}
 	c.startTrim(ctx, state, plan.excess)
+}
+
+// startRequest repeats the inventory of a peer that reconnected during the request. An old disk may have undone the request
+// between its answer and its commit, while the inventory skipped the files that it names.
+func (c *cleanupScheduler) startRequest(ctx context.Context, slot *taskSlot, volume *catalog.Volume, step cleanupStep) {
+	peer := c.index.peers[step.holder.PeerID]
+	connectionID := peer.ConnectionID
+	c.runner.startTask(ctx, taskPeerRequest, slot, func(ctx context.Context) error { return step.run(ctx, volume, step.holder) }, func(error) {
+		if peer.ConnectionID != connectionID {
+			c.index.queueInventory(peer)
+		}
+	})
 }
 
 // startTrim starts the evictions that end a volume's excess.
