@@ -195,6 +195,7 @@ var plantedBugs = []struct {
 		{"internal/coordinator/catalog/names.go", "if hasUpload {", "if hasUpload && isObjectChange {"},
 	}},
 	{"CacheIgnoresDeletes", RuleDeleteVisible, smallCluster, readAfterDelete, []SourceEdit{
+		{"internal/gateway/delete.go", "FileId: id[:], Tombstones: deleted}", "FileId: id[:]}"},
 		{"internal/gateway/locate/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
 	{"UnconfirmedDeleteIsFinal", RuleDeleteVisible, smallCluster, readAfterDeleteAtCutOffGateway, []SourceEdit{
@@ -251,6 +252,7 @@ var plantedBugs = []struct {
 		{"internal/coordinator/shardleader/cleanup.go", "c.startTrim(ctx, state, plan.excess)", ""},
 	}},
 	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
+		{"internal/policy/policy.go", "return min(s.Floor, RequiredGroupCount)", "return s.Floor"},
 		{"internal/coordinator/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
 		{"internal/coordinator/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
 	}},
