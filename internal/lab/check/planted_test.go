@@ -204,7 +204,7 @@ var plantedBugs = []struct {
 	{"UnconfirmedGatewayAcceptsTokens", RuleCredential, smallCluster, restoreGatewayDisk, trustedGatewayDiskEdits},
 	{"UnconfirmedGatewayServesFiles", RuleDeleteVisible, smallCluster, readDeletedFileAtOldGateway, trustedGatewayDiskEdits},
 	{"UnconfirmedGatewayProxiesNothing", RuleReadability, smallCluster, readAtGatewayRestartedWithoutCatalog, []SourceEdit{
-		{"internal/gateway/readproxy/proxy.go", "&& isProxied(request) {", "&& false {"},
+		{"internal/gateway/readproxy/proxy.go", "isProxied(request)", "false"},
 	}},
 	// After the next two bugs, the group stops instead of serving an older history.
 	{"ApplyPrecedesStores", RuleConvergence, smallCluster, deleteNamesWithoutStores, []SourceEdit{
