@@ -132,6 +132,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
 		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
 		ListPossibleStores: c.listPossibleStores,
+		ListFilledStores:   c.listFilledStores,
 	}, mux)
 	if err != nil {
 		return err

@@ -64,6 +64,16 @@ func (c *coordinator) listPossibleStores(groupID uint32) []string {
 	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }
 
+// listFilledStores implements consensus.Config.ListFilledStores.
+func (c *coordinator) listFilledStores(groupID uint32) (addresses []string) {
+	for _, announcement := range c.logStores.ListAnnouncements(time.Now()) {
+		if slices.Contains(announcement.GroupIds, groupID) {
+			addresses = append(addresses, announcement.Address)
+		}
+	}
+	return addresses
+}
+
 // selectLogStores keeps each group that this coordinator leads on the best stores, until ctx ends.
 func (c *coordinator) selectLogStores(ctx context.Context) error {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {

@@ -17,6 +17,9 @@ func TestColdStart(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"OldDisksOnAllVoters":       func(t *testing.T) { testOldDisksOnAllVoters(t, false) },
 		"OldDisksNameRetiredStores": func(t *testing.T) { testOldDisksOnAllVoters(t, true) },
+		"RetiredStoresAreEmpty":     testRetiredStoresAreEmpty,
+		"RetiredStoresAreGone":      testRetiredStoresAreGone,
+		"SharedHostIsDestroyed":     testSharedHostIsDestroyed,
 		"DisksFromBeforeStores":     testDisksFromBeforeStores,
 		"CrashesWithOneVoterDown":   testCrashesWithOneVoterDown,
 		"EmptyMembersNeedAll":       testEmptyMembersNeedAll,
@@ -67,6 +70,53 @@ func testOldDisksOnAllVoters(t *testing.T, changesStores bool) {
 	c.verifyReplicas(c.nodes[1:]...)
 	restartOnDisks(c.nodes[:1], disks[:1])
 	c.verifyReplicas(c.nodes...)
+}
+
+// startMovedCluster returns a group that has moved from the first three stores to the others, and its disks from before that.
+func startMovedCluster(t *testing.T) (*testCluster, []vfs.FS) {
+	c := startTestCluster(t, 3, 3)
+	disks := copyDisks(c.nodes)
+	c.changeStores(c.stores[3:]...)
+	c.commitCommands(10)
+	return c, disks
+}
+
+func testRetiredStoresAreEmpty(t *testing.T) {
+	c, disks := startMovedCluster(t)
+	wipeStores(c.stores[:3]...)
+	stopStores(c.stores[3:]...)
+	restartOnDisks(c.nodes, disks)
+	c.requireWaitReason(c.nodes[0], "which may have a later log, did not answer")
+	startStores(c.stores[3:]...)
+	c.verifyReplicas(c.nodes...)
+}
+
+func testRetiredStoresAreGone(t *testing.T) {
+	c, disks := startMovedCluster(t)
+	stopStores(c.stores[:3]...)
+	restartOnDisks(c.nodes, disks)
+	for _, node := range c.nodes {
+		node.getGroup().ConfirmDestroyed(listStoreAddresses(c.stores[:3]))
+	}
+	c.verifyReplicas(c.nodes...)
+}
+
+func testSharedHostIsDestroyed(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isProduction = true
+	c.bootstrap(3)
+	c.changeStores(c.stores[:2]...)
+	// Of the stores, only the one that is destroyed has the latest entries.
+	stopStores(c.stores[1])
+	c.commitCommands(10)
+	cutPower(c.nodes...)
+	stopStores(c.stores[0])
+	startStores(c.stores[1])
+	startNodes(c.nodes[1])
+	c.nodes[1].getGroup().ConfirmDestroyed(listStoreAddresses(c.stores[:1]))
+	c.requireWaitReason(c.nodes[1], "a majority of the voters")
+	startNodes(c.nodes[2])
+	c.verifyReplicas(c.nodes[1:]...)
 }
 
 func testDisksFromBeforeStores(t *testing.T) {

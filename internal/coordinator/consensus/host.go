@@ -60,9 +60,10 @@ type Config struct {
 	TrustDisk bool
 	// NewStateMachine is called each time that a replica is opened or created.
 	NewStateMachine func(groupID uint32) StateMachine
-	// ListPossibleStores returns every address that may be a store of a group whose log names none. It must not block.
-	// It is nil only if the groups never have stores, and then no disk may be old.
-	ListPossibleStores func(groupID uint32) []string
+	// ListPossibleStores returns every address that may be a store of the group, whether or not its log names it.
+	// ListFilledStores returns those that have announced a log of the group. Neither may block. Both are nil only if the
+	// groups never have stores, and then no disk may be old.
+	ListPossibleStores, ListFilledStores func(groupID uint32) []string
 	// Lead, if set, runs in its own goroutine while the replica leads and has applied an entry of its term.
 	// Its ctx ends with the leadership. Two calls for one group never overlap.
 	Lead func(ctx context.Context, group *Group)

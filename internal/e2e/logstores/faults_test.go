@@ -134,3 +134,17 @@ func TestOneCoordinatorAndOneGatewayLoseEachDiskInTurn(t *testing.T) {
 	}
 	c.writeObjects()
 }
+
+func TestServiceReturnsAfterAHostWithOneOfTwoStoresAndAVoterIsDestroyed(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	addresses := c.listLinkAddresses("gateway-0", "gateway-1")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "trial", "off")
+	c.waitForStores(addresses...)
+	c.writeObjects()
+	c.ApplyToNodes(c.KillNode, c.ListServers()...)
+	c.ApplyToNodes(c.StartNode, "coordinator-1", "coordinator-2", "gateway-0")
+	c.waitForGroups(func(group client.LogGroup) bool { return strings.Contains(group.Reason, "did not") })
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "remove", "--confirm-destroyed", "--wait=1m", addresses[1])
+	c.requireObjects()
+	c.writeObjects()
+}

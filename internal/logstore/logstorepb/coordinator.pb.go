@@ -33,7 +33,9 @@ type Announcement struct {
 	// False for a gateway's store.
 	IsStandalone bool `protobuf:"varint,3,opt,name=is_standalone,json=isStandalone,proto3" json:"is_standalone,omitempty"`
 	// Why the store answers no requests, if it does not.
-	Fault         string `protobuf:"bytes,4,opt,name=fault,proto3" json:"fault,omitempty"`
+	Fault string `protobuf:"bytes,4,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The groups of which the store has a log, in ascending order.
+	GroupIds      []uint32 `protobuf:"varint,190,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *Announcement) GetFault() string {
 		return x.Fault
 	}
 	return ""
+}
+
+func (x *Announcement) GetGroupIds() []uint32 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
 }
 
 type AnnouncementResponse struct {
@@ -537,13 +546,14 @@ var File_logstore_coordinator_proto protoreflect.FileDescriptor
 
 const file_logstore_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\x84\x01\n" +
+	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\xa2\x01\n" +
 	"\fAnnouncement\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
 	"instanceId\x12#\n" +
 	"\ris_standalone\x18\x03 \x01(\bR\fisStandalone\x12\x14\n" +
-	"\x05fault\x18\x04 \x01(\tR\x05fault\"K\n" +
+	"\x05fault\x18\x04 \x01(\tR\x05fault\x12\x1c\n" +
+	"\tgroup_ids\x18\xbe\x01 \x03(\rR\bgroupIds\"K\n" +
 	"\x14AnnouncementResponse\x123\n" +
 	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses\"R\n" +
 	"\rRetireRequest\x12\x1c\n" +

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -74,6 +76,20 @@ func (s *Store) GetFault() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.fault
+}
+
+// ListFilledGroups returns the sorted IDs of the groups of which the store has a log, or none during a fault.
+func (s *Store) ListFilledGroups() (groupIDs []uint32) {
+	_ = s.useDatabase(func(d *database) error {
+		for groupID, state := range d.getStates() {
+			if logstore.IsFilled(state) {
+				groupIDs = append(groupIDs, groupID)
+			}
+		}
+		return nil
+	})
+	slices.Sort(groupIDs)
+	return groupIDs
 }
 
 func (s *Store) setDatabase(d *database, fault error) {

@@ -92,7 +92,9 @@ func (h *Host) AddCoordinators(addresses []string) {
 
 func (h *Host) announceRepeatedly(coordinatorAddress string) {
 	for h.ctx.Err() == nil {
-		announcement := &logstorepb.Announcement{Address: h.config.AdvertiseAddress, InstanceId: h.instanceID, IsStandalone: h.config.isStandalone}
+		announcement := &logstorepb.Announcement{
+			Address: h.config.AdvertiseAddress, InstanceId: h.instanceID, IsStandalone: h.config.isStandalone, GroupIds: h.ListFilledGroups(),
+		}
 		if fault := h.GetFault(); fault != nil {
 			announcement.Fault = fault.Error()
 		}

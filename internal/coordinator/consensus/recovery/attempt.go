@@ -28,10 +28,12 @@ type Options struct {
 	// MayPreempt is true once the replica has waited, for a random time, for another voter to start the group.
 	MayPreempt bool
 
-	// PossibleStores could be the group's stores if its log names none. IsStoreless is true if it never gets any.
+	// PossibleStores could be stores of the group that an old log does not name. IsStoreless is true if it never gets any.
 	PossibleStores []string
 	IsStoreless    bool
-	// Destroyed stores count as empty if they do not answer.
+	// FilledStores have announced a log of the group. They lead an old disk past retired stores that are gone.
+	FilledStores []string
+	// Destroyed stores count as empty if they do not answer, and voters on their hosts are needed only for a majority.
 	Destroyed []string
 	// TrustsDisk reduces the quorums of a cold start to that of the voters.
 	TrustsDisk bool
@@ -170,8 +172,10 @@ func (a *Attempt) continueSurvey() []Call {
 	}
 	known := cmp.Or(winner, a.Survey.Applied)
 	stores := ListStores(known, o.RestoreStores...)
-	if known != nil && len(known.Stores) == 0 {
+	if o.mayHaveUnknownStores(a.surveyed, known) {
 		stores = append(stores, o.PossibleStores...)
+	} else if a.pendingCount == 0 && len(a.askedStores) > 0 && !a.surveyed.hasFilledQuorum(known.GetStores()) {
+		stores = append(stores, o.FilledStores...)
 	}
 	calls := a.makeSurveyCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.SurveyRequest{FenceTerm: a.fenceTerm})
 	for _, address := range addMissing(&a.askedStores, stores) {

@@ -132,11 +132,13 @@ func (o Options) checkVoters(r reports, winner reportedLog) error {
 		last := GetEntryID(r.replicas[address].GetLastEntry())
 		return last.Index > 0 && !winner.last.IsBefore(last)
 	})
+	// Nothing is gained by waiting for a voter on a destroyed host. It still counts against the majority.
+	awaited := filterAddresses(silent, func(address string) bool { return !logstore.SharesHost(address, o.Destroyed...) })
 	switch {
 	case len(silent) > 0 && len(counted) <= len(voters)/2:
 		return fmt.Errorf("a majority of the voters %v must answer with a log, but %v did not answer", voters, silent)
-	case len(silent) > 0 && !o.TrustsDisk && SharesHost(winner.configuration):
-		return fmt.Errorf("a log store shares a host with a voter, so every voter must answer, but %v did not", silent)
+	case len(awaited) > 0 && !o.TrustsDisk && SharesHost(winner.configuration):
+		return fmt.Errorf("a log store shares a host with a voter, so every voter must answer, but %v did not", awaited)
 	case len(counted) <= len(voters)/2 && r.replicas[winner.address].GetIsNew() && winner.last.Term <= max(1, winner.configuration.LossBallot):
 		return fmt.Errorf("only %v of the voters %v are seeded yet", counted, voters)
 	}
@@ -154,29 +156,44 @@ func (o Options) listSilentStores(r reports, stores []string) []string {
 	return filterAddresses(stores, func(address string) bool { return r.stores[address] == nil && !slices.Contains(o.Destroyed, address) })
 }
 
+// hasFilledQuorum reports whether more than half of stores answered with a log.
+func (r reports) hasFilledQuorum(stores []string) bool {
+	filled := filterAddresses(stores, func(address string) bool { return logstore.IsFilled(r.stores[address]) })
+	return len(filled) >= logstore.GetReadQuorum(len(stores))
+}
+
 // checkReadQuorum requires logs from more than half of stores, or answers from all.
 func (o Options) checkReadQuorum(r reports, stores []string) error {
-	filled := filterAddresses(stores, func(address string) bool { return logstore.IsFilled(r.stores[address]) })
-	if silent := o.listSilentStores(r, stores); len(silent) > 0 && len(filled) < logstore.GetReadQuorum(len(stores)) {
+	if silent := o.listSilentStores(r, stores); len(silent) > 0 && !r.hasFilledQuorum(stores) {
 		return fmt.Errorf("%d of the log stores %v must answer with a log, but %v did not answer", logstore.GetReadQuorum(len(stores)), stores, silent)
 	}
 	return nil
 }
 
-// checkPossibleStores guards a winner that names no store. It may predate the first stores, so every place where they
-// could be must have answered, unless a majority of voters has run since the group was seeded.
+// mayHaveUnknownStores reports whether a change of stores could follow configuration although none of its stores shows one:
+// it has no stores, or too many of them are empty or destroyed. Nothing refills a retired store.
+func (o Options) mayHaveUnknownStores(r reports, configuration *Configuration) bool {
+	return configuration != nil && !r.hasFilledQuorum(configuration.Stores) && len(o.listSilentStores(r, configuration.Stores)) == 0
+}
+
+// checkPossibleStores requires an answer from every possible store if the group may have stores that winner does not name,
+// unless a majority of voters has run since the group was seeded.
 func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
 	voters := winner.configuration.Voters
 	newVoters := filterAddresses(voters, func(address string) bool { return r.replicas[address].GetIsNew() })
-	if len(winner.configuration.Stores) > 0 || o.TrustsDisk || o.IsStoreless || len(newVoters) > len(voters)/2 {
+	if !o.mayHaveUnknownStores(r, winner.configuration) || o.TrustsDisk || o.IsStoreless || len(newVoters) > len(voters)/2 {
 		return nil
+	}
+	cause := "the log names no log store"
+	if stores := winner.configuration.Stores; len(stores) > 0 {
+		cause = fmt.Sprintf("too few of the log stores %v have a log", stores)
 	}
 	possible := listDistinct(o.PossibleStores, o.RestoreStores)
 	if len(possible) == 0 {
-		return errors.New("the log names no log store, and may predate the first; start a gateway")
+		return fmt.Errorf("%s, and no gateway or log store that may have a later log is known yet; start a gateway if none runs", cause)
 	}
 	if silent := o.listSilentStores(r, possible); len(silent) > 0 {
-		return fmt.Errorf("the log names no log store, and %v, which may have a later log, did not answer", silent)
+		return fmt.Errorf("%s, and %v, which may have a later log, did not answer", cause, silent)
 	}
 	return nil
 }

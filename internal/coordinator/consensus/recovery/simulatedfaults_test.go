@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"slices"
+
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 )
 
 // injectFault injects one fault or operator's action within the fault model: disks are old or empty among the voters or
@@ -39,21 +41,76 @@ func (w *world) injectFault() {
 	case "change stores":
 		w.drawIntendedStores()
 	case "change voters":
-		w.intendedVoters = w.drawAddresses(w.replicaAddresses, 1+2*w.random.IntN(3))
+		w.drawIntendedVoters()
 	case "restore":
 		if mayFailVoters {
 			w.beginRestore()
 		}
 	case "destroy stores":
-		if destroyed := listDistinct(w.destroyed, w.drawSubset(ListStores(configuration))); mayFailStores && len(destroyed) < len(w.storeAddresses) {
-			w.trace("destroyed stores are %v", destroyed)
-			w.destroyed = destroyed
-			for _, address := range destroyed {
-				w.faultyStores[address] = true
-			}
-			w.drawIntendedStores()
+		if addresses := w.drawSubset(ListStores(configuration)); mayFailStores {
+			w.destroyStores(addresses)
+		}
+	case "empty retired stores":
+		for _, address := range filterAddresses(w.storeAddresses, w.isRetired) {
+			w.trace("the retired store %s gets an empty disk", address)
+			w.stores[address].MemoryLog = logstore.MemoryLog{}
+		}
+	case "destroy host":
+		if mayFailStores {
+			w.destroyHost(w.drawAddresses(configuration.Voters, 1)[0])
 		}
 	}
+}
+
+// destroyStores reports whether it did so, which it does unless no store would remain.
+func (w *world) destroyStores(addresses []string) bool {
+	destroyed := listDistinct(w.destroyed, addresses)
+	if len(destroyed) == len(w.storeAddresses) {
+		return false
+	}
+	w.trace("destroyed stores are %v", destroyed)
+	w.destroyed = destroyed
+	for _, address := range destroyed {
+		w.faultyStores[address] = true
+	}
+	w.drawIntendedStores()
+	return true
+}
+
+// destroyHost is a power cut that destroys voter and the store on its host, if the voter is a minority in every log.
+func (w *world) destroyHost(voter string) {
+	configuration := w.history.getLastConfiguration()
+	stores := filterAddresses(w.storeAddresses, func(address string) bool { return logstore.SharesHost(address, voter) })
+	isChanging := slices.ContainsFunc(configuration.Voters, func(address string) bool {
+		r := w.getReplica(address)
+		return r.appliedIndex < configuration.Index || len(r.listPending()) > 0
+	})
+	if w.destroyedVoter != "" || len(configuration.Voters) < 3 || isChanging || len(stores) == 0 || !w.destroyStores(stores) {
+		return
+	}
+	w.counts["destroyed hosts"]++
+	w.destroyedVoter = voter
+	w.getReplica(voter).restart(replicaDisk{})
+	w.drawIntendedVoters()
+	for _, r := range w.replicas {
+		w.restartReplica(r, "crash", false)
+	}
+}
+
+// isRetired reports whether the group has left the store at address, and no leader or held message can still fill it.
+func (w *world) isRetired(address string) bool {
+	configuration := w.history.getLastConfiguration()
+	return !slices.Contains(ListStores(configuration, w.intendedStores...), address) &&
+		!slices.ContainsFunc(slices.Concat(w.queued, w.held), func(p packet) bool { return p.receiver == address || p.sender == address }) &&
+		!slices.ContainsFunc(w.replicas, func(r *simulatedReplica) bool {
+			return r.leader != nil && (r.appliedIndex < configuration.Index || r.leader.syncedIndexes[address] >= r.appliedIndex) ||
+				slices.ContainsFunc(r.listPending(), func(pending *Configuration) bool { return slices.Contains(pending.Stores, address) })
+		})
+}
+
+func (w *world) drawIntendedVoters() {
+	surviving := filterAddresses(w.replicaAddresses, func(address string) bool { return address != w.destroyedVoter })
+	w.intendedVoters = w.drawAddresses(surviving, 1+2*w.random.IntN(3))
 }
 
 func (w *world) drawPartition() {
@@ -90,6 +147,9 @@ func (w *world) restartReplica(r *simulatedReplica, kind string, mayFailDisk boo
 			disk = replicaDisk{}
 		}
 		w.counts[kind+"s"]++
+		if slices.ContainsFunc(disk.log.getLastConfiguration().GetStores(), func(address string) bool { return w.hasLostLog(address) && w.isRetired(address) }) {
+			w.counts["old voters that name lost stores"]++
+		}
 	}
 	// Only the apply of a configuration is synced.
 	syncedIndex := max(disk.compactedIndex, disk.log.getConfiguration(disk.appliedIndex).GetIndex())
@@ -104,7 +164,7 @@ func (w *world) beginRestore() {
 			w.faultyReplicas[r.address] = true
 		}
 	}
-	w.intendedVoters = w.drawAddresses(w.replicaAddresses, 1+2*w.random.IntN(3))
+	w.drawIntendedVoters()
 	w.restorer = w.getReplica(w.intendedVoters[0])
 	w.trace("%s restores", w.restorer.address)
 	w.restorer.restart(replicaDisk{})
@@ -119,7 +179,12 @@ func (w *world) saveDisks() {
 	}
 }
 
-// clearRepairedFaults ends the fault of each disk that is refilled, once no replica has a superseded ballot.
+func (w *world) hasLostLog(store string) bool {
+	return !logstore.IsFilled(w.stores[store].GetState()) || slices.Contains(w.destroyed, store)
+}
+
+// clearRepairedFaults ends the fault of each disk that is refilled, and of each retired store without a log, once no replica
+// has a superseded ballot.
 func (w *world) clearRepairedFaults() {
 	last := w.history.getLast()
 	ballot := GetBallot(last.Term)
@@ -135,6 +200,10 @@ func (w *world) clearRepairedFaults() {
 	}
 	for address, store := range w.stores {
 		if !GetEntryID(store.GetState().GetLast()).IsBefore(last) && !slices.Contains(w.destroyed, address) {
+			delete(w.faultyStores, address)
+		}
+		// An old disk that names the destroyed voter could need a restore.
+		if w.losesHosts && w.destroyedVoter == "" && w.hasLostLog(address) && w.isRetired(address) {
 			delete(w.faultyStores, address)
 		}
 	}

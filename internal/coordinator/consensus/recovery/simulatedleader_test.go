@@ -160,6 +160,10 @@ func (l *simulatedLeader) planVoterChange(current *Configuration) *Configuration
 		isOther := func(other string) bool { return other != address }
 		next.Voters, next.Learners = filterAddresses(next.Voters, isOther), filterAddresses(next.Learners, isOther)
 	}
+	if isMember(current, r.world.destroyedVoter) {
+		removeMember(r.world.destroyedVoter)
+		return next
+	}
 	for _, address := range intended {
 		switch {
 		case slices.Contains(current.Voters, address):

@@ -394,6 +394,9 @@ func (r *simulatedReplica) startAttempt(restoreStores []string) {
 		Address: r.address, Own: r.describeState(), Contacts: r.contacts, BallotSuffix: w.drawSuffix(), MayPreempt: r.failureCount > w.random.IntN(4),
 		PossibleStores: w.storeAddresses, Destroyed: w.destroyed, RestoreStores: restoreStores,
 	}
+	if w.losesHosts {
+		options.FilledStores = filterAddresses(w.storeAddresses, func(address string) bool { return !w.hasLostLog(address) })
+	}
 	options.Own.Recovered = options.Own.Recovered && restoreStores == nil
 	attempt, calls := Start(options)
 	r.attempt = attempt

@@ -38,12 +38,15 @@ type world struct {
 
 	// Each run draws its own mix of faults.
 	isInjecting, failsVoters, failsStores, mixesFaults bool
-	faultKinds                                         []string
-	faultInterval, lossInterval                        int
-	maxBatchCount                                      uint64
-	faultyReplicas, faultyStores                       map[string]bool
+	// losesHosts adds the destruction of hosts, on each of which a voter and a store may run, and of retired stores' disks.
+	losesHosts                   bool
+	faultKinds                   []string
+	faultInterval, lossInterval  int
+	maxBatchCount                uint64
+	faultyReplicas, faultyStores map[string]bool
 
 	intendedVoters, intendedStores, destroyed []string
+	destroyedVoter                            string
 	// restorer is the host on which an operator repeats a restore until it succeeds.
 	restorer *simulatedReplica
 
@@ -67,13 +70,18 @@ func newWorld(seed uint64, counts map[string]int) *world {
 		faultyReplicas: map[string]bool{}, faultyStores: map[string]bool{}, counts: counts,
 	}
 	voterCount, storeCount := 1+2*int(seed%3), 1+int(seed/3%3)
+	// The digit of a voter's address gives its Raft ID.
+	storeFormat := "s%d:2"
+	if w.losesHosts = seed%4 == 0; seed%8 == 0 {
+		storeFormat = "v%d:2"
+	}
 	for i := range voterCount + w.random.IntN(4) {
-		r := &simulatedReplica{world: w, address: fmt.Sprint("v", i), oldDisks: []replicaDisk{{}}}
+		r := &simulatedReplica{world: w, address: fmt.Sprintf("v%d:1", i), oldDisks: []replicaDisk{{}}}
 		r.restart(replicaDisk{})
 		w.replicas, w.replicaAddresses = append(w.replicas, r), append(w.replicaAddresses, r.address)
 	}
 	for i := range storeCount + w.random.IntN(4) {
-		address := fmt.Sprint("s", i)
+		address := fmt.Sprintf(storeFormat, i)
 		w.stores[address], w.storeAddresses = &simulatedStore{oldDisks: []logstore.MemoryLog{{}}}, append(w.storeAddresses, address)
 	}
 	w.intendedVoters, w.intendedStores = w.replicaAddresses[:voterCount], w.storeAddresses[:storeCount]
@@ -88,6 +96,9 @@ func newWorld(seed uint64, counts map[string]int) *world {
 		if w.random.IntN(2) == 0 {
 			w.faultKinds = append(w.faultKinds, kind)
 		}
+	}
+	if w.losesHosts {
+		w.faultKinds = append(w.faultKinds, "change stores", "empty retired stores", "destroy host")
 	}
 	mode := w.random.IntN(3)
 	w.failsVoters, w.failsStores = mode != 0, mode != 1
@@ -143,8 +154,8 @@ func (w *world) deliverPacket() {
 	offset := w.random.IntN(min(len(w.queued), 4))
 	p := w.queued[offset]
 	w.queued = slices.Delete(w.queued, offset, offset+1)
-	isDestroyed := slices.Contains(w.destroyed, p.receiver)
-	if p.sender == p.receiver || !isDestroyed && w.sides[p.sender]+w.sides[p.receiver] != 3 && !w.drawFault(w.lossInterval) {
+	isDestroyed := slices.Contains(w.destroyed, p.receiver) || p.receiver == w.destroyedVoter
+	if !isDestroyed && (p.sender == p.receiver || w.sides[p.sender]+w.sides[p.receiver] != 3 && !w.drawFault(w.lossInterval)) {
 		p.deliver()
 		return
 	}
@@ -376,6 +387,11 @@ func TestSimulation(t *testing.T) {
 	} {
 		if counts[event] < int(*seedCount/20) {
 			t.Errorf("%d seeds had %d %s; expected one in 20 seeds", *seedCount, counts[event], event)
+		}
+	}
+	for _, event := range []string{"destroyed hosts", "old voters that name lost stores"} {
+		if counts[event] < int(*seedCount/200) {
+			t.Errorf("%d seeds had %d %s; expected one in 200 seeds", *seedCount, counts[event], event)
 		}
 	}
 }
