@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -140,11 +141,12 @@ func TestServiceReturnsAfterAHostWithOneOfTwoStoresAndAVoterIsDestroyed(t *testi
 	addresses := c.listLinkAddresses("gateway-0", "gateway-1")
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "trial", "off")
 	c.waitForStores(addresses...)
-	c.writeObjects()
+	c.WaitUntil(func() error { return c.API.CreateBucket(t.Context(), "second") })
 	c.ApplyToNodes(c.KillNode, c.ListServers()...)
 	c.ApplyToNodes(c.StartNode, "coordinator-1", "coordinator-2", "gateway-0")
 	c.waitForGroups(func(group client.LogGroup) bool { return strings.Contains(group.Reason, "did not") })
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "remove", "--confirm-destroyed", "--wait=1m", addresses[1])
 	c.requireObjects()
-	c.writeObjects()
+	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/second", nil)
+	c.WaitUntil(func() error { return c.API.CreateBucket(t.Context(), "third") })
 }

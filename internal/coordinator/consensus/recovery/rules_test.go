@@ -95,6 +95,18 @@ func TestColdStartQuorums(t *testing.T) {
 	}
 }
 
+func TestSharedHostAwaitsVotersUnlessDestroyed(t *testing.T) {
+	last, answered := &logstorepb.Position{Term: 1, Index: 1}, newReports()
+	answer := &Answer{LastEntry: last, AppliedEntry: last, Membership: &Configuration{Index: 1, Voters: []string{"a:1", "b:1", "c:1"}, Stores: []string{"a:2", "b:2"}}}
+	answered.replicas["b:1"], answered.replicas["c:1"] = answer, answer
+	for destroyed, isAllowed := range map[string]bool{"": false, "a:2": true, "a:1": true, "b:2": false, "d:2": false} {
+		options := Options{Address: "b:1", Destroyed: strings.Fields(destroyed)}
+		if err := options.checkVoters(answered, options.selectWinner(answered)); (err == nil) != isAllowed {
+			t.Errorf("with %q destroyed, the error is %v; expected allowed to be %t", destroyed, err, isAllowed)
+		}
+	}
+}
+
 func TestBallotsExceedEarlierTerms(t *testing.T) {
 	for _, term := range []uint64{0, 1, uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()), FirstBallot, FirstBallot + math.MaxUint32} {
 		low, high := MakeBallotAbove(term, 0), MakeBallotAbove(term, math.MaxUint16)
