@@ -63,6 +63,8 @@ func startFakeGateway(t *testing.T) (url string) {
 			writer.WriteHeader(http.StatusConflict)
 		case request.URL.Path == "/v1/catalog-log":
 			_, _ = writer.Write([]byte(`{"state": "healthy"}`))
+		case request.URL.Path == "/v1/reads":
+			fmt.Fprint(writer, `{"read_count":3}`)
 		case request.URL.Path == "/v1/status":
 			fmt.Fprint(writer, `{"peers_online":7}`)
 		case strings.HasSuffix(request.URL.Path, "/copies"):

@@ -31,26 +31,43 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-// printClusterStatus asks for the log first, because that needs no quorum and says why the rest may be unavailable.
+// printClusterStatus asks for the log and the reads first, because they need no quorum, and the log says why the rest may be unavailable.
 func printClusterStatus(ctx context.Context, command *cobra.Command, cluster *client.Client) error {
 	var result struct {
 		client.Status
 		CatalogLog *client.CatalogLog `json:"catalog_log,omitempty"`
+		Reads      *client.ReadCounts `json:"reads,omitempty"`
 	}
-	var logText string
+	var logText, readText string
 	log, err := cluster.GetCatalogLog(ctx)
 	if err == nil {
 		result.CatalogLog, logText = &log, formatCatalogLog(log)
 	} else if !errors.Is(err, client.ErrNotFound) { // A client may be newer than the gateway.
 		return err
 	}
+	if reads, err := cluster.GetReadCounts(ctx); err == nil {
+		result.Reads, readText = &reads, formatReadCounts(reads)
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
 	if log.IsStopped() {
-		command.PrintErr(logText)
+		command.PrintErr(readText + logText)
 	}
 	if result.Status, err = cluster.GetStatus(ctx); err != nil {
 		return err
 	}
-	return cliutil.PrintResult(command, result, formatStatus(result.Status)+logText)
+	return cliutil.PrintResult(command, result, formatStatus(result.Status)+readText+logText)
+}
+
+func formatReadCounts(reads client.ReadCounts) string {
+	text := fmt.Sprintf("Reads:    %d in the last minute; %d failed, %d late\n", reads.ReadCount, reads.FailedCount, reads.LateCount)
+	if len(reads.MissingGateways) > 0 {
+		text += fmt.Sprintf("          partial: no answer from %s\n", strings.Join(reads.MissingGateways, ", "))
+	}
+	if len(reads.NewGateways) > 0 {
+		text += fmt.Sprintf("          partial: %s started within that minute\n", strings.Join(reads.NewGateways, ", "))
+	}
+	return text
 }
 
 func formatStatus(status client.Status) string {

@@ -4,23 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
+	"github.com/selwyn-commons/holdfast/internal/gateway/readmeter"
 	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const metricPrefix = "holdfast_gateway_"
 
 // metrics resolves the label values of the hot paths in advance.
 type metrics struct {
-	reads                          *readMeter
-	fetchedBytes, copiedBytes      *byteCounter
-	coalescedReads, forwardedBytes prometheus.Counter
-	readFailures, admissionWaits   *prometheus.CounterVec
+	reads                                  *readmeter.Meter
+	servedBytes, fetchedBytes, copiedBytes *byteCounter
+	coalescedReads, forwardedBytes         prometheus.Counter
+	readFailures, admissionWaits           *prometheus.CounterVec
 
 	lookups locate.Metrics
 
@@ -34,7 +38,19 @@ type metrics struct {
 	collectors []prometheus.Collector
 }
 
-// newMetrics reads g only when the gauges are collected.
+// byteCounter is a counter whose additions can be read back.
+type byteCounter struct {
+	prometheus.Counter
+	total atomic.Int64
+}
+
+// Add implements prometheus.Counter.
+func (c *byteCounter) Add(byteCount float64) {
+	c.Counter.Add(byteCount)
+	c.total.Add(int64(byteCount))
+}
+
+// newMetrics does not read g before it returns.
 func newMetrics(g *Gateway) *metrics {
 	var collectors []prometheus.Collector
 	addCounter := func(name, help string) prometheus.Counter {
@@ -64,7 +80,8 @@ func newMetrics(g *Gateway) *metrics {
 	fetchedBytes := &byteCounter{Counter: addCounter("peer_fetched_bytes_total", "Bytes received from peers for reads.")}
 	refusals := addVector("upload_refusals_total", "Uploads that were not acknowledged, by reason.", "reason")
 	m := &metrics{
-		reads:          &readMeter{},
+		reads:          readmeter.New(func(length int64) time.Duration { return g.reader.ComputeDeadline(length) }),
+		servedBytes:    &byteCounter{Counter: addCounter("read_bytes_total", "Verified bytes returned by reads.")},
 		fetchedBytes:   fetchedBytes,
 		coalescedReads: addCounter("coalesced_reads_total", "Reads that shared another read's fetch."),
 		readFailures:   addVector("read_failures_total", "Failed reads, by reason.", "reason"),
@@ -126,6 +143,16 @@ func (m *metrics) registerCollectors(registerer prometheus.Registerer) error {
 		}
 	}
 	return nil
+}
+
+// GetReadMeter returns the meter that must wrap the handlers of clients' requests.
+func (g *Gateway) GetReadMeter() *readmeter.Meter { return g.metrics.reads }
+
+// GetReadTotals returns the counts since the gateway started.
+func (g *Gateway) GetReadTotals() *wire.ReadTotals {
+	m, totals := g.metrics, g.metrics.reads.GetTotals()
+	totals.ServedBytes, totals.FetchedBytes, totals.CopiedBytes = m.servedBytes.total.Load(), m.fetchedBytes.total.Load(), m.copiedBytes.total.Load()
+	return totals
 }
 
 // classifyFailure returns the value of a "reason" label.

@@ -10,6 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
+	"github.com/selwyn-commons/holdfast/internal/gateway/readmeter"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -21,8 +22,6 @@ type Content = read.Content
 func (g *Gateway) Stat(ctx context.Context, sha256 [32]byte) (size int64, err error) {
 	file, err := g.resolveFile(ctx, sha256)
 	if err != nil {
-		// A range or a conditional read starts here, and ends with this failure.
-		g.metrics.reads.addFailure(classifyFailure(ctx, err), 0, 0)
 		return 0, err
 	}
 	return file.Size, nil
@@ -36,19 +35,20 @@ func (g *Gateway) Read(ctx context.Context, sha256 [32]byte, offset, length int6
 
 // ReadRange is Read, except that for a media player it may return a non-empty prefix, and reads ahead.
 func (g *Gateway) ReadRange(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (*Content, error) {
-	startTime, request := readMonotonicClock(), read.Request{Offset: offset, Length: length, IsPlayer: isPlayer}
+	observation, request := readmeter.GetObservation(ctx), read.Request{Offset: offset, Length: length, IsPlayer: isPlayer}
 	content, err := g.readContent(ctx, sha256, &request)
-	duration := readMonotonicClock() - startTime
 	if err != nil {
 		if isPlayer {
 			request.Length = min(request.Length, cache.SegmentBytes)
 		}
-		reason := classifyFailure(ctx, err)
-		g.metrics.readFailures.WithLabelValues(reason).Inc()
-		g.metrics.reads.addFailure(reason, duration, g.reader.ComputeDeadline(max(0, request.Length)))
+		if ctx.Err() != nil {
+			observation.SetLength(max(0, request.Length))
+		}
+		g.metrics.readFailures.WithLabelValues(classifyFailure(ctx, err)).Inc()
 		return nil, err
 	}
-	g.metrics.reads.addSuccess(content, duration, g.reader.ComputeDeadline(content.Length))
+	observation.SetCacheHit(content.CacheHit)
+	g.metrics.servedBytes.Add(float64(content.Length))
 	return content, nil
 }
 

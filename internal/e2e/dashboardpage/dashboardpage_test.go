@@ -26,8 +26,13 @@ type testPage struct {
 }
 
 func startPage(t *testing.T, coordinatorCount int) testPage {
+	return startPageWithGateways(t, coordinatorCount, 1)
+}
+
+func startPageWithGateways(t *testing.T, coordinatorCount, gatewayCount int) testPage {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target, options.CoordinatorCount = localcluster.GeneratePeers(3), 3, coordinatorCount
+		options.GatewayCount = gatewayCount
 	})
 	browser, cancel := context.WithTimeout(clustertest.StartBrowser(t), 4*clustertest.WaitTimeout)
 	t.Cleanup(cancel)

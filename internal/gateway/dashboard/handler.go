@@ -46,7 +46,7 @@ type apiError struct {
 
 func (e *apiError) Error() string { return e.Message }
 
-// Wrap returns a handler that serves /dashboard/ and catalogLogPath, and passes other requests to next. The page holds no data and needs no
+// Wrap returns a handler that serves /dashboard/, catalogLogPath and readCountsPath, and passes other requests to next. The page holds no data and needs no
 // token; every path under /dashboard/api/ needs one.
 func (d *Dashboard) Wrap(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
@@ -54,6 +54,7 @@ func (d *Dashboard) Wrap(next http.Handler) http.Handler {
 	mux.HandleFunc("GET /dashboard/{name}", serveAsset)
 	mux.Handle("GET /dashboard/api/overview", d.serveJSON(d.getOverview))
 	mux.Handle("GET /dashboard/api/reads", d.serveJSON(d.getReads))
+	mux.Handle("GET "+readCountsPath, d.serveJSON(d.getReadCounts))
 	mux.Handle("GET /dashboard/api/catalog", d.serveJSON(d.getCatalogLog))
 	mux.Handle("GET "+catalogLogPath, d.serveJSON(d.getCatalogLog))
 	mux.Handle("GET /dashboard/api/risks", d.serveJSON(d.getRisks))
@@ -62,7 +63,7 @@ func (d *Dashboard) Wrap(next http.Handler) http.Handler {
 	mux.Handle("GET /dashboard/api/peers", d.serveJSON(d.listPeers))
 	mux.Handle("GET /dashboard/api/peers/{id}", d.serveJSON(d.getUptime))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if path := request.URL.Path; path != pathPrefix && path != catalogLogPath && !strings.HasPrefix(path, pathPrefix+"/") {
+		if path := request.URL.Path; path != pathPrefix && path != catalogLogPath && path != readCountsPath && !strings.HasPrefix(path, pathPrefix+"/") {
 			next.ServeHTTP(writer, request)
 			return
 		}

@@ -8,12 +8,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // statusTimeout is below the page's timeout for the reads, so that the page can tell its own gateway's silence from another's.
 const statusTimeout = 2 * time.Second
+
+// readCountsPath belongs to the HTTP API. It is served here to share the page's cache.
+const readCountsPath = "/v1/reads"
 
 // ReadFigures describes about the last minute. A figure is nil without a read to compute it from.
 type ReadFigures struct {
@@ -45,6 +49,7 @@ type Gateway struct {
 // Reads sums the gateways that answered. It needs no coordinator.
 type Reads struct {
 	ReadFigures
+	client.ReadCoverage
 	// CacheHitFraction is the part of the served bytes that no peer sent. One gateway has none, because it fetches for the others.
 	CacheHitFraction *float64  `json:"cache_hit_fraction"`
 	Gateways         []Gateway `json:"gateways"`
@@ -56,10 +61,20 @@ type ReadChart struct {
 	Axis
 	TimelyCounts []int64 `json:"timely_counts"`
 	MissedCounts []int64 `json:"missed_counts"`
+	// PartialGatewayCount is the number of gateways that did not answer, or started after the chart's first minute.
+	PartialGatewayCount int `json:"partial_gateway_count"`
 }
 
 func (d *Dashboard) getReads(request *http.Request) (any, error) {
 	return d.reads.getValue(request.Context())
+}
+
+func (d *Dashboard) getReadCounts(request *http.Request) (any, error) {
+	reads, err := d.reads.getValue(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return client.ReadCounts{ReadCount: reads.ReadCount, LateCount: reads.LateCount, FailedCount: reads.FailedCount, ReadCoverage: reads.ReadCoverage}, nil
 }
 
 func (d *Dashboard) loadReads(ctx context.Context, _ *Reads) (*Reads, error) {
@@ -80,6 +95,13 @@ func (d *Dashboard) loadReads(ctx context.Context, _ *Reads) (*Reads, error) {
 	}
 	group.Wait()
 	reads.ReadFigures, reads.Chart = summarizeReads(statuses...), chartReads(statuses, time.Now())
+	for index, status := range statuses {
+		if status == nil {
+			reads.MissingGateways = append(reads.MissingGateways, addresses[index])
+		} else if status.RecentMs < time.Minute.Milliseconds() {
+			reads.NewGateways = append(reads.NewGateways, addresses[index])
+		}
+	}
 	if reads.ServedBytesPerSecond > 0 {
 		reads.CacheHitFraction = new(max(0, 1-reads.FetchedBytesPerSecond/reads.ServedBytesPerSecond))
 	}
@@ -135,8 +157,13 @@ func computeQuantileMs(totals *wire.ReadTotals, quantile float64) *float64 {
 
 func chartReads(statuses []*wire.GatewayStatus, now time.Time) ReadChart {
 	end := now.Round(time.Minute).Unix()
-	chart := ReadChart{Axis{Start: end - 60*chartMinutes, End: end, Step: 60}, make([]int64, chartMinutes), make([]int64, chartMinutes)}
+	chart := ReadChart{
+		Axis: Axis{Start: end - 60*chartMinutes, End: end, Step: 60}, TimelyCounts: make([]int64, chartMinutes), MissedCounts: make([]int64, chartMinutes),
+	}
 	for _, status := range statuses {
+		if len(status.GetTimelyCounts()) < chartMinutes {
+			chart.PartialGatewayCount++
+		}
 		for age, count := range status.GetTimelyCounts() {
 			chart.TimelyCounts[chartMinutes-1-age] += count
 			chart.MissedCounts[chartMinutes-1-age] += status.MissedCounts[age]

@@ -47,7 +47,7 @@ func TestReadsSumTheGatewaysWithoutCoordinators(t *testing.T) {
 				IsReady: true, IsSlow: true, RecentMs: 10_000, TimelyCounts: []int64{5}, MissedCounts: []int64{3},
 				Recent:              &wire.ReadTotals{LatencyCounts: []int64{0, 5, 3}, LateCount: 3, ServedBytes: 200, FetchedBytes: 800},
 				CertificateExpiryMs: time.Now().Add(-48 * time.Hour).UnixMilli(),
-			}, nil, &wire.GatewayStatus{})
+			}, nil, &wire.GatewayStatus{RecentMs: 60_000, TimelyCounts: make([]int64, chartMinutes), MissedCounts: make([]int64, chartMinutes)})
 		startTime := time.Now()
 		reads := fetchJSON[Reads](t, c, "reads")
 		expectEqual(t, "duration", time.Since(startTime), statusTimeout)
@@ -61,6 +61,9 @@ func TestReadsSumTheGatewaysWithoutCoordinators(t *testing.T) {
 			states = append(states, gateway.State)
 		}
 		expectEqual(t, "states", states, []string{"outdated", "serving", "slow", "unreachable", "starting"})
+		expectEqual(t, "missing gateways", reads.MissingGateways, []string{"gateway", "gateway-2"})
+		expectEqual(t, "new gateways", reads.NewGateways, []string{"gateway-0", "gateway-1"})
+		expectEqual(t, "partial gateways of the chart", reads.Chart.PartialGatewayCount, 4)
 		expectEqual(t, "certificate days", reads.Gateways[2].CertificateDaysLeft, new(-2.0))
 		expectEqual(t, "chart", [][]int64{reads.Chart.TimelyCounts[57:], reads.Chart.MissedCounts[57:]}, [][]int64{{0, 7, 95}, {0, 0, 5}})
 	})

@@ -27,10 +27,12 @@ type endpoint struct {
 	shutdown func(context.Context) error
 }
 
-// newEndpoint serves handler to clients and to other gateways. isProxied is an argument of readproxy.Proxy.Wrap.
-func (d *daemon) newEndpoint(name readproxy.Endpoint, handler http.Handler, isProxied func(*http.Request) bool, tlsConfig *tls.Config, listener net.Listener) endpoint {
+// newEndpoint serves handler to clients and to other gateways. isProxied is an argument of readproxy.Proxy.Wrap, and
+// isFileRead of readmeter.Meter.Wrap.
+func (d *daemon) newEndpoint(name readproxy.Endpoint, handler http.Handler, isProxied, isFileRead func(*http.Request) bool, tlsConfig *tls.Config, listener net.Listener) endpoint {
 	d.proxiedReads.Handle(name, handler)
-	server := httpserver.New(httpserver.Config{Handler: d.proxy.Wrap(name, handler, isProxied), TLS: tlsConfig, Logger: d.config.Logger})
+	metered := d.files.GetReadMeter().Wrap(d.proxy.Wrap(name, handler, isProxied), isFileRead)
+	server := httpserver.New(httpserver.Config{Handler: metered, TLS: tlsConfig, Logger: d.config.Logger})
 	return endpoint{shutdown: server.Shutdown, serve: func() error {
 		if err := server.Serve(listener); err != nil {
 			return fmt.Errorf("serve HTTP address: %w", err)
@@ -61,7 +63,7 @@ func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *da
 	})
 }
 
-func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer, tlsConfig *tls.Config) http.Handler {
+func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer, tlsConfig *tls.Config) *s3api.Handler {
 	return s3api.NewHandler(s3api.Config{
 		Domains: d.config.S3Domains, OwnHosts: listOwnHosts(d.config, tlsConfig),
 		Names: d.names, Files: files, Keyring: d.keyring, MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead,

@@ -214,7 +214,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	wire.GetGatewayStatus.Handle(mux, d.dashboard.GetGatewayStatus)
 	metrics.MustRegister(d.dashboard, newCertificateGauge(tlsConfig))
 	endpoints := []endpoint{
-		d.newEndpoint(readproxy.EndpointAPI, d.newHTTPHandler(files, metrics), httpapi.IsArchivePath, tlsConfig, httpListener),
+		d.newEndpoint(readproxy.EndpointAPI, d.newHTTPHandler(files, metrics), httpapi.IsArchivePath, httpapi.IsFileRead, tlsConfig, httpListener),
 		{serve: d.proxiedReads.Serve, shutdown: d.proxiedReads.Shutdown},
 	}
 	if config.S3Address != "" {
@@ -223,7 +223,8 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 			return fmt.Errorf("S3 address: %w", err)
 		}
 		defer s3Listener.Close()
-		endpoints = append(endpoints, d.newEndpoint(readproxy.EndpointS3, d.newS3Handler(files, metrics, tlsConfig), func(*http.Request) bool { return true }, tlsConfig, s3Listener))
+		handler := d.newS3Handler(files, metrics, tlsConfig)
+		endpoints = append(endpoints, d.newEndpoint(readproxy.EndpointS3, handler, func(*http.Request) bool { return true }, handler.IsFileRead, tlsConfig, s3Listener))
 	}
 	config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "s3_address", config.S3Address, "link_address", config.AdvertiseAddress)
 	return d.serve(ctx, endpoints, linkListener)

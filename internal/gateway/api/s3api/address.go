@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"fmt"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -37,20 +38,26 @@ func findHostBucket(host string, domains []string) (bucket string, isKnown bool)
 	return "", false
 }
 
-// parseAddress returns the bucket and key of a path-style or a virtual-hosted request. It follows the check of the signature.
-func (h *Handler) parseAddress(e *exchange) (name names.Name, err error) {
-	host, path := NormalizeHost(e.request.Host), strings.TrimPrefix(e.request.URL.Path, "/")
+// splitAddress returns the bucket and key of a path-style or a virtual-hosted request. unknownHost is set if the style is a guess.
+func (h *Handler) splitAddress(request *http.Request) (name names.Name, unknownHost string) {
+	host, path := NormalizeHost(request.Host), strings.TrimPrefix(request.URL.Path, "/")
 	name.Bucket, name.Key, _ = strings.Cut(path, "/")
 	if _, err := netip.ParseAddr(host); err == nil || slices.Contains(h.OwnHosts, host) {
-		return name, nil
+		return name, ""
 	}
 	switch bucket, isKnown := findHostBucket(host, h.Domains); {
 	case !isKnown:
-		return name, h.checkUnknownHost(e, host, name.Bucket)
+		return name, host
 	case bucket != "":
-		return names.Name{Bucket: bucket, Key: path}, nil
+		return names.Name{Bucket: bucket, Key: path}, ""
 	}
-	return name, nil
+	return name, ""
+}
+
+// parseAddress follows the check of the signature.
+func (h *Handler) parseAddress(e *exchange) (names.Name, error) {
+	name, unknownHost := h.splitAddress(e.request)
+	return name, h.checkUnknownHost(e, unknownHost, name.Bucket)
 }
 
 // checkUnknownHost refuses a request whose host starts with one bucket that its client can use, while its path does not.

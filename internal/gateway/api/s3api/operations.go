@@ -79,6 +79,16 @@ func (h *Handler) findOperation(e *exchange) *operation {
 	return nil
 }
 
+// IsFileRead reports whether a GET or HEAD request asks for an object, and for none of its subresources. It needs no credentials or catalog.
+func (h *Handler) IsFileRead(request *http.Request) bool {
+	name, _ := h.splitAddress(request)
+	if name.Key == "" || request.URL.RawQuery == "" {
+		return name.Key != ""
+	}
+	query := request.URL.Query()
+	return !slices.ContainsFunc(h.operations, func(other operation) bool { return other.subresource != "" && query.Has(other.subresource) })
+}
+
 func (o *operation) acceptsQuery(query url.Values) bool {
 	for parameter := range query {
 		if parameter == "" || (parameter != o.subresource && !slices.Contains(o.parameters, parameter)) {

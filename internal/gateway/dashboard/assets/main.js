@@ -53,15 +53,15 @@ function drawRisks() {
   if (results.overview) drawPanel("risks", results.overview.error ? "overview" : "risks", (_, risks) => panels.renderRisks(risks, results.overview.data, showPeer));
 }
 
-// Shows every condition, the critical ones first. "Healthy" needs both the reads and the overview.
+// Shows every condition, the critical ones first. "Healthy" needs the reads, the overview and the catalog.
 function drawHealth() {
   const { reads, overview, catalog } = results;
   const conditions = [
     ...(reads?.error ? [["critical", `Figures may be out of date: ${reads.error.message}`]] : reads ? listReadConditions(reads.data, overview?.data) : []),
     ...(overview?.error ? [["critical", "The state of the files is not available"]] : overview ? panels.listStorageConditions(overview.data) : []),
-    ...(catalog?.data ? listCatalogConditions(catalog.data) : []),
+    ...(catalog?.error ? [["warning", "The state of the catalog is not available"]] : catalog ? listCatalogConditions(catalog.data) : []),
   ].sort(([a], [b]) => (b === "critical") - (a === "critical"));
-  if (!conditions.length) conditions.push(reads && overview ? ["good", "Healthy: reads in time, all files readable, uploads accepted"] : ["", "Loading…"]);
+  if (!conditions.length) conditions.push(reads && overview && catalog ? ["good", "Healthy: reads in time, all files readable, uploads accepted"] : ["", "Loading…"]);
   getElement("health").replaceChildren(...conditions.map(([tone, text]) => createHTML("p", { class: tone }, text)));
 }
 

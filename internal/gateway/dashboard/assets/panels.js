@@ -57,7 +57,8 @@ export function renderTiles(overview, repair) {
   } else {
     tiles.push(["Repair traffic", "Copying avoided"].map((label) => createTile(label, "–", "Not sampled yet")));
   }
-  return [tiles, createCapacityTile(overview.capacity)];
+  const shards = overview.missing_shards;
+  return [tiles, createCapacityTile(overview.capacity), shards ? createNote(`These figures are partial: ${formatQuantity(shards.length, "catalog shard")} did not answer.`) : []];
 }
 
 export function renderOnline(width, chart) {

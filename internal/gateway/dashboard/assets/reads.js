@@ -1,12 +1,13 @@
 // The panels about reads and gateways.
 import { drawTimeChart } from "./charts.js";
 import {
-  createHTML, createLegend, createRow, createSwatch, createTable, createTile, formatBytes, formatCompact, formatCount,
+  createHTML, createLegend, createNote, createRow, createSwatch, createTable, createTile, formatBytes, formatCompact, formatCount,
   formatLatency, formatQuantity, formatShare, sumValues,
 } from "./dom.js";
 
 // These thresholds equal those of deploy/prometheus/alerts.yml.
 const warningMissedFraction = 0.0001, criticalMissedFraction = 0.01, busyUplinkFraction = 0.5, certificateWarningDays = 14;
+const toleratedMissesPerHour = 10;
 const maxNamedGateways = 3;
 // Each state's tone and description, the worst first.
 const gatewayStates = {
@@ -27,13 +28,24 @@ export function listReadConditions(reads, overview) {
     return addresses.length && [tone, `${text} ${addresses.length > maxNamedGateways ? `${addresses.length} gateways` : `gateway ${addresses.join(", ")}`}`];
   };
   const getDaysLeft = (gateway) => gateway.certificate_days_left ?? Infinity;
+  const hourlyMisses = sumValues(reads.chart.missed_counts), hourlyFraction = hourlyMisses / (hourlyMisses + sumValues(reads.chart.timely_counts));
   return [
-    getMissedTone(reads) && [getMissedTone(reads), `${formatShare(reads.missed_fraction)} of reads missed`],
+    getMissedTone(reads) ? [getMissedTone(reads), `${formatShare(reads.missed_fraction)} of reads missed`]
+      : hourlyMisses > toleratedMissesPerHour && hourlyFraction > warningMissedFraction && ["warning", `${formatCount(hourlyMisses)} reads missed in the last hour`],
     ...Object.entries(gatewayStates).map(([state, [tone, text]]) => text && describeGateways(tone, text, (gateway) => gateway.state === state)),
     describeGateways("critical", "HTTPS certificate expired on", (gateway) => getDaysLeft(gateway) < 0),
     describeGateways("warning", "HTTPS certificate expires soon on", (gateway) => getDaysLeft(gateway) >= 0 && getDaysLeft(gateway) < certificateWarningDays),
     computeUplinkUse(reads, overview) > busyUplinkFraction && ["warning", "The peers' uplinks are busy"],
   ].filter(Boolean);
+}
+
+// Returns a note for a total that lacks some gateways' reads.
+function describeCoverage({ missing_gateways: missing, new_gateways: started }) {
+  const parts = [
+    missing && `${formatQuantity(missing.length, "gateway")} did not answer`,
+    started && `${formatQuantity(started.length, "gateway")} started within the last minute`,
+  ].filter(Boolean);
+  return parts.length ? createNote(`These figures are partial: ${parts.join(", and ")}.`) : [];
 }
 
 export function renderReadTiles(reads, overview) {
@@ -47,6 +59,7 @@ export function renderReadTiles(reads, overview) {
     createTile("Cache hits", formatOptionalShare(reads.cache_hit_fraction), "Bytes that no peer sent"),
     createTile("Peers' uplink use", formatOptionalShare(uplinkUse), formatRate(sumPeerRates(reads)) + capacity, uplinkUse > busyUplinkFraction ? "warning" : ""),
     createTile("Gateways serving", formatCount(servingCount), `of ${formatCount(reads.gateways.length)}`, servingCount < reads.gateways.length ? "warning" : ""),
+    describeCoverage(reads),
   ];
 }
 
@@ -68,5 +81,5 @@ export function renderReadChart(width, { chart }) {
   return [{ name: "In time", tone: "accent", values: chart.timely_counts }, { name: "Missed", tone: "critical", values: chart.missed_counts }].map((entry) => [
     createLegend([{ name: `${entry.name}: ${formatCount(sumValues(entry.values))}`, tone: entry.tone }]),
     drawTimeChart({ width, height: 70, label: `${entry.name} reads per minute`, format: formatCompact, hasBars: true }, chart, [entry]),
-  ]);
+  ]).concat(chart.partial_gateway_count ? createNote(`Partial: ${formatQuantity(chart.partial_gateway_count, "gateway")} started in this hour or did not answer.`) : []);
 }

@@ -14,3 +14,12 @@ func IsArchivePath(request *http.Request) bool {
 	}
 	return request.URL.Path == bucketsPath || strings.HasPrefix(request.URL.Path, filesPath+"/")
 }
+
+// IsFileRead reports whether a GET or HEAD request asks for one file or object. That includes its metadata, with which clients begin a download.
+func IsFileRead(request *http.Request) bool {
+	if rest, isFilePath := strings.CutPrefix(request.URL.Path, filesPath+"/"); isFilePath {
+		return !strings.Contains(rest, "/")
+	}
+	_, resource, _ := splitNamePath(request.URL)
+	return strings.HasPrefix(request.URL.Path, bucketsPath+"/") && (resource == "objects" || resource == "metadata")
+}
