@@ -109,7 +109,7 @@ func (s Statuses) isServing() bool {
 }
 
 func (a *lossAcceptance) startEpoch(ctx context.Context) error {
-	if err := a.haltGroups(ctx); err != nil {
+	if err := a.freezeHistories(ctx); err != nil {
 		return err
 	}
 	if err := a.stageGroups(ctx, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) }); err != nil {
@@ -137,24 +137,6 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	}
 	a.logger.Info("replicas created")
 	return a.waitUntil(ctx, a.WaitTimeout, func() error { return checkPlacement(directory, a.GetCoordinatorStatuses(ctx, directory)) })
-}
-
-// haltGroups stops the groups that still run, so that none acknowledges a change after its history was read.
-func (a *lossAcceptance) haltGroups(ctx context.Context) error {
-	hasReplicas := false
-	for address, status := range a.survey.coordinators {
-		if len(status.Replicas) == 0 {
-			continue
-		}
-		hasReplicas = true
-		if _, err := wire.HaltGroups.Call(ctx, a.getServer(address), &wire.Empty{}); err != nil {
-			return fmt.Errorf("halt the groups on %s: %w", address, err)
-		}
-	}
-	if !hasReplicas {
-		return nil
-	}
-	return a.planEpoch(ctx)
 }
 
 // findHighestPosition returns bounds on the terms and indexes of every history that the servers have.
