@@ -52,21 +52,20 @@ func IsInUse(err error) bool {
 	return errors.Is(err, windows.ERROR_SHARING_VIOLATION) || errors.Is(err, windows.ERROR_ACCESS_DENIED)
 }
 
-// syncDirectory opens the directory for writing, as FlushFileBuffers requires. Where that is not permitted, or the file
-// system cannot flush a directory, only the syncs of files and the write-through of Rename apply.
+// syncDirectory asks only for the right to add subdirectories. That suffices for FlushFileBuffers, and unlike GENERIC_WRITE,
+// an ordinary user has it in the root of a drive.
 func syncDirectory(path string) error {
 	widePath, err := windows.UTF16PtrFromString(path)
 	if err != nil {
 		return err
 	}
 	const shareMode = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
-	handle, err := windows.CreateFile(widePath, windows.GENERIC_WRITE, shareMode, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
-	if err == nil {
-		err = errors.Join(windows.FlushFileBuffers(handle), windows.CloseHandle(handle))
+	var handle windows.Handle
+	if err := retryWhileInUse(func() error {
+		handle, err = windows.CreateFile(widePath, windows.FILE_APPEND_DATA, shareMode, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+		return err
+	}); err != nil {
+		return err
 	}
-	if IsInUse(err) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, windows.ERROR_INVALID_FUNCTION) ||
-		errors.Is(err, windows.ERROR_INVALID_PARAMETER) {
-		return nil
-	}
-	return err
+	return errors.Join(windows.FlushFileBuffers(handle), windows.CloseHandle(handle))
 }

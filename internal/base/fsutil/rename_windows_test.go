@@ -26,3 +26,19 @@ func TestOpenOutlastsAnExclusiveHandle(t *testing.T) {
 		testutil.RequireNoError(t, file.Close())
 	})
 }
+
+func TestSyncDirectoryOutlastsOrReportsAnExclusiveHandle(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		handle, err := windows.CreateFile(windows.StringToUTF16Ptr(path), windows.GENERIC_READ, 0, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+		testutil.RequireNoError(t, err)
+		if err := SyncDirectory(path); !IsInUse(err) {
+			t.Errorf("the sync of a directory that cannot be opened returned %v; expected a sharing violation", err)
+		}
+		go func() {
+			synctest.Wait()
+			_ = windows.CloseHandle(handle)
+		}()
+		testutil.RequireNoError(t, SyncDirectory(path))
+	})
+}
