@@ -4,6 +4,7 @@ package s3writes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
@@ -82,4 +84,15 @@ func TestVirtualHostedRequestIsServedOrRefused(t *testing.T) {
 	}
 	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/photos", nil)
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/photos/objects/a%20b.jpg", nil)
+}
+
+func TestVirtualHostedRequestForAbsentBucketAddressesNoOther(t *testing.T) {
+	c := startCluster(t)
+	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/photo", []byte("content"))
+	_, err := newHostedClient(c.Cluster, "s3.unknown.test", false).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("absent"), Key: new(*bucket + "/photo")})
+	var symptom error
+	if status := c.WaitForAnswer(0, http.MethodGet, bucketPath+"/objects/photo", nil).StatusCode; status != http.StatusOK {
+		symptom = errors.Join(fmt.Errorf("after a delete in an absent bucket, an object in %q has status %d", *bucket, status), err)
+	}
+	testutil.ExpectFailure(t, "without --s3-domain, a virtual-hosted request for an absent bucket is read as path-style", symptom)
 }
