@@ -54,6 +54,12 @@ One lying peer could still destroy a file. It listed its own file under the gene
 client deleted it, the leader removed the dead generation from the returning holders by their own file IDs: 0 of 5 copies remained, on real processes. An
 adopted generation now keeps its manifest entry, and the leader compares the file IDs before a removal or a drop.
 
+## Coordinators that the command cannot reach
+
+The command first halted only the coordinators that answered. On real processes, paused ones resumed after the root group's history was read, acknowledged a revocation, and
+made the repeated command refuse. It now also fences every store that answers, as a restore does, and surveys again. A plain ballot would not do, because the former voters would
+cold-start above it. So the fence reserves the stores for a name that no voter has. Former coordinators can still work with a write quorum of stores that the command did not reach either.
+
 ## Deletes in the lost time
 
 They are undone, but usually the copies are gone. The records then have no hash by which to delete them, as with the parts of every multipart upload

@@ -44,3 +44,14 @@ whose departures differ.
 A cookie would be sent with requests that uploaded content causes, and session storage is open to any script of the origin. Both
 would rely on every download being sandboxed. A module variable does not, at the cost of signing in after a reload.
 [Operating](operating.md) later moved it to the history entry.
+
+## Where reads are counted
+
+Reads were first counted around the read by hash, so a failed lookup of a name or a credential was no read at all. On real processes, with two of three coordinators and one of three gateways
+killed, clients saw 138 of 184 reads fail, and the page showed 46 reads and 0% missed. The total now equals the clients', and names the absent gateway.
+
+| Option | Result |
+| --- | --- |
+| Count in each API's handler | Misses proxied reads on one gateway, and counts each attempt on the others |
+| Derive the figures from the metrics of HTTP statuses | Their durations include the transfer to the client, and they have no length for the deadline |
+| Observe the response outside the proxy | Chosen. No stage can bypass it. It costs a copy of the request; the effect on the peak rate was not measured. |

@@ -107,16 +107,22 @@ func formatLogCopy(logCopy client.LogCopy) string {
 
 // formatCatalogLog returns the summary that status prints.
 func formatCatalogLog(log client.CatalogLog) string {
-	isUsed, maxLagEntries := map[string]bool{}, uint64(0)
+	isUsed, hasUnknownLag, maxLagEntries := map[string]bool{}, map[string]bool{}, uint64(0)
 	for _, group := range log.Groups {
 		for _, logCopy := range group.Copies {
 			if isUsed[logCopy.Address] = true; logCopy.LagEntries != nil {
 				maxLagEntries = max(maxLagEntries, *logCopy.LagEntries)
+			} else {
+				hasUnknownLag[logCopy.Address] = true
 			}
 		}
 	}
+	lag := fmt.Sprintf("greatest lag %d entries", maxLagEntries)
+	if len(hasUnknownLag) > 0 {
+		lag += fmt.Sprintf(", but unknown for %d of the stores", len(hasUnknownLag))
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Catalog:  %s; %d groups on %d log stores; greatest lag %d entries\n", log.State, len(log.Groups), len(isUsed), maxLagEntries)
+	fmt.Fprintf(&text, "Catalog:  %s; %d groups on %d log stores; %s\n", log.State, len(log.Groups), len(isUsed), lag)
 	for _, problem := range log.Problems {
 		fmt.Fprintf(&text, "Problem:  %s\n", problem)
 	}

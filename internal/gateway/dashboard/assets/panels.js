@@ -130,6 +130,7 @@ export function renderLoad(width, overview) {
   return [
     drawBarChart({ width, height: 182, label: "Load by peer availability", format: (value) => `${Math.round(value)}%` }, categories),
     createLegend(series), createNote("Share of each total, by forecast time online."),
+    overview.missing_gateways || overview.missing_shards ? createNote("Partial: a gateway or a catalog shard did not answer.") : [],
   ];
 }
 
