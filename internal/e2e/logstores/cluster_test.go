@@ -33,9 +33,12 @@ type cluster struct {
 	contents [][]byte
 }
 
-func startCluster(t *testing.T, coordinatorCount, gatewayCount int) *cluster {
+func startCluster(t *testing.T, coordinatorCount, gatewayCount int, editors ...func(*localcluster.Options)) *cluster {
 	c := &cluster{Cluster: clustertest.Start(t, func(options *localcluster.Options) {
 		options.CoordinatorCount, options.GatewayCount, options.Peers, options.Settings.Target = coordinatorCount, gatewayCount, localcluster.GeneratePeers(4), 3
+		for _, editOptions := range editors {
+			editOptions(options)
+		}
 	})}
 	c.WaitUntil(func() error { return c.API.CreateBucket(t.Context(), bucket) })
 	c.API = c.Connect(c.Manifest().Gateways[0])

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -137,16 +136,14 @@ func TestOneCoordinatorAndOneGatewayLoseEachDiskInTurn(t *testing.T) {
 }
 
 func TestServiceReturnsAfterAHostWithOneOfTwoStoresAndAVoterIsDestroyed(t *testing.T) {
-	c := startCluster(t, 3, 2)
+	c := startCluster(t, 3, 2, func(options *localcluster.Options) { options.Settings.IsTrial = new(false) })
 	addresses := c.listLinkAddresses("gateway-0", "gateway-1")
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "trial", "off")
 	c.waitForStores(addresses...)
-	c.WaitUntil(func() error { return c.API.CreateBucket(t.Context(), "second") })
+	c.writeObjects()
 	c.ApplyToNodes(c.KillNode, c.ListServers()...)
 	c.ApplyToNodes(c.StartNode, "coordinator-1", "coordinator-2", "gateway-0")
-	c.waitForGroups(func(group client.LogGroup) bool { return strings.Contains(group.Reason, "did not") })
+	c.waitForGroups(func(group client.LogGroup) bool { return strings.Contains(group.Reason, "every voter must answer") })
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "remove", "--confirm-destroyed", "--wait=1m", addresses[1])
 	c.requireObjects()
-	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/second", nil)
-	c.WaitUntil(func() error { return c.API.CreateBucket(t.Context(), "third") })
+	c.writeObjects()
 }

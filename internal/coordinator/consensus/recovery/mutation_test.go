@@ -15,30 +15,51 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
-var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds in which TestSimulationFindsMutations must find each mutation")
+var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
+
+// recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
+const recordedStepCount = 135597
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
-var mutations = []struct{ name, file, original, replacement string }{
-	{"no gate", "gate.go", "min(commitIndex, ComputeQuorumValue(configuration, getSyncedIndex))", "commitIndex"},
-	{"one store is a write quorum", "gate.go", "logstore.GetWriteQuorum(len(values))]", "min(1, logstore.GetWriteQuorum(len(values)))]"},
-	{"an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
-	{"a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
-	{"one store is a read quorum", "coldstart.go", "len(filled) >= logstore.GetReadQuorum(len(stores))", "len(filled) >= 1"},
-	{"a cold start ignores the old stores", "coldstart.go", "winner.configuration.OldStores", "nil"},
-	{"the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},
-	{"a log without stores is trusted", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) == 0 ||"},
-	{"empty stores have no successors", "coldstart.go", "return configuration != nil &&", "return configuration != nil && len(configuration.Stores) == 0 &&"},
-	{"silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) > 0 ||"},
-	{"a voter on a destroyed host is awaited", "coldstart.go", "!logstore.SharesHost(address, o.Destroyed...)", "true"},
-	{"a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
-	{"a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},
-	{"fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
-	{"a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
-	{"any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},
-	{"a decision has no floor", "member.go", "true, GetEntryID(decision.Floor),", "true, EntryID{},"},
-	{"pending configurations are never committed at a start", "member.go", "if !pending[i].IsForced {", "if false {"},
-	{"one recovered voter is a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount > 0"},
-	{"half of the voters are a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount >= (len(voters)+1)/2"},
+var mutations = []struct {
+	// seed fails with the mutation.
+	seed                              uint64
+	name, file, original, replacement string
+}{
+	{11, "no gate", "gate.go", "min(commitIndex, ComputeQuorumValue(configuration, getSyncedIndex))", "commitIndex"},
+	{195, "one store is a write quorum", "gate.go", "logstore.GetWriteQuorum(len(values))]", "min(1, logstore.GetWriteQuorum(len(values)))]"},
+	{38150, "an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
+	{59, "a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
+	{58, "one store is a read quorum", "coldstart.go", "len(filled) >= logstore.GetReadQuorum(len(stores))", "len(filled) >= 1"},
+	{10145, "a cold start ignores the old stores", "coldstart.go", "winner.configuration.OldStores", "nil"},
+	{281, "the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},
+	{414, "a log without stores is trusted", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) == 0 ||"},
+	{1452, "empty stores have no successors", "coldstart.go", "return configuration != nil &&", "return configuration != nil && len(configuration.Stores) == 0 &&"},
+	{1452, "silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) > 0 ||"},
+	{8, "a voter on a destroyed host is awaited", "coldstart.go", "!logstore.SharesHost(address, o.Destroyed...)", "true"},
+	{43587, "a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
+	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},
+	{100, "fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
+	{4099, "a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
+	{2756, "any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},
+	{0, "a decision has no floor", "member.go", "true, GetEntryID(decision.Floor),", "true, EntryID{},"},
+	{324, "pending configurations are never committed at a start", "member.go", "if !pending[i].IsForced {", "if false {"},
+	{427, "one recovered voter is a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount > 0"},
+	{2824, "half of the voters are a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount >= (len(voters)+1)/2"},
+}
+
+func TestSimulationOfRecordedSeeds(t *testing.T) {
+	t.Parallel()
+	counts := map[string]int{}
+	for _, mutation := range mutations {
+		if err := newWorld(mutation.seed, counts).run(); err != nil {
+			t.Fatalf("seed %d, which detects that %s: %v", mutation.seed, mutation.name, err)
+		}
+	}
+	if counts["steps"] != recordedStepCount {
+		t.Fatalf("the seeds took %d steps; expected %d. Run TestSimulationFindsMutations with -v -mutation-seed-count 200000, and record its seeds and this count",
+			counts["steps"], recordedStepCount)
+	}
 }
 
 // Without -mutation-seed-count, the test only checks that each mutation still matches the source.
@@ -58,7 +79,8 @@ func TestSimulationFindsMutations(t *testing.T) {
 			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{mutation.file: mutantPath}})
 			mutant := strings.Replace(string(source), mutation.original, mutation.replacement, 1)
 			testutil.RequireNoError(t, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600), os.WriteFile(mutantPath, []byte(mutant), 0o600)))
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0", "-run", "TestSimulation$", ".", "-seed-count", fmt.Sprint(*mutationSeedCount))
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0", "-run", "TestSimulation$", ".",
+				"-first-seed", fmt.Sprint(mutation.seed), "-seed-count", fmt.Sprint(*mutationSeedCount))
 			output, _ := command.CombinedOutput()
 			violation := regexp.MustCompile(`seed \d+: .*`).Find(output)
 			if violation == nil {
