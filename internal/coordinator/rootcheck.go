@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -49,6 +51,17 @@ func (c *coordinator) checkDirectoryUpdate(ctx context.Context, request *wire.Up
 	return nil
 }
 
+func (c *coordinator) isShardUnused(ctx context.Context, request *wire.ShardRequest) (*wrapperspb.BoolValue, error) {
+	group := c.getShardGroup(request.Shard)
+	if group == nil {
+		return nil, c.makeRedirect(request.Shard)
+	}
+	if err := group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return wrapperspb.Bool(group.StateMachine().(*catalog.Shard).GetMeta().NextVolumeCounter == 1), nil
+}
+
 // checkNoFiles guards the start of a replay, which erases the uptime history and stops policy time.
 func (c *coordinator) checkNoFiles(ctx context.Context, directory *wire.Directory) error {
 	client := clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: directory.CoordinatorAddresses, Logger: c.config.Logger})
@@ -56,7 +69,12 @@ func (c *coordinator) checkNoFiles(ctx context.Context, directory *wire.Director
 	ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
 	defer cancel()
 	for shard := range directory.Settings.ShardCount {
-		status, err := wire.GetShardStatus.Call(ctx, client.GetLeader(wire.GetShardGroup(shard)), &wire.ShardRequest{Shard: shard})
+		leader, request := client.GetLeader(wire.GetShardGroup(shard)), &wire.ShardRequest{Shard: shard}
+		// A replay may start before the first gateway, when no shard has a status.
+		if isUnused, _ := wire.IsShardUnused.Call(ctx, leader, request); isUnused.GetValue() {
+			continue
+		}
+		status, err := wire.GetShardStatus.Call(ctx, leader, request)
 		if err != nil {
 			return link.Errorf(link.CodeUnavailable, "shard %d did not confirm that it has no files: %v", shard, err)
 		}
