@@ -31,13 +31,13 @@ func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Direc
 	if err != nil {
 		return nil, err
 	}
-	timeMs, usedEpochs := time.Now().UnixMilli(), []uint32{stored.Epoch}
+	timeMs, usedEpochs := advanceEpochTime(time.Now().UnixMilli(), stored.EpochTimeMs), []uint32{stored.Epoch}
 	for _, answer := range a.survey.gatewayDirectories {
 		if isLaterDirectory(answer, stored) {
 			addGateways(directory, answer.GatewayAddresses)
 		}
 		directory.Settings.RaiseCopyCounts(answer.Settings)
-		timeMs, usedEpochs = max(timeMs, answer.EpochTimeMs+1), append(usedEpochs, answer.Epoch)
+		timeMs, usedEpochs = advanceEpochTime(timeMs, answer.EpochTimeMs), append(usedEpochs, answer.Epoch)
 	}
 	epoch := stored.Epoch
 	for slices.Contains(usedEpochs, epoch) {
@@ -93,4 +93,13 @@ func closePublicBuckets(chunk *wire.StateChunk) (buckets []string, err error) {
 	})
 	chunk.Records = records
 	return buckets, err
+}
+
+// advanceEpochTime returns timeMs, unless the clock went back since an earlier epoch began. The time's seconds are the
+// counter of the first ballot, so they must then exceed that epoch's by more than the number of its cold starts.
+func advanceEpochTime(timeMs, earlierMs int64) int64 {
+	if timeMs > earlierMs {
+		return timeMs
+	}
+	return earlierMs + time.Hour.Milliseconds()
 }
