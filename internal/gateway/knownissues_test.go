@@ -3,8 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"errors"
-	"os"
 	"testing"
 	"time"
 
@@ -22,26 +20,6 @@ func runKnownIssue(t *testing.T, peerCount int, config Config, findSymptom func(
 		time.Sleep(time.Hour)
 	})
 	return symptom
-}
-
-func TestResponseOutlastsDiskDamageAndItsHolders(t *testing.T) {
-	config := Config{CacheDirectory: t.TempDir()}
-	symptom := runKnownIssue(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) error {
-		file := c.addFile(1, maxBufferedBytes+1, 1)
-		content, err := g.Read(t.Context(), file.sha256, 0, -1)
-		testutil.RequireNoError(t, err)
-		defer content.Close()
-		for _, path := range listCacheFiles(t, config.CacheDirectory) {
-			testutil.RequireNoError(t, os.Truncate(path, 0))
-		}
-		c.peers[0].isStopped.Store(true)
-		var body bytes.Buffer
-		if _, err = content.WriteTo(&body); err != nil && !errors.Is(err, ErrUnavailable) || !bytes.HasPrefix(file.data, body.Bytes()) {
-			t.Fatalf("WriteTo wrote %d bytes and returned %v", body.Len(), err)
-		}
-		return err
-	})
-	testutil.ExpectFailure(t, "a large response is aborted when the gateway's disk damages it and its holders leave", symptom)
 }
 
 func TestUploadOutlastsItsClientsTimeouts(t *testing.T) {

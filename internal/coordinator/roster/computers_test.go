@@ -113,3 +113,22 @@ func TestComputerAtSeveralAddressesIsOneChurnGroup(t *testing.T) {
 		t.Error("boots keeps an entry without peers")
 	}
 }
+
+// A lying program sends what several computers would, so each identity that it has enrolled can count as a group.
+func TestFalseComputerIDsGiveAtMostOneGroupForEachIdentity(t *testing.T) {
+	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
+	r := &Roster{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	const declarationsPerIdentity = 4
+	for step := range 3 * declarationsPerIdentity {
+		identityCount := 1 + step/declarationsPerIdentity
+		spec := &wire.PeerSpec{ComputerId: uint64(1 + step), Network: fmt.Sprint("isp-", step), TimeZoneMinutes: new(int32(60 * step))}
+		r.publish(r.putPeer(uint64(identityCount), spec))
+		groups := map[int32]bool{}
+		for _, peer := range r.table.Peers {
+			groups[population.GetFactors(peer.Index).Group] = true
+		}
+		if len(groups) != identityCount {
+			t.Fatalf("%d declarations of %d identities give %d groups; expected one for each identity", step+1, identityCount, len(groups))
+		}
+	}
+}

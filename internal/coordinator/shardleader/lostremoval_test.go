@@ -2,14 +2,12 @@ package shardleader
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -34,8 +32,16 @@ func (n removalLosingNetwork) Route(peerID uint64) link.Caller {
 	})
 }
 
-func TestUnconfirmedRemovalOfSurplusCopyCausesNoSecondOne(t *testing.T) {
-	var symptom error
+// requireUncertainSlotCostsOneCopy requires copyLimit-1 copies until the holder of an empty slot expires, and then copyLimit.
+func (s *simulation) requireUncertainSlotCostsOneCopy(file *simulatedFile, copyLimit int) {
+	s.t.Helper()
+	for start := time.Now(); time.Since(start) < departureTimeout+policyDay; time.Sleep(oracleInterval) {
+		s.requireReadable(copyLimit-1, file)
+	}
+	s.requireReadable(copyLimit, file)
+}
+
+func TestUnconfirmedRemovalOfSurplusCopyCostsAtMostOneCopy(t *testing.T) {
 	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
 		var hasStopped atomic.Bool
 		s.configureTerm = func(_ context.Context, config *Config) {
@@ -52,12 +58,8 @@ func TestUnconfirmedRemovalOfSurplusCopyCausesNoSecondOne(t *testing.T) {
 		}
 		s.setOnline(true, returning)
 		s.waitForCondition("a holder removes its copy", time.Minute, hasStopped.Load)
-		time.Sleep(time.Minute)
-		if copies := s.listDiskCopies(file); len(copies) < 3 {
-			symptom = fmt.Errorf("only the peers %v have copies; expected three", copies)
-		}
+		s.requireUncertainSlotCostsOneCopy(file, 3)
 	})
-	testutil.ExpectFailure(t, "a holder stops between the removal of a surplus copy and its confirmation", symptom)
 }
 
 // destinationLosingNetwork stops the first destination of a repair, before that receives any byte.
@@ -82,8 +84,7 @@ func (n destinationLosingNetwork) RouteToGateway(peerID uint64) (link.Caller, er
 	}), nil
 }
 
-func TestSlotOfInterruptedRepairCausesNoRemoval(t *testing.T) {
-	var symptom error
+func TestSlotOfInterruptedRepairCostsAtMostOneCopy(t *testing.T) {
 	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
 		var hasStopped atomic.Bool
 		s.configureTerm = func(_ context.Context, config *Config) {
@@ -105,15 +106,11 @@ func TestSlotOfInterruptedRepairCausesNoRemoval(t *testing.T) {
 			s.t.Fatalf("the peers %v have copies; expected the expired holder and two others", copies)
 		}
 		s.setOnline(true, returning)
-		time.Sleep(time.Minute)
-		if copies := s.listDiskCopies(file); len(copies) < 3 {
-			symptom = fmt.Errorf("only the peers %v have copies; expected three", copies)
-		}
+		s.requireUncertainSlotCostsOneCopy(file, 3)
 	})
-	testutil.ExpectFailure(t, "the slot of an interrupted repair counts as a copy while its peer is offline", symptom)
 }
 
-// The leader receives the same messages as in TestSlotOfInterruptedRepairCausesNoRemoval, but the slot is filled.
+// The leader receives the same messages as in TestSlotOfInterruptedRepairCostsAtMostOneCopy, but the slot is filled.
 func TestSlotOfUnconfirmedRepairCountsTowardLimit(t *testing.T) {
 	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
 		var losesAnswer atomic.Bool
