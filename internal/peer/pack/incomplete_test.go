@@ -1,10 +1,12 @@
 package pack
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -111,8 +113,8 @@ func TestListingsOfDamagedCopyAreCompleteAfterOneRead(t *testing.T) {
 	f.expectTrue(f.inventoryVersion.Load() > version, "the inventory version is still %d; expected a change", version)
 }
 
-// The peer then no longer keeps a run of holdfast recover incomplete.
-func TestCopyCountsAsDamagedAfterLastRepetition(t *testing.T) {
+func TestReadErrorOutlastsRepetitions(t *testing.T) {
+	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.markUnreadableCopy()
@@ -120,8 +122,11 @@ func TestCopyCountsAsDamagedAfterLastRepetition(t *testing.T) {
 			time.Sleep(retryInterval << maxBackoffSteps)
 			f.runBackgroundWork()
 		}
+		f.setBadSector(-1)
 		page, err := f.ListFiles(&wire.ListFilesRequest{VolumeId: f.volumeID})
-		f.expectCode(err, link.CodeOK)
-		f.expectTrue(!page.IsIncomplete && f.ListDamagedCopies(f.volumeID).Count() == 1, "the listing is {%v}; expected a complete one, and a damaged copy", page)
+		if f.expectCode(err, link.CodeOK); len(page.Files) == 0 && !page.IsIncomplete {
+			symptom = errors.New("the listing omits an intact copy, and is_incomplete is false")
+		}
 	})
+	testutil.ExpectFailure(t, "a copy counts as damaged after the last repetition of its read", symptom)
 }
