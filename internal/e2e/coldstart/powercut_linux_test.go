@@ -61,7 +61,12 @@ func testPowerCut(t *testing.T, coordinatorCount int) {
 		t.Errorf("the listing lacks the last object: %s", listing)
 	}
 	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/next", clustertest.MakeContent(1000))
-	t.Logf("reads, a listing and an upload succeeded %v after the power returned", time.Since(startTime))
+	// The usual time is under a second, so only a wait for a destroyed server exceeds this.
+	const maxOutage = 10 * time.Second
+	outage := time.Since(startTime)
+	if t.Logf("reads, a listing and an upload succeeded %v after the power returned", outage); outage > maxOutage {
+		t.Errorf("the outage lasted %v; expected at most %v", outage, maxOutage)
+	}
 	l.waitForChanges()
 	l.verifyObjects(1)
 }
