@@ -33,8 +33,9 @@ func newRaiseCommand() *cobra.Command {
 		Short: "Raise target, spare or floor on a running cluster",
 		Long: `Raise target, spare or floor. They cannot be lowered again.
 
-A higher target applies to later uploads. Stored files gain copies only when they are below floor.`,
-		Example: "  holdfast settings raise --cluster-file cluster-file.json --target 10 --floor 4",
+A higher target applies to later uploads. Stored files also gain copies, up to the new target, whenever they are
+below floor. At a high floor, each added copy sends most of the archive over the peers' uplinks within days.`,
+		Example: "  holdfast settings raise --cluster-file cluster-file.json --target 10 --floor 8",
 	}, func(ctx context.Context, run *operatorRun) error {
 		getIfSet := func(name string, value *uint32) *uint32 {
 			if run.command.Flags().Changed(name) {

@@ -50,7 +50,7 @@ func (s *simulation) setRefusesWrites(refusesWrites bool, peerIDs ...uint64) {
 	s.editPeers(func(peer *mockPeer) { peer.refusesWrites = refusesWrites }, peerIDs...)
 }
 
-// listHolders returns the holders of a file's volume that have a state, in slot request.
+// listHolders returns the holders of a file's volume that have a state, in slot order.
 func (s *simulation) listHolders(file *simulatedFile, state catalog.HolderState) (peerIDs []uint64) {
 	for _, holder := range s.group.shard.GetVolume(file.volumeID).Holders {
 		if holder.State == state {
@@ -64,7 +64,7 @@ func (s *simulation) listHolders(file *simulatedFile, state catalog.HolderState)
 type rejoinedFile struct {
 	*simulatedFile
 	rejoining uint64
-	// The active holders that lack the file have earlier slots than those that have it. Both are in slot request.
+	// The active holders that lack the file have earlier slots than those that have it. Both are in slot order.
 	lacking, complete []uint64
 	// otherFiles are on the active holders only.
 	otherFiles []*simulatedFile

@@ -74,7 +74,7 @@ func TestRepairEndsIfEveryDestinationIsSlow(t *testing.T) {
 	}
 }
 
-// storeWithUndeliveredCopies returns a file with three copies, its holders, and the holders that are undelivered it.
+// storeWithUndeliveredCopies returns a file with three copies, its holders, and the holders that have yet to receive it.
 func (s *simulation) storeWithUndeliveredCopies() (file *simulatedFile, holders, undelivered []uint64) {
 	file, err := s.storeFile(nil, largeFileSize, 3)
 	s.require(err)
