@@ -77,7 +77,7 @@ func TestUploadIsRefusedWithoutThreeGroups(t *testing.T) {
 
 func TestUploadReplacesPausedHolder(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Settings.Target, options.Settings.ShardCount = 3, 1 })
-	holders := cluster.WaitForHolders(cluster.UploadOnce(clustertest.MakeContent(1000)), "online", 3)
+	_, holders := cluster.UploadWithoutSpares(clustertest.MakeContent(1000))
 	cluster.ApplyToNodes(cluster.PauseNode, holders[0])
 	file := cluster.UploadOnce(clustertest.MakeContent(1000))
 	if copies := cluster.ListDiskCopies(file); len(copies) < 3 {
@@ -87,8 +87,8 @@ func TestUploadReplacesPausedHolder(t *testing.T) {
 
 func TestDeleteReachesCachesAndOfflineHolders(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.GatewayCacheBytes = 2, 64<<20 })
-	file, other := cluster.UploadOnce(clustertest.MakeContent(200_000)), cluster.UploadOnce(clustertest.MakeContent(1000))
-	offline := cluster.WaitForHolders(file, "online", 8)[0]
+	file, holders := cluster.UploadWithoutSpares(clustertest.MakeContent(200_000))
+	other, offline := cluster.UploadOnce(clustertest.MakeContent(1000)), holders[0]
 	cluster.ApplyToNodes(cluster.KillNode, offline)
 	for range 4 {
 		cluster.Require(cluster.CheckRead(file))

@@ -12,7 +12,7 @@ import (
 func TestMain(m *testing.M) {
 	clustertest.Main(m,
 		TestFilesSurviveRestart, TestConcurrentEqualUploadsEndAsOneFile, TestUploadReplacesPausedHolder,
-		TestFlashCrowdFetchesOncePerGateway, TestPartitionedCacheSurvivesOwnerAndHonoursDeletes, TestDeleteReachesCachesAndOfflineHolders,
+		TestFlashCrowdReadsCorrectBytes, TestPartitionedCacheSurvivesOwnerAndHonoursDeletes, TestDeleteReachesCachesAndOfflineHolders,
 		TestS3MultipartAcrossGateways, TestS3ObjectsAndListings, TestNamesAreLinearizableUnderFaults, TestDirectoryRoundTrip,
 		TestRepairStartsOnlyBelowFloorAndStopsAtLimit, TestLeaveDuringUploadsAndCoordinatorRestart,
 		TestCoordinatorsChangeUnderLoad, TestCredentialsGatewaysAndRevocations, TestDashboardReportsLoadAndRisk)

@@ -93,21 +93,41 @@ func withThreeCachingGateways(isPartitioned bool) func(*localcluster.Options) {
 	}
 }
 
+const (
+	flashCrowdReaderCount = 300
+	flashCrowdFileSize    = 400_000
+)
+
+// runFlashCrowd reads a file concurrently through gateways, and ends the test unless every read has its bytes.
+func (c *testCluster) runFlashCrowd(gateways []*client.Client, file clustertest.File) {
+	c.T.Helper()
+	var readers errgroup.Group
+	for index := range flashCrowdReaderCount {
+		readers.Go(func() error { return c.checkReadThrough(gateways[index%len(gateways)], file) })
+	}
+	c.Require(readers.Wait())
+}
+
+// This test is for servers with the race detector, whose slowness causes any number of hedges.
+func TestFlashCrowdReadsCorrectBytes(t *testing.T) {
+	for _, name := range []string{"per_gateway", "partitioned"} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, withThreeCachingGateways(name == "partitioned"))
+			c.runFlashCrowd(c.connectEachGateway(), c.UploadOnce(clustertest.MakeContent(flashCrowdFileSize)))
+		})
+	}
+}
+
 func TestFlashCrowdFetchesOncePerGateway(t *testing.T) {
-	const readerCount = 300
 	for name, expectedCopies := range map[string]float64{"per_gateway": 3, "partitioned": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, withThreeCachingGateways(name == "partitioned"))
-			file, gateways := c.UploadOnce(clustertest.MakeContent(400_000)), c.connectEachGateway()
+			file, gateways := c.UploadOnce(clustertest.MakeContent(flashCrowdFileSize)), c.connectEachGateway()
 			c.WaitForHolders(file, "online", 8)
-			var readers errgroup.Group
-			for index := range readerCount {
-				readers.Go(func() error { return c.checkReadThrough(gateways[index%len(gateways)], file) })
-			}
-			c.Require(readers.Wait())
+			c.runFlashCrowd(gateways, file)
 			_, servedBytes := c.collectServedBytes()
 			fetchedCopies := float64(servedBytes) / float64(crypt.ComputeSealedSize(int64(len(file.Content))))
-			t.Logf("%d reads through 3 gateways fetched the file %.2f times", readerCount, fetchedCopies)
+			t.Logf("%d reads through 3 gateways fetched the file %.2f times", flashCrowdReaderCount, fetchedCopies)
 			// On a loaded machine, each gateway may skip a silent owner, and hedges add one chunk or one request each.
 			// The factor of 3 also limits the hedges.
 			latencyHedges := c.sumGatewayCounter(`holdfast_gateway_hedges_total{reason="latency"}`)

@@ -19,8 +19,7 @@ const observationTime = 2 * time.Second
 
 func TestRepairStartsOnlyBelowFloorAndStopsAtLimit(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(16) })
-	file := cluster.UploadOnce(clustertest.MakeContent(3 << 20))
-	holders := cluster.WaitForHolders(file, "online", 8)
+	file, holders := cluster.UploadWithoutSpares(clustertest.MakeContent(3 << 20))
 	cluster.ApplyToNodes(cluster.KillNode, holders[:5]...)
 	cluster.WaitForHolders(file, "departed", 5)
 	time.Sleep(observationTime)

@@ -151,8 +151,8 @@ func TestLeaveDuringUploadsAndCoordinatorRestart(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target = localcluster.GeneratePeers(6), 3
 	})
-	files := []clustertest.File{cluster.UploadOnce(clustertest.MakeContent(2 << 20))}
-	directory := cluster.GetNode(cluster.WaitForHolders(files[0], "online", 3)[0]).DataDirectory
+	firstFile, holders := cluster.UploadWithoutSpares(clustertest.MakeContent(2 << 20))
+	files, directory := []clustertest.File{firstFile}, cluster.GetNode(holders[0]).DataDirectory
 	cluster.runPeerCommand(directory, "set", "--uplink", "16Mbit/s")
 	cluster.runPeerCommand(directory, "leave", "--no-wait")
 	coordinator, hasRestarted := cluster.ListNodes(localcluster.RoleCoordinator)[0], false

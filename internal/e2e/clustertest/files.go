@@ -46,6 +46,20 @@ func (c *Cluster) UploadOnce(content []byte) File {
 	return file
 }
 
+// UploadWithoutSpares stores content on exactly the first Settings.Target peers, and returns them. A gateway gives spare
+// slots to other peers when its targets answer slowly, so those are stopped during the upload. All peers must be running.
+func (c *Cluster) UploadWithoutSpares(content []byte) (file File, holders []string) {
+	c.T.Helper()
+	peers, targetCount := c.ListNodes(localcluster.RolePeer), int(c.Options.Settings.Target)
+	c.ApplyToNodes(c.KillNode, peers[targetCount:]...)
+	c.WaitForPeersOnline(targetCount)
+	file = c.Upload(content)
+	holders = c.WaitForHolders(file, "online", targetCount)
+	c.ApplyToNodes(c.StartNode, peers[targetCount:]...)
+	c.WaitForPeersOnline(len(peers))
+	return file, holders
+}
+
 func (c *Cluster) tryUpload(content []byte) (File, error) {
 	result, err := c.API.PutBytes(c.T.Context(), content)
 	if err != nil {
