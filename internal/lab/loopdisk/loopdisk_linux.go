@@ -32,11 +32,23 @@ func (d Disk) Create() error {
 	if err != nil {
 		return err
 	}
-	return d.Mount()
+	return d.mountImage()
 }
 
-// Mount mounts the image.
+// Mount follows Unmount. It replaces the image by a copy, because a mount namespace that was created meanwhile keeps the
+// file system mounted, and a mount of the same file would share that instance even after CutPower.
 func (d Disk) Mount() error {
+	copyPath := d.getImagePath() + ".copy"
+	if err := runProgram("cp", "--sparse=always", d.getImagePath(), copyPath); err != nil {
+		return err
+	}
+	if err := os.Rename(copyPath, d.getImagePath()); err != nil {
+		return err
+	}
+	return d.mountImage()
+}
+
+func (d Disk) mountImage() error {
 	return runProgram("mount", "-o", "loop,noatime,noinit_itable", d.getImagePath(), d.MountPoint)
 }
 
