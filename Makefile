@@ -31,7 +31,7 @@ test-race-simulation:
 
 # The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
 test-windows:
-	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/peer/pack ./internal/base/fsutil ./internal/protocol/link/...
+	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/peer/pack ./internal/base/fsutil ./internal/base/pebbleutil ./internal/protocol/link/...
 
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS='--loop-disks --read-errors'.
 check: build

@@ -8,11 +8,13 @@ import (
 )
 
 // WrapFilesystem returns the filesystem for pebble.Options.
-func WrapFilesystem(filesystem vfs.FS) vfs.FS { return zeroFillingFS{markerOrderingFS{filesystem}} }
+func WrapFilesystem(filesystem vfs.FS) vfs.FS {
+	return zeroFillingFS{markerOrderingFS{enableDirectorySync(filesystem)}}
+}
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.
 func SyncDirectory(filesystem vfs.FS, path string) error {
-	directory, err := filesystem.OpenDir(path)
+	directory, err := enableDirectorySync(filesystem).OpenDir(path)
 	if err != nil {
 		return err
 	}
