@@ -370,8 +370,9 @@ func (o *oracle) checkRefusal(file *content, onlineGroupCount int, refusal error
 }
 
 // checkConvergence requires that online peers have no dead generation, and floor copies of each file that has one.
-func (o *oracle) checkConvergence(floor int) {
+func (o *oracle) checkConvergence(getFloor func(*content) int) {
 	for _, file := range o.contents {
+		floor := getFloor(file)
 		isLive := func(stored *diskCopy) bool {
 			return file.state == contentPresent && stored.generationKey == file.location
 		}

@@ -213,11 +213,11 @@ func (r *faultRun) checkConvergence() {
 	for _, file := range r.oracle.contents {
 		r.logSlots(file)
 	}
-	r.withLock(func() { r.oracle.checkConvergence(min(int(r.settings.Floor), requiredGroupCount)) })
+	r.withLock(func() { r.oracle.checkConvergence(r.getFloorWhileWaiting) })
 	// A file with three reachable copies may wait for an absent holder for up to four departure timeouts.
 	if r.settings.Floor > requiredGroupCount {
 		time.Sleep(3 * departureTimeout)
-		r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor)) })
+		r.withLock(func() { r.oracle.checkConvergence(r.getFloor) })
 	}
 
 	r.editPeers(r.healPeer, r.faultyPeerIDs...)
@@ -230,7 +230,7 @@ func (r *faultRun) checkConvergence() {
 	for _, file := range r.oracle.contents {
 		r.checkRecords(file)
 	}
-	r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor)) })
+	r.withLock(func() { r.oracle.checkConvergence(r.getFloor) })
 	if laterBytes := r.getCopiedBytes() - copiedBytes; laterBytes > 0 && !r.hasViolation() {
 		r.t.Errorf("%d bytes were copied two days after the last fault; expected none", laterBytes)
 	}
@@ -248,4 +248,24 @@ func (r *faultRun) checkRecords(file *content) {
 	if recorded := r.listRecordedCopies(stored); fmt.Sprint(recorded) != fmt.Sprint(r.listDiskCopies(stored)) {
 		r.withLock(func() { r.oracle.reportViolation(ruleConvergence, file, "is on record for peers %v", recorded) })
 	}
+}
+
+func (r *faultRun) getFloor(*content) int { return int(r.settings.Floor) }
+
+// getFloorWhileWaiting lowers the floor to three only for a file that the return of absent holders may bring to its target.
+// It requires the mutex.
+func (r *faultRun) getFloorWhileWaiting(file *content) int {
+	possibleCount := countCopiesIf(file, (*diskCopy).isReachable)
+	if volume := r.group.shard.GetVolume(file.location.volumeID); volume != nil {
+		for _, peer := range r.peers {
+			holder, generation := volume.FindPeer(peer.id), file.location.generation
+			if !peer.isOnline && holder != nil && (holder.HasFile(generation) || holder.Undelivered.Contains(generation)) {
+				possibleCount++
+			}
+		}
+	}
+	if possibleCount < int(r.settings.Target) {
+		return r.getFloor(file)
+	}
+	return min(r.getFloor(file), requiredGroupCount)
 }
