@@ -1,6 +1,6 @@
 # Two tests failed in their set-up on an overloaded machine
 
-**Found by** test runs, once each. A paused process reproduces each message, and both results are then as documented. The original runs recorded no pause, so the causes are not proven. Neither the product nor the tests were changed.
+**Found by** test runs, once each. A paused process reproduces each message, and both results are then as documented. The original runs recorded no pause, so the causes are not proven. A second possible cause of the missing copy is fixed.
 
 ## An upload was refused with no accepting peer online
 
@@ -28,3 +28,11 @@ Not ruled out: less than 2 GB free on the disk that the peers share, or a stall 
 `TestAcknowledgementOutlastsCompletionOfLaterGeneration` kills three of eight holders, deletes the file, uploads it again, and expects a copy on each of the five running peers. One was missing after 60 s.
 
 Pausing one of the five from 5 s before that upload until 1 s after it gave the same failure. Pauses that began 0 s and 1 s before it passed. Each ran once. With the test's heartbeat interval of 1 s, that peer is offline at the upload. The file has four reachable copies, which is above `floor`, so no repair adds a fifth.
+
+### A second cause: a holder that is being dropped
+
+`TestFilesDeletedInLossCanBeForgotten` later had five of six copies after the same steps, with every peer running. The first guess, that a holder with an uncommitted removal gets no slot, was wrong: it gets one first.
+
+A holder that has removed a volume's last file is dropped. While another holder has yet to remove that file, its content returns to the same volume. The peer that is being dropped can be neither a target nor a new holder. With no other peer or no spare slot, the upload was committed with a vacancy, which nothing records. `TestUploadDuringDropOfEmptyHolderGetsTargetCopies` reproduces both cases in the leader's simulation. The failed runs on real processes did not record their holders' states.
+
+Such an upload now waits up to 2 s for the drop. Two options were rejected without a trial: an undelivered copy would end with the holder's record, and a second drop request from the upload would race with that of maintenance.

@@ -150,9 +150,9 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 	case faultClonedDisk:
 		return t.startClone(name, snapshot)
 	case faultStalledDisk:
-		return disk.thaw, disk.freeze()
+		return disk.Thaw, disk.Freeze()
 	case faultFullDisk:
-		return func() error { return t.healWriteErrors(name, disk.removeFiller()) }, disk.fill()
+		return func() error { return t.healWriteErrors(name, disk.RemoveFiller()) }, disk.Fill()
 	case faultFullPeer:
 		return t.fillPeer(name, planned.random)
 	case faultReadErrors:
@@ -171,9 +171,9 @@ func (t *testbed) injectAtNode(planned injection, name, snapshot string) (heal, 
 		}
 		restorePower := func() error {
 			defer unlock()
-			return errors.Join(t.KillNode(name), disk.unmount(), disk.mount(), takeSample())
+			return errors.Join(t.KillNode(name), disk.Unmount(), disk.Mount(), takeSample())
 		}
-		if err := runSteps(takeSample, disk.cutPower); err != nil {
+		if err := runSteps(takeSample, disk.CutPower); err != nil {
 			unlock()
 			return nil, err
 		}

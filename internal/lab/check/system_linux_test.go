@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/lab/loopdisk"
 )
 
 func TestPartitionBlocksOneDirection(t *testing.T) {
@@ -51,16 +52,16 @@ func TestLoopDiskDropsUnsyncedWrites(t *testing.T) {
 	if !*runsPlantedBugs || os.Geteuid() != 0 {
 		t.Skip("mounts a file system; run 'make check-planted-bugs' as root")
 	}
-	disk := loopDisk{mountPoint: filepath.Join(t.TempDir(), "disk")}
-	testutil.RequireNoError(t, disk.create())
-	defer func() { testutil.RequireNoError(t, disk.unmount()) }()
-	path := filepath.Join(disk.mountPoint, "file")
+	disk := loopdisk.Disk{MountPoint: filepath.Join(t.TempDir(), "disk")}
+	testutil.RequireNoError(t, disk.Create())
+	defer func() { testutil.RequireNoError(t, disk.Unmount()) }()
+	path := filepath.Join(disk.MountPoint, "file")
 	file, err := os.Create(path)
 	testutil.RequireNoError(t, err)
 	_, syncedErr := file.WriteString("synced")
 	testutil.RequireNoError(t, errors.Join(syncedErr, file.Sync()))
 	_, unsyncedErr := file.WriteAt([]byte("unsynced"), 0)
-	testutil.RequireNoError(t, errors.Join(unsyncedErr, file.Close(), disk.cutPower(), disk.unmount(), disk.mount()))
+	testutil.RequireNoError(t, errors.Join(unsyncedErr, file.Close(), disk.CutPower(), disk.Unmount(), disk.Mount()))
 	if content, err := os.ReadFile(path); string(content) != "synced" {
 		t.Errorf("the file contains %q (%v); expected only the synced write", content, err)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/lab/loopdisk"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -75,7 +76,7 @@ type testbed struct {
 
 	// The maps and slices do not change after startTestbed, except that a procedure may replace a coordinator.
 	nodes                         map[string]localcluster.Node
-	disks                         map[string]loopDisk
+	disks                         map[string]loopdisk.Disk
 	samplers                      map[string]*Sampler
 	labels                        map[string]Peer
 	peers, gateways, coordinators []string
@@ -91,7 +92,7 @@ type testbed struct {
 func startTestbed(ctx context.Context, options *Options, selected configuration, directory string, basePort int, recorder *Recorder) (*testbed, error) {
 	t := &testbed{
 		configuration: selected, options: options, recorder: recorder,
-		nodes: map[string]localcluster.Node{}, disks: map[string]loopDisk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
+		nodes: map[string]localcluster.Node{}, disks: map[string]loopdisk.Disk{}, samplers: map[string]*Sampler{}, labels: map[string]Peer{},
 	}
 	t.network = newNetwork(t.listProcesses, recorder.recordFault)
 	settings := localcluster.NewDefaultSettings(t.coordinatorCount)
@@ -140,11 +141,11 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 func (t *testbed) prepareNode(node *localcluster.Node) error {
 	if t.options.UsesLoopDisks {
 		// The launcher refuses a new cluster whose nodes directory is not empty.
-		disk := loopDisk{mountPoint: filepath.Join(filepath.Dir(filepath.Dir(node.DataDirectory)), "disks", node.Name)}
-		if err := disk.create(); err != nil {
+		disk := loopdisk.Disk{MountPoint: filepath.Join(filepath.Dir(filepath.Dir(node.DataDirectory)), "disks", node.Name)}
+		if err := disk.Create(); err != nil {
 			return err
 		}
-		t.disks[node.Name], node.DataDirectory = disk, filepath.Join(disk.mountPoint, "data")
+		t.disks[node.Name], node.DataDirectory = disk, filepath.Join(disk.MountPoint, "data")
 		node.Command = append(node.Command, "--data-directory="+node.DataDirectory)
 	}
 	if address := getFlag(*node, "--link-address="); address != "" {
@@ -189,7 +190,7 @@ func (t *testbed) stop() error {
 func (t *testbed) releaseResources() (err error) {
 	t.network.close()
 	for _, disk := range t.disks {
-		err = errors.Join(err, disk.unmount())
+		err = errors.Join(err, disk.Unmount())
 	}
 	return err
 }
