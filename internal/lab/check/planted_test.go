@@ -214,7 +214,7 @@ var plantedBugs = []struct {
 		{recoveryDirectory + "coldstart.go", "; logstore.IsFilled(state) {", "; false {"},
 	}},
 	{"OneStoreIsReadQuorum", RuleNameOrder, smallCluster, readNamesBesideLaggingStore, []SourceEdit{
-		{recoveryDirectory + "coldstart.go", "len(filled) < logstore.GetReadQuorum(len(stores))", "len(filled) < 1"},
+		{recoveryDirectory + "coldstart.go", "len(filled) >= logstore.GetReadQuorum(len(stores))", "len(filled) >= 1"},
 	}},
 	{"ApplyNeedsEveryStore", RuleAvailability, defaultCluster, deleteNamesWithoutOneStore, []SourceEdit{
 		{recoveryDirectory + "gate.go", "logstore.GetWriteQuorum(len(values))]", "max(len(values), logstore.GetWriteQuorum(0))]"},
