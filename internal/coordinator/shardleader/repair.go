@@ -166,6 +166,10 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 			result.OtherHolders, result.UnwritableHolders = append(result.OtherHolders, peer.Index), append(result.UnwritableHolders, peer.Index)
 		}
 	}
+	// The policy prefers OtherHolders to new ones.
+	if peer := r.index.peers[state.getResumingPeer()]; peer != nil && volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID) {
+		result.OtherHolders = append(result.OtherHolders, peer.Index)
+	}
 	return result
 }
 
