@@ -69,7 +69,11 @@ func (t *transferScheduler) finishTransfer(kind taskKind, state *volumeState, sl
 		state.forgetInterruption(peerID)
 		return
 	}
-	if kind == taskRepair && state.noteInterruption(job, duration) || link.GetCode(err) == link.CodeNotLeader {
+	if kind == taskRepair && state.noteInterruption(job, duration) {
+		slot.failureCount = min(slot.failureCount, maxResumptionDoubles)
+		return
+	}
+	if link.GetCode(err) == link.CodeNotLeader {
 		return
 	}
 	if state.failedDestinations == nil {

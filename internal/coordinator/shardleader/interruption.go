@@ -9,6 +9,8 @@ import (
 const (
 	// maxDestinationWait bounds the time for which a volume waits for the destination of its interrupted repair.
 	maxDestinationWait = time.Minute
+	// maxResumptionDoubles keeps the backoff of the attempts in that time from delaying the next destination.
+	maxResumptionDoubles = 3
 	// interruptionRetention is the time for which a peer keeps the parts of an unfinished file.
 	interruptionRetention = time.Hour
 )
