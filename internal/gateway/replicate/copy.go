@@ -245,10 +245,11 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		if err := j.appends.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		part, finishTransfer := peerwrite.NewPart(sealed), destination.DestinationPace.BeginTransfer()
+		part, finishTransfer, start := peerwrite.NewPart(sealed), destination.DestinationPace.BeginTransfer(), time.Now()
 		if err = writer.AppendPart(ctx, index, part); err == nil {
 			refresher.recordAppend(index, part)
 			finishTransfer(length)
+			c.recordAppend(destination.ID, length, start)
 		} else {
 			finishTransfer(0)
 		}
