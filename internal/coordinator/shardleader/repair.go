@@ -150,7 +150,7 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		// A file is at risk only if the copies that online holders are undelivered do not suffice.
+		// A file is at risk only if the online holders' undelivered copies do not suffice.
 		if holder.Undelivered.Contains(generation) && (!class.includes(classPresumed) || !state.work.atRisk.Contains(generation)) {
 			result.UndeliveredHolders = append(result.UndeliveredHolders, peer.Index)
 		}
