@@ -45,7 +45,7 @@ just after a configuration is proposed, a voter restarts, or a cold start ends. 
 
 ### Mutations
 
-Each mutation weakens one rule. The number is the first failing seed.
+Each mutation weakens one rule. The number is the first failing seed of that version.
 
 | Mutation | Seed | Symptom |
 | --- | --- | --- |
@@ -69,7 +69,21 @@ Each mutation weakens one rule. The number is the first failing seed.
 
 Three mutations survived, and only table tests cover their rules: a cold start with a minority of voters and a voter that vouches before the ballot's first election (50,000 seeds each),
 and ballots without a suffix (20,000 seeds of an earlier version). A minority cannot elect a leader, so the first probably costs only availability. The suffix matters when all servers go back,
-which is outside the simulated model. For the second, the schedule may simply be too rare. The default run has 500 seeds and the three rare ones above, so it would miss four of the 17.
+which is outside the simulated model. For the second, the schedule may simply be too rare. The default run now also has a recorded seed for each mutation, 21 with those of the next section, and fails if their schedules change.
+
+## What an independent test on real processes found
+
+| Finding | Fix | Rejected, by argument |
+| --- | --- | --- |
+| A leader that reached the voters but no store kept leading, for as long as the fault lasted. | It yields to a voter whose probe succeeds. Service returned within 6.2 s in three runs with blocked routes. The simulation has no clock, and does not cover this. | Yielding whenever entries wait moves the leadership in circles while the stores are slow or down. |
+| **Loss.** Old voter disks named retired stores that had been emptied. All answered, so the old log won. | Such a log needs an answer from every possible store. If its stores are silent, those that announce the group are asked. | Asking every gateway in every cold start costs gateways times groups. |
+| A destroyed host had a voter and one of two stores, and the cold start waited for that voter. | `--confirm-destroyed` ends the wait for voters on that host. | Counting them as empty would let a minority start. |
+
+With both of the latter faults in the simulation, 60,000 seeds passed. Seed 87,480 then refuted an exception that the second fix had copied from logs without stores: a voter that
+has run since the group was seeded can still be outdated, because a restore may have replaced it.
+
+One case remains. If the successors are down and the old disks do not know them, those disks look like current ones whose stores were wiped, and that must recover without an operator.
+For the same reason a store keeps the groups that have moved away: deleting them would make that case the usual one.
 
 ## Real processes
 

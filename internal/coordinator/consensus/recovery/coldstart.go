@@ -177,11 +177,12 @@ func (o Options) mayHaveUnknownStores(r reports, configuration *Configuration) b
 }
 
 // checkPossibleStores requires an answer from every possible store if the group may have stores that winner does not name,
-// unless a majority of voters has run since the group was seeded.
+// unless it names none and a majority of voters has run since the group was seeded.
 func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
 	voters := winner.configuration.Voters
 	newVoters := filterAddresses(voters, func(address string) bool { return r.replicas[address].GetIsNew() })
-	if !o.mayHaveUnknownStores(r, winner.configuration) || o.TrustsDisk || o.IsStoreless || len(newVoters) > len(voters)/2 {
+	isNewGroup := len(winner.configuration.Stores) == 0 && len(newVoters) > len(voters)/2
+	if !o.mayHaveUnknownStores(r, winner.configuration) || o.TrustsDisk || o.IsStoreless || isNewGroup {
 		return nil
 	}
 	cause := "the log names no log store"

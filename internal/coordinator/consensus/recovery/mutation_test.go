@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 135597
+const recordedStepCount = 141645
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -36,6 +36,7 @@ var mutations = []struct {
 	{414, "a log without stores is trusted", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) == 0 ||"},
 	{1452, "empty stores have no successors", "coldstart.go", "return configuration != nil &&", "return configuration != nil && len(configuration.Stores) == 0 &&"},
 	{1452, "silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) > 0 ||"},
+	{87480, "a seeded voter with empty stores is trusted", "coldstart.go", ":= len(winner.configuration.Stores) == 0 &&", ":="},
 	{8, "a voter on a destroyed host is awaited", "coldstart.go", "!logstore.SharesHost(address, o.Destroyed...)", "true"},
 	{43587, "a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
 	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},
