@@ -61,15 +61,17 @@ func NewOptions(t *testing.T, configure func(*localcluster.Options)) localcluste
 		Directory: t.TempDir(), Executable: Executable, GatewayCount: 1, CoordinatorCount: 1, GatewayCacheBytes: localcluster.NoGatewayCache,
 		Peers: localcluster.GeneratePeers(12), Settings: localcluster.NewDefaultSettings(1),
 	}
-	// As with the flags, the floor follows the target unless configure sets it.
-	options.Settings.ShardCount, options.Settings.Floor = 2, 0
+	// As with the flags, the floor follows the target, and the replica count the coordinators, unless configure sets them.
+	options.Settings.ShardCount, options.Settings.Floor, options.Settings.ReplicaCount = 2, 0, 0
 	if configure != nil {
 		configure(&options)
 	}
 	if options.Settings.Floor == 0 {
 		options.Settings.Floor = wire.ChooseFloor(options.Settings.Target)
 	}
-	options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
+	if options.Settings.ReplicaCount == 0 {
+		options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
+	}
 	return options
 }
 

@@ -1,0 +1,151 @@
+//go:build unix
+
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+)
+
+// runPut uses the command, which sends no content that the cluster confirms as stored.
+func (c testCluster) runPut(key string, content []byte, flags ...string) {
+	c.T.Helper()
+	path := filepath.Join(c.T.TempDir(), "source")
+	c.Require(os.WriteFile(path, content, 0o600))
+	// Another modification time would make the command rewrite the object's metadata.
+	c.Require(os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+	c.RequireCommand(cliutil.ExitSuccess, append([]string{"put", path, "archive/" + key}, flags...)...)
+}
+
+func TestRecoverKeepsPutThatFollowedLostDelete(t *testing.T) {
+	c := startCluster(t, nil)
+	file, _ := c.uploadNewFile()
+	c.runPut("photo", file.Content)
+	backupPath, offline := c.TakeBackup(), c.peers[:3]
+	c.ApplyToNodes(c.KillNode, offline...)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("photo"), nil)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, len(offline))
+
+	c.loseServers(backupPath, offline...)
+	c.runPut("photo", file.Content)
+	c.requireRecovery(0, "--forget-lost", "--finish")
+	c.requireContent(getObjectPath("photo"), file.Content)
+	c.requireDiskCopies(file, offline...)
+}
+
+func TestPutToDanglingNameKeepsItsFile(t *testing.T) {
+	c := startCluster(t, nil)
+	var appendOnly struct{ Token string }
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &appendOnly, "credentials", "create", "scanner", "--append-only")
+	keys := []string{"append-only", "second-name", "interrupted"}
+	for _, key := range keys {
+		c.runPut(key, []byte(key))
+	}
+	backupPath := c.TakeBackup()
+	for _, key := range keys {
+		file := c.Upload([]byte(key))
+		c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath(key), nil)
+		c.deleteByHash(file)
+		c.WaitForDiskCopies(file, 0)
+	}
+	c.loseServers(backupPath)
+	c.WaitUntil(func() error {
+		var report operator.RecoveryReport
+		err := clustertest.RunOperatorCommand(t.Context(), c.Manifest().ClusterFile, cliutil.ExitDegraded, &report, "recover", "--forget-lost")
+		if err == nil && len(report.FirstDanglingNames) != len(keys) {
+			return fmt.Errorf("the dangling names are %v; expected %v", report.FirstDanglingNames, keys)
+		}
+		return err
+	})
+
+	c.runPut("append-only", []byte("append-only"), "--resend", "--token", appendOnly.Token)
+	for _, key := range keys[1:] {
+		c.runPut("other-"+key, []byte(key))
+	}
+	copies, err := c.API.ListCopies(t.Context(), fmt.Sprintf("%x", sha256.Sum256([]byte("interrupted"))))
+	c.Require(err)
+	c.addReference(clustertest.File{FileID: copies.FileID})
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("other-interrupted"), nil)
+	for _, key := range keys[1:] {
+		c.runPut(key, []byte(key))
+	}
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("other-second-name"), nil)
+	c.sweepReferences()
+	for _, key := range keys {
+		c.requireContent(getObjectPath(key), []byte(key))
+	}
+	if report := c.requireRecovery(0, "--finish"); report.UnreferencedNames != 0 {
+		t.Errorf("recover reported %+v; expected no name without a reference", report)
+	}
+}
+
+func TestFileWithUnconfirmedCopyIsNotAbsent(t *testing.T) {
+	c := startCluster(t, useTwelvePeers)
+	backupPath := c.TakeBackup()
+	file, holders := c.uploadNewFile()
+	c.killHolders(holders...)
+	c.loseServers(backupPath)
+	c.requireRecovery(0)
+	c.requireUnavailable(getFilePath(file))
+	c.startPeers(holders[0])
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover", "--min-copies=2", "--finish"); report.UnconfirmedFiles != 1 {
+		t.Errorf("recover reported %+v; expected 1 unconfirmed file", report)
+	}
+	c.requireFiles(file)
+}
+
+// No online peer has a file during the first restore, so nothing refutes its shard count.
+func TestRunningGatewayFollowsShardCountOfSecondRestore(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 4 })
+	backupPath := c.TakeBackup()
+	c.DestroyNodes(c.ListServers()...)
+	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets", nil, "Authorization", "Bearer "+c.AcceptLoss("--shards=2", "--target=6").Token)
+	c.DestroyNodes(c.coordinators...)
+	c.AcceptLoss(backupPath, "--only-from=backup")
+	c.startPeers()
+	var files []clustertest.File
+	for range 20 {
+		files = append(files, c.Upload(clustertest.MakeContent(100)))
+	}
+	c.ApplyToNodes(c.KillNode, c.gateways...)
+	c.startPeers(c.gateways...)
+	c.requireRecovery(0, "--finish")
+	c.requireFiles(files...)
+}
+
+// The one copy that missed the delete is recovered, and every other peer has a tombstone of its generation.
+func TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders(t *testing.T) {
+	c := startCluster(t, nil)
+	backupPath := c.TakeBackup()
+	file, holders := c.uploadNewFile()
+	c.uploadNewFile() // It keeps the volume, and so the tombstones, on the peers.
+	c.ApplyToNodes(c.KillNode, holders[0])
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 1)
+	c.loseServers(backupPath, holders[0])
+	c.requireRecovery(2, "--finish")
+
+	response, err := c.SendRequest(0, http.MethodPut, "/v1/files", file.Content)
+	c.Require(err)
+	var symptom error
+	if bytes.Contains(response.Body, []byte("upload_refused")) {
+		symptom = fmt.Errorf("the upload has status %d with every peer online: %s", response.StatusCode, response.Body)
+	}
+	c.deleteByHash(file)
+	c.uploadToAll(file.Content)
+	testutil.ExpectFailure(t, "peers refuse a generation whose delete an accepted loss undid", symptom)
+}
