@@ -12,5 +12,18 @@ Storing ACLs would have put a second access rule into every anonymous read. `Tes
 | Take the domain from a wildcard certificate | `*.example.org` commonly covers a path-style `s3.example.org`. |
 | `--s3-domain`, and refuse an unknown host that starts with another bucket than the path | Chosen. The error names both values of the flag. |
 
-Without the flag, two virtual-hosted requests are still taken for path-style: one whose key starts with its own bucket's name, and one to a bucket that does not exist or that its client cannot use.
-They equal the path-style requests that such hosts have always been sent. `TestVirtualHostedRequestIsServedOrRefused` covers those and the other cases.
+That left two virtual-hosted requests that were taken for path-style: one whose key starts with its own bucket's name, and one to a bucket that does not exist or that its client cannot use.
+A `DELETE` of `family/photo` at `absent.s3.example.org` deleted `photo` in `family`.
+
+A path-style request to the endpoint `H` and a virtual-hosted one to the bucket that starts `H` are equal bytes. No rule serves the first and refuses the second for the same `H`, so a rule can only divide the hosts.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every unknown host that starts with a valid bucket name | Always right, but stops every path-style client of `files.example.org` behind a proxy or a wildcard certificate, which the releases' manuals allow. |
+| The same, except for credentials of earlier releases | An upgraded cluster would keep the bug. |
+| Ask DNS whether the parent domain has a wildcard | Split DNS and hosts files defeat it, and clients would choose what the gateway resolves. |
+| Learn path-style hosts from requests such as `GET /BUCKET?list-type=2` | Equal requests would get different answers by gateway and by time, and a client that only uploads is never learned. |
+| Refuse a valid bucket name before `localhost` or a subdomain, by the public suffix list | Chosen. It needs no catalog, and covers every endpoint name but a bare registered domain. It stops path-style clients only at names such as `files.archive.example.org`, until the flag names that. |
+
+For a bare registered domain the earlier check remains, and so do its two exceptions. They are a stated limit.
+`TestVirtualHostedRequestIsServedOrRefused` and `TestVirtualHostedRequestForAbsentBucketAddressesNoOther` cover the hosts.

@@ -42,6 +42,7 @@ func (c *Cluster) defineNodes() error {
 	httpAddresses, s3Addresses := c.layout.listHTTPAddresses(), c.layout.listS3Addresses()
 	for index, address := range c.layout.listGatewayAddresses() {
 		flags := []string{clusterFileFlag, "--link-address=" + address, "--http-address=" + httpAddresses[index], "--s3-address=" + s3Addresses[index]}
+		flags = append(flags, "--s3-domain=localhost,s3.localhost")
 		if c.options.GatewayCacheBytes != 0 {
 			flags = append(flags, fmt.Sprintf("--cache-bytes=%d", max(c.options.GatewayCacheBytes, 0)))
 		}

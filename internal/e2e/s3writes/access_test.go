@@ -4,7 +4,6 @@ package s3writes
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
@@ -87,12 +85,24 @@ func TestVirtualHostedRequestIsServedOrRefused(t *testing.T) {
 }
 
 func TestVirtualHostedRequestForAbsentBucketAddressesNoOther(t *testing.T) {
-	c := startCluster(t)
+	c, key := startCluster(t), new(*bucket+"/photo")
 	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/photo", []byte("content"))
-	_, err := newHostedClient(c.Cluster, "s3.unknown.test", false).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("absent"), Key: new(*bucket + "/photo")})
-	var symptom error
-	if status := c.WaitForAnswer(0, http.MethodGet, bucketPath+"/objects/photo", nil).StatusCode; status != http.StatusOK {
-		symptom = errors.Join(fmt.Errorf("after a delete in an absent bucket, an object in %q has status %d", *bucket, status), err)
+	for _, domain := range []string{"s3.unknown.test", "files.archive.co.uk", "s3.localhost", "localhost"} {
+		// The second bucket exists, and starts the key.
+		for _, hostBucket := range []string{"absent", *bucket} {
+			api := newHostedClient(c.Cluster, domain, false)
+			if _, err := api.GetObject(t.Context(), &s3.GetObjectInput{Bucket: &hostBucket, Key: key}); err == nil {
+				t.Errorf("%s.%s serves the absent key %q", hostBucket, domain, *key)
+			}
+			_, err := api.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &hostBucket, Key: key})
+			if status := c.WaitForAnswer(0, http.MethodGet, bucketPath+"/objects/photo", nil).StatusCode; status != http.StatusOK {
+				t.Fatalf("a delete of %q at %s.%s returned %v, and another object has status %d", *key, hostBucket, domain, err, status)
+			}
+		}
 	}
-	testutil.ExpectFailure(t, "without --s3-domain, a virtual-hosted request for an absent bucket is read as path-style", symptom)
+	for _, host := range []string{"holdfast", "localhost", "s3.example.org", "files.example.org", "files.archive.co.uk", "s3.archive.example.org", "nas.local"} {
+		if _, err := newHostedClient(c.Cluster, host, true).HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: new("photo")}); err != nil {
+			t.Errorf("a path-style request to %s returned %v", host, err)
+		}
+	}
 }

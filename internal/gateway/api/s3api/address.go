@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/net/publicsuffix"
+
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
@@ -60,22 +62,35 @@ func (h *Handler) parseAddress(e *exchange) (names.Name, error) {
 	return name, h.checkUnknownHost(e, unknownHost, name.Bucket)
 }
 
-// checkUnknownHost refuses a request whose host starts with one bucket that its client can use, while its path does not.
-// Nothing else in a request tells the two styles apart.
+// checkUnknownHost refuses a request whose host can be BUCKET.DOMAIN. Nothing else in a request tells the two styles apart.
+//
+// A name directly under a registered domain, such as files.example.org, is the usual host of a path-style endpoint. It is
+// refused only if it starts with a bucket that the client can use, while the path does not.
 func (h *Handler) checkUnknownHost(e *exchange, host, pathBucket string) error {
 	for index := range len(host) {
-		candidate := host[:index]
-		if host[index] != '.' || candidate == pathBucket || names.ValidateBucket(candidate) != nil {
+		if host[index] != '.' || names.ValidateBucket(host[:index]) != nil {
 			continue
 		}
-		if isUsable, err := h.isBucketUsable(e, candidate); err != nil {
-			return err
-		} else if isUsable {
+		bucket, domain := host[:index], host[index+1:]
+		isAmbiguous := domain == "localhost" || isSubdomain(domain)
+		if !isAmbiguous && bucket != pathBucket {
+			var err error
+			if isAmbiguous, err = h.isBucketUsable(e, bucket); err != nil {
+				return err
+			}
+		}
+		if isAmbiguous {
 			return newError(codeInvalidRequest, "the host %.300q may address bucket %q; start the gateway with --s3-domain %.300s to serve that, "+
-				"or with --s3-domain %.300[1]s if the bucket is in the path", host, candidate, host[index+1:])
+				"or with --s3-domain %.300[1]s if the bucket is in the path", host, bucket, domain)
 		}
 	}
 	return nil
+}
+
+// isSubdomain reports whether host has more labels than its registered domain.
+func isSubdomain(host string) bool {
+	registered, err := publicsuffix.EffectiveTLDPlusOne(host)
+	return err == nil && registered != host
 }
 
 // isBucketUsable reveals no bucket that the client could not find otherwise.
