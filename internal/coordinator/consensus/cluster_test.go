@@ -225,7 +225,7 @@ func (n *testNode) openHost() error {
 		Directory: n.directory, Address: n.address, Pool: pool, Logger: logger, TrustDisk: n.trustDisk, Lead: c.lead,
 		NewStateMachine:    func(uint32) StateMachine { return &testMachine{} },
 		ListPossibleStores: func(uint32) []string { return listStoreAddresses(c.stores) },
-		ListFilledStores:   func(uint32) []string { return listStoreAddresses(c.stores) },
+		ListFilledStores:   c.listFilledStores,
 		filesystem:         n.filesystem, retention: c.retention,
 	}, mux)
 	if err != nil {

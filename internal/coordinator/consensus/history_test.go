@@ -110,8 +110,15 @@ func testSecondBootstrapHalts(t *testing.T) {
 	c.commitCommands(10)
 	restartOnDisks(c.nodes, []vfs.FS{makeEmptyDisk(nil)})
 	host := c.nodes[0].host.Load()
+	for _, store := range c.stores {
+		store.refusesCalls.Store(true)
+	}
 	testutil.RequireNoError(t, host.Bootstrap(testGroupID, listAddresses(c.nodes), nil, writeTestSeed))
-	c.verifyReplicas(c.nodes...) // The stores that answer roll the seed forward.
+	c.requireWaitReason(c.nodes[0], "have announced a log of the group")
+	for _, store := range c.stores {
+		store.refusesCalls.Store(false)
+	}
+	c.verifyReplicas(c.nodes...) // The stores roll the seed forward.
 
 	stopStores(c.stores...)
 	restartOnDisks(c.nodes, []vfs.FS{makeEmptyDisk(nil)})

@@ -23,13 +23,15 @@ type testStore struct {
 	address    string
 	filesystem vfs.FS
 	directory  string
-	store      *store.Store
+	store      atomic.Pointer[store.Store]
 	mux        atomic.Pointer[link.Mux]
+	// refusesCalls leaves the store's announcement in effect, as a call's timeout does.
+	refusesCalls atomic.Bool
 }
 
 // Call serves a request to the store.
 func (s *testStore) Call(ctx context.Context, request link.Request) (link.Response, error) {
-	if mux := s.mux.Load(); mux != nil {
+	if mux := s.mux.Load(); mux != nil && !s.refusesCalls.Load() {
 		return mux.Call(ctx, request)
 	}
 	return link.Response{}, link.Errorf(link.CodeUnavailable, "store %s is stopped", s.address)
@@ -41,10 +43,10 @@ func (s *testStore) copyDisk() vfs.FS {
 
 func startStores(stores ...*testStore) {
 	for _, s := range stores {
-		var err error
 		mux := link.NewMux()
-		s.store, err = store.Open(store.Options{Directory: s.directory, Filesystem: s.filesystem, Logger: slog.New(slog.DiscardHandler)}, mux)
+		opened, err := store.Open(store.Options{Directory: s.directory, Filesystem: s.filesystem, Logger: slog.New(slog.DiscardHandler)}, mux)
 		testutil.RequireNoError(s.t, err)
+		s.store.Store(opened)
 		s.mux.Store(mux)
 	}
 }
@@ -52,7 +54,7 @@ func startStores(stores ...*testStore) {
 func stopStores(stores ...*testStore) {
 	for _, s := range stores {
 		if s.mux.Swap(nil) != nil {
-			s.store.Close()
+			s.store.Swap(nil).Close()
 		}
 	}
 }
@@ -68,6 +70,16 @@ func wipeStores(stores ...*testStore) {
 func listStoreAddresses(stores []*testStore) (addresses []string) {
 	for _, s := range stores {
 		addresses = append(addresses, s.address)
+	}
+	return addresses
+}
+
+// listFilledStores returns the stores that would announce a log of the group.
+func (c *testCluster) listFilledStores(groupID uint32) (addresses []string) {
+	for _, s := range c.stores {
+		if running := s.store.Load(); running != nil && slices.Contains(running.ListFilledGroups(), groupID) {
+			addresses = append(addresses, s.address)
+		}
 	}
 	return addresses
 }

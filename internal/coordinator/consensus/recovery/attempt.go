@@ -173,7 +173,7 @@ func (a *Attempt) continueSurvey() []Call {
 	known := cmp.Or(winner, a.Survey.Applied)
 	stores := ListStores(known, o.RestoreStores...)
 	if o.mayHaveUnknownStores(a.surveyed, known) {
-		stores = append(stores, o.PossibleStores...)
+		stores = slices.Concat(stores, o.PossibleStores, o.FilledStores)
 	} else if a.pendingCount == 0 && len(a.askedStores) > 0 && !a.surveyed.hasFilledQuorum(known.GetStores()) {
 		stores = append(stores, o.FilledStores...)
 	}

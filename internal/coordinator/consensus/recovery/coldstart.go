@@ -176,13 +176,19 @@ func (o Options) mayHaveUnknownStores(r reports, configuration *Configuration) b
 	return configuration != nil && !r.hasFilledQuorum(configuration.Stores) && len(o.listSilentStores(r, configuration.Stores)) == 0
 }
 
-// checkPossibleStores requires an answer from every possible store if the group may have stores that winner does not name,
-// unless it names none and a majority of voters has run since the group was seeded.
+// checkPossibleStores requires an answer from every possible store if the group may have stores that winner does not name.
+// If it names none and a majority of voters has run since the group was seeded, only the stores that announce an earlier
+// history must answer, and after an accepted loss none.
 func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
 	voters := winner.configuration.Voters
 	newVoters := filterAddresses(voters, func(address string) bool { return r.replicas[address].GetIsNew() })
 	isNewGroup := len(winner.configuration.Stores) == 0 && len(newVoters) > len(voters)/2
-	if !o.mayHaveUnknownStores(r, winner.configuration) || o.TrustsDisk || o.IsStoreless || isNewGroup {
+	if !o.mayHaveUnknownStores(r, winner.configuration) || o.TrustsDisk || o.IsStoreless || isNewGroup && winner.configuration.LossBallot != 0 {
+		return nil
+	}
+	if silent := o.listSilentStores(r, o.FilledStores); len(silent) > 0 {
+		return fmt.Errorf("the log stores %v have announced a log of the group, but did not answer", silent)
+	} else if isNewGroup {
 		return nil
 	}
 	cause := "the log names no log store"
