@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,5 +83,22 @@ func TestBackupReachesCoordinatorThatItCannotDial(t *testing.T) {
 	session := operator.NewSession(&clusterFile, 5*time.Second, c.configs[0].Logger)
 	defer session.Close()
 	_, err := session.Backup(t.Context(), filepath.Join(t.TempDir(), "catalog.backup"))
+	testutil.RequireNoError(t, err)
+}
+
+// A backup reads each export from the coordinator that began it, which may have handed over the leadership since.
+func TestCallReachesFollowerThatAcceptsNoNewConnection(t *testing.T) {
+	t.Parallel()
+	c, directory, proxy := startProxiedCoordinators(t)
+	address := proxy.Addr().String()
+	groupID := slices.IndexFunc(directory.Groups, func(members *wire.GroupMembers) bool { return members.Voters[0] != address })
+	testutil.WaitUntil(t, "the preferred coordinator leads the shard", func() bool {
+		request := &wire.ShardRequest{Shard: wire.GetGroupShard(uint32(groupID))}
+		_, err := wire.GetShardStatus.Call(t.Context(), c.pool.Get(directory.Groups[groupID].Voters[0]), request)
+		return err == nil
+	})
+	testutil.RequireNoError(t, proxy.Close())
+	client := c.newCutOffClient(directory.CoordinatorAddresses, "")
+	_, err := wire.GetCoordinatorStatus.Call(t.Context(), client.GetCoordinator(uint32(groupID), address), &wire.Empty{})
 	testutil.RequireNoError(t, err)
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -21,7 +22,10 @@ func (c *coordinator) forwardToLeader(ctx context.Context, request *wire.Forward
 		return nil, nil, link.Errorf(link.CodeInvalid, "method %d cannot be forwarded", request.Method)
 	}
 	group := c.host.GetGroup(request.Group)
-	isFollowing := func() bool { return request.LeaderAddress != "" && group.GetStatus().Leader == request.LeaderAddress }
+	isFollowing := func() bool {
+		status := group.GetStatus()
+		return request.LeaderAddress != "" && status.Leader == request.LeaderAddress || request.MayBeFollower && slices.Contains(status.Voters, request.LeaderAddress)
+	}
 	if group == nil || !isFollowing() {
 		return nil, nil, link.Errorf(link.CodeNotLeader, "coordinator %s does not follow %q in group %d", c.config.AdvertiseAddress, request.LeaderAddress, request.Group)
 	}

@@ -32,6 +32,8 @@ type ForwardToLeaderRequest struct {
 	Method        uint32 `protobuf:"varint,3,opt,name=method,proto3" json:"method,omitempty"`
 	Header        []byte `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
 	IsBackground  bool   `protobuf:"varint,5,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// Forwards the call for as long as leader_address is a voter of the group, whether or not it leads.
+	MayBeFollower bool `protobuf:"varint,200,opt,name=may_be_follower,json=mayBeFollower,proto3" json:"may_be_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *ForwardToLeaderRequest) GetHeader() []byte {
 func (x *ForwardToLeaderRequest) GetIsBackground() bool {
 	if x != nil {
 		return x.IsBackground
+	}
+	return false
+}
+
+func (x *ForwardToLeaderRequest) GetMayBeFollower() bool {
+	if x != nil {
+		return x.MayBeFollower
 	}
 	return false
 }
@@ -176,13 +185,14 @@ var File_wire_forward_proto protoreflect.FileDescriptor
 
 const file_wire_forward_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/forward.proto\x12\rholdfast.wire\"\xaa\x01\n" +
+	"\x12wire/forward.proto\x12\rholdfast.wire\"\xd3\x01\n" +
 	"\x16ForwardToLeaderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x16\n" +
 	"\x06method\x18\x03 \x01(\rR\x06method\x12\x16\n" +
 	"\x06header\x18\x04 \x01(\fR\x06header\x12#\n" +
-	"\ris_background\x18\x05 \x01(\bR\fisBackground\"\x9c\x01\n" +
+	"\ris_background\x18\x05 \x01(\bR\fisBackground\x12'\n" +
+	"\x0fmay_be_follower\x18\xc8\x01 \x01(\bR\rmayBeFollower\"\x9c\x01\n" +
 	"\x17ForwardToLeaderResponse\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1d\n" +
 	"\n" +
