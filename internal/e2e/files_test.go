@@ -16,10 +16,7 @@ import (
 )
 
 func TestFilesSurviveRestart(t *testing.T) {
-	cluster := startCluster(t, func(options *localcluster.Options) {
-		// The stop can leave a file with the three copies of its acknowledgement, which a higher floor would repair.
-		options.GatewayCount, options.CoordinatorCount, options.Settings.Floor = 3, 3, 3
-	})
+	cluster := startCluster(t, func(options *localcluster.Options) { options.GatewayCount, options.CoordinatorCount = 3, 3 })
 	var files []clustertest.File
 	for _, size := range []int{0, 1, 65535, 65536, 65537, 1 << 20, 1<<20 + 1, 40 << 20} {
 		files = append(files, cluster.UploadOnce(clustertest.MakeContent(size)))

@@ -48,6 +48,12 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.waitForGateways(ctx); err != nil {
 		return err
 	}
+	// The leaders of a reopened catalog first wait for peers, which would reveal old disks.
+	if !isReopened || c.options.BeforePeers != nil {
+		if err := c.waitForStatus(ctx, "every shard has a leader", func(client.Status) error { return nil }); err != nil {
+			return err
+		}
+	}
 	if err := c.waitForLogStores(ctx); err != nil {
 		return err
 	}
@@ -112,7 +118,7 @@ func (c *Cluster) adaptToDirectory(ctx context.Context) error {
 }
 
 func (c *Cluster) waitForGateways(ctx context.Context) error {
-	err := c.waitUntil(ctx, "the gateways are registered", func(context.Context) error {
+	return c.waitUntil(ctx, "the gateways are registered", func(context.Context) error {
 		registered := c.client.GetDirectory().GetGatewayAddresses()
 		for _, address := range c.layout.listGatewayAddresses() {
 			if !slices.Contains(registered, address) {
@@ -121,10 +127,6 @@ func (c *Cluster) waitForGateways(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return c.waitForStatus(ctx, "every shard has a leader", func(client.Status) error { return nil })
 }
 
 func (c *Cluster) startPeers(ctx context.Context) error {

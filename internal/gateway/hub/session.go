@@ -83,6 +83,7 @@ func (h *Hub) installSession(s, incumbent *session, sent *settings) (isInstalled
 	default:
 		h.waitGroup.Go(func() { h.closeSession(incumbent, "replaced") })
 	}
+	h.noteSession(time.Now())
 	h.sessions.Store(peerID, s)
 	h.publishPresence(s.presence.Load())
 	ctx := h.serveCtx

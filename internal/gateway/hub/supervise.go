@@ -29,6 +29,8 @@ type observer struct {
 	// reachableSince is when peers became able to connect.
 	reachableSince time.Time
 	isIsolated     bool
+	// hasHadSession is the first evidence that peers can connect.
+	hasHadSession bool
 	// recentCounts is a ring of the session counts at the last ticks.
 	recentCounts [ticksPerInterval]int
 	tickCount    int
@@ -38,6 +40,15 @@ type observer struct {
 func (h *Hub) startIncarnation(now time.Time) {
 	h.observer.reachableSince = now
 	h.log.startIncarnation()
+}
+
+// noteSession starts the time for peers to connect at the first session, because the gateway's network may have been
+// down until then. It precedes the session's publication, and requires h.mutex.
+func (h *Hub) noteSession(now time.Time) {
+	if !h.observer.hasHadSession {
+		h.observer.hasHadSession = true
+		h.startIncarnation(now)
+	}
 }
 
 // checkSuspension starts a new incarnation when this process has not run for 1.5 heartbeat intervals, after
