@@ -132,8 +132,16 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.ComputerName = f.computerName
 		config.Logger, config.SendDelay, config.IgnoresDiskSize = logger, f.sendDelay, f.ignoresDiskSize
-		return peer.Run(ctx, config)
+		return f.explainEmptyInvitation(peer.Run(ctx, config))
 	})
+}
+
+// explainEmptyInvitation names the cause if the peer needed an invitation file. An enrolled peer starts with an empty one.
+func (f *peerFlags) explainEmptyInvitation(err error) error {
+	if errors.Is(err, peer.ErrNotEnrolled) && f.invitationFile != "" {
+		return fmt.Errorf("--invitation-file %s is empty; save the invitation's text in it", f.invitationFile)
+	}
+	return err
 }
 
 // getConfig returns a configuration that overrides the stored settings whose flags were given.

@@ -143,7 +143,7 @@ func (f *serviceFlags) installService(command *cobra.Command, settings *peerFlag
 	defer cancel()
 	config.EnrollOnly, config.Logger = true, cliutil.NewLogger(command, settings.logLevel)
 	if err := peer.Run(ctx, config); err != nil {
-		return fmt.Errorf("prepare the peer: %w", err)
+		return fmt.Errorf("prepare the peer: %w", settings.explainEmptyInvitation(err))
 	}
 	if err := installed.Install(); err != nil {
 		return fmt.Errorf("the peer has joined, but service %s was not installed: %w", f.name, err)

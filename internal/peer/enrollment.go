@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -64,7 +63,7 @@ func parseEnrollment(data []byte) (*enrollment, error) {
 
 func readEnrollment(directory string) (*enrollment, error) {
 	path := filepath.Join(directory, IdentityFileName)
-	data, err := os.ReadFile(path)
+	data, err := fsutil.ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newNotEnrolledError(directory)
 	} else if err != nil {

@@ -16,7 +16,7 @@ import (
 
 // readIdentityCopy returns nil if the directory has no pack, or no valid copy of an identity file.
 func readIdentityCopy(directory string) *enrollment {
-	data, err := os.ReadFile(pack.GetIdentityCopyPath(directory))
+	data, err := fsutil.ReadTextFile(pack.GetIdentityCopyPath(directory))
 	if err != nil || pack.MeasureBytes(directory) == 0 {
 		return nil
 	}

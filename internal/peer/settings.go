@@ -166,9 +166,6 @@ func checkDirectory(directory string, hasInvitation bool) error {
 	case !hasInvitation:
 		return newNotEnrolledError(directory)
 	}
-	if err := pack.CheckUnused(directory); err != nil {
-		return fmt.Errorf("data directory %s is in other use; choose a new directory: %w", directory, err)
-	}
 	return nil
 }
 

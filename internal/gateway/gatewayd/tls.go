@@ -1,13 +1,17 @@
 package gatewayd
 
 import (
+	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 )
 
 const certificateReloadInterval = time.Minute
@@ -34,9 +38,21 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: loader.getCertificate}, nil
 }
 
+// loadKeyPair is tls.LoadX509KeyPair for files that an editor may have saved with a byte order mark.
+func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	chain, chainErr := fsutil.ReadTextFile(certificateFile)
+	key, keyErr := fsutil.ReadTextFile(keyFile)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	// A concatenation of such files has further marks, each of which would hide the certificate after it.
+	byteOrderMark := []byte("\ufeff")
+	return tls.X509KeyPair(bytes.ReplaceAll(chain, byteOrderMark, nil), bytes.ReplaceAll(key, byteOrderMark, nil))
+}
+
 func (l *certificateLoader) loadCertificate() error {
 	l.loadTime = time.Now()
-	certificate, err := tls.LoadX509KeyPair(l.certificateFile, l.keyFile)
+	certificate, err := loadKeyPair(l.certificateFile, l.keyFile)
 	if err != nil {
 		return fmt.Errorf("load TLS certificate file %q and key file %q: %w", l.certificateFile, l.keyFile, err)
 	}

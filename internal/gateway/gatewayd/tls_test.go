@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,4 +63,18 @@ func TestRenewedCertificateTakesEffectWithinOneMinute(t *testing.T) {
 		writeBlock(config.TLSKeyFile, key)
 		expectSerialNumberAfterOneMinute(2)
 	})
+}
+
+func TestCertificatesWithByteOrderMarksLoad(t *testing.T) {
+	leaf, key := generateCertificate(t, 1)
+	intermediate, _ := generateCertificate(t, 2)
+	encodeBlock := func(block *pem.Block) string {
+		return "\ufeff" + strings.ReplaceAll(string(pem.EncodeToMemory(block)), "\n", "\r\n")
+	}
+	chainPath, keyPath := filepath.Join(t.TempDir(), "chain.pem"), filepath.Join(t.TempDir(), "key.pem")
+	testutil.RequireNoError(t, os.WriteFile(chainPath, []byte(encodeBlock(leaf)+encodeBlock(intermediate)), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(keyPath, []byte(encodeBlock(key)), 0o600))
+	if certificate, err := loadKeyPair(chainPath, keyPath); err != nil || len(certificate.Certificate) != 2 {
+		t.Errorf("loadKeyPair returned %d certificates and %v; expected 2", len(certificate.Certificate), err)
+	}
 }

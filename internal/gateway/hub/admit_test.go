@@ -130,11 +130,19 @@ func TestOneBootPerIdentity(t *testing.T) {
 func TestNormalizeSpec(t *testing.T) {
 	address := &net.TCPAddr{IP: net.ParseIP("2001:db8:1:2::3"), Port: 1}
 	for _, spec := range []*wire.PeerSpec{
-		nil, {Name: strings.Repeat("a", 65)}, {Name: "a\nb"}, {Network: "\x1b[2J"}, {Name: "a\u202eb"},
+		nil, {Name: strings.Repeat("a", 65)}, {Name: "a\nb"}, {Network: "\x1b[2J"}, {Name: "a\u202eb"}, {Name: "a\u200bb"}, {Name: "a\u2028b"},
 		{TimeZoneMinutes: proto.Int32(841)}, {TimeZoneMinutes: proto.Int32(-721)}, {QuotaBytes: -1}, {UplinkBytesPerSecond: -1},
 	} {
 		_, err := normalizeSpec(spec, address)
 		expectCode(t, err, link.CodeInvalid)
+	}
+	for _, name := range []string{
+		"Ada\u00a0Lovelace", "Ada\u202f:", "山田\u3000太郎", "👩\u200d💻", "❤\ufe0f", "\U0001faea", "نامه\u200cای",
+		"🏴\U000e0067\U000e0062\U000e0077\U000e006c\U000e0073\U000e007f",
+	} {
+		if _, err := normalizeSpec(&wire.PeerSpec{Name: name, Network: name}, address); err != nil {
+			t.Error(err)
+		}
 	}
 	spec, err := normalizeSpec(&wire.PeerSpec{Name: "Zoë's laptop"}, address)
 	if err != nil || spec.Network != "2001:db8:1::/48" {

@@ -28,7 +28,7 @@ func (s *Store) findPacks() error {
 			p := s.getOrCreatePack(volumeID)
 			p.existedAtStart, p.failure = true, errIndexNotLoaded
 			s.unloadedPackCount.Add(1)
-		} else if isLeftover(name, names) {
+		} else if isStoreFile(name) && isLeftover(name, names) {
 			if err := s.fileSystem.Remove(filepath.Join(s.directory, name)); err != nil {
 				s.logger.Warn("a temporary file stays on disk until the next start", "error", err)
 			}
@@ -57,9 +57,9 @@ func (s *Store) findPacks() error {
 	return nil
 }
 
-// isLeftover reports whether a file is temporary, or the index copy of a pack that is not in sortedNames.
+// isLeftover reports whether a store's file is temporary, or the index copy of a pack that is not in sortedNames.
 func isLeftover(name string, sortedNames []string) bool {
-	if volumeText, ok := strings.CutSuffix(name, indexCopySuffix); ok && isStoreFile(name) {
+	if volumeText, ok := strings.CutSuffix(name, indexCopySuffix); ok {
 		_, hasPack := slices.BinarySearch(sortedNames, volumeText+packSuffix)
 		return !hasPack
 	}
