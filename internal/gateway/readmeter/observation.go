@@ -1,6 +1,7 @@
 package readmeter
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -20,6 +21,8 @@ type Observation struct {
 	// status is zero before the final header.
 	status               int
 	length, writtenBytes int64
+	// firstPartLength replaces length in the deadline of a streamed response.
+	firstPartLength int64
 	// isAbandoned is set if the client left before the final header.
 	isAbandoned, hasWriteFailed bool
 }
@@ -35,6 +38,14 @@ func (o *Observation) SetLength(length int64) {
 	if o != nil {
 		o.length = length
 	}
+}
+
+// StartStream makes the response due when its first part is. It returns the context for the later parts, which are no reads of their own.
+func StartStream(ctx context.Context, firstPartLength int64) context.Context {
+	if o := GetObservation(ctx); o != nil {
+		o.firstPartLength = firstPartLength
+	}
+	return context.WithValue(ctx, observationKey{}, nil)
 }
 
 // SetCacheHit records that this gateway has read the bytes, and whether its cache had them.
@@ -93,7 +104,7 @@ func (o *Observation) recordStatus(status int) {
 // countRead ignores correct refusals, and clients that left before the deadline.
 func (o *Observation) countRead() {
 	o.recordStatus(http.StatusInternalServerError)
-	isLate := o.duration > o.meter.computeDeadline(o.length)
+	isLate := o.duration > o.meter.computeDeadline(cmp.Or(o.firstPartLength, o.length))
 	switch {
 	case o.isAbandoned && !isLate, o.status/100 == 4, o.status == http.StatusNotImplemented:
 	case o.isAbandoned, o.status >= http.StatusInternalServerError, o.isAborted():

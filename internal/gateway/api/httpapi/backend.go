@@ -5,16 +5,16 @@ import (
 	"io"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // Backend is the storage behind the API. Its errors wrap those of package gateway.
 type Backend interface {
+	filebody.Source
 	// Put stores body, whose length is sizeHint, or unknown when that is -1. It stores nothing if verify fails.
 	Put(ctx context.Context, body io.Reader, sizeHint int64, verify func(sha256 [32]byte) error) (StoredFile, error)
 	Stat(ctx context.Context, sha256 [32]byte) (size int64, err error)
-	// Read returns verified bytes. A length of -1 means the rest of the file. With isPlayer, it may return a prefix.
-	Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error)
 	// Delete succeeds for an unknown file.
 	Delete(ctx context.Context, sha256 [32]byte) error
 	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, answer *wire.ListCopiesResponse, err error)
@@ -26,16 +26,6 @@ type StoredFile struct {
 	SHA256  [32]byte
 	Size    int64
 	Created bool
-}
-
-// Content is the verified body of a read.
-type Content struct {
-	Length   int64
-	CacheHit bool
-	Body     interface {
-		io.WriterTo
-		Close()
-	}
 }
 
 // NewGatewayBackend returns the Backend that a gateway provides.
@@ -56,12 +46,8 @@ func (b gatewayBackend) Put(ctx context.Context, body io.Reader, sizeHint int64,
 	return StoredFile{SHA256: upload.SHA256, Size: upload.Size, Created: created}, err
 }
 
-func (b gatewayBackend) Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (Content, error) {
-	content, err := b.ReadRange(ctx, sha256, offset, length, isPlayer)
-	if err != nil {
-		return Content{}, err
-	}
-	return Content{Length: content.Length, CacheHit: content.CacheHit, Body: content}, nil
+func (b gatewayBackend) Read(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (filebody.Part, error) {
+	return filebody.GatewaySource{Files: b.Gateway}.Read(ctx, sha256, offset, length, isPlayer)
 }
 
 func (b gatewayBackend) Delete(ctx context.Context, sha256 [32]byte) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpserver"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -94,18 +95,18 @@ func (b *memoryBackend) Stat(_ context.Context, hash [32]byte) (int64, error) {
 	return int64(len(content)), err
 }
 
-func (b *memoryBackend) Read(_ context.Context, hash [32]byte, offset, length int64, isPlayer bool) (Content, error) {
+func (b *memoryBackend) Read(_ context.Context, hash [32]byte, offset, length int64, isPlayer bool) (filebody.Part, error) {
 	if isPlayer {
 		length = min(length, 2<<20-offset%(1<<20))
 	}
 	content, err := b.findFile(hash)
 	if err != nil {
-		return Content{}, err
+		return filebody.Part{}, err
 	}
 	if content = content[offset:]; length >= 0 {
 		content = content[:length]
 	}
-	return Content{Length: int64(len(content)), CacheHit: true, Body: memoryBody{bytes.NewReader(content), b.OnClose}}, nil
+	return filebody.Part{Length: int64(len(content)), CacheHit: true, Body: memoryBody{bytes.NewReader(content), b.OnClose}}, nil
 }
 
 func (b *memoryBackend) Delete(_ context.Context, hash [32]byte) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
@@ -36,36 +37,22 @@ func (h *Handler) sendObject(current exchange, object *names.Object) (int, error
 		header["Etag"], header["Cache-Control"] = []string{entityTag}, current.getCacheControl(object)
 		return h.writeHeader(current, http.StatusNotModified), nil
 	}
-	selected, status, err := current.selectRange(current.getEffectiveRange(validators), object.Size)
+	selected, err := current.selectRange(current.getEffectiveRange(validators), [32]byte(object.Sha256), object.Size)
 	if err != nil {
 		return 0, err
 	}
-	var body io.WriterTo
-	isPlayer := status == http.StatusPartialContent && httpheader.IsPlayerRange(request)
-	if request.Method == http.MethodGet && selected.Length > 0 {
-		content, err := h.config.Names.Files.ReadRange(current.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
-		if err != nil {
-			return 0, err
-		}
-		defer content.Close()
-		body, selected.Length = content, content.Length
+	body, err := filebody.Open(current.ctx, filebody.GatewaySource{Files: h.config.Names.Files}, request, selected)
+	if err != nil {
+		return 0, err
 	}
-	h.setFileHeaders(header, entityTag, selected.Length)
+	defer body.Close()
+	h.setFileHeaders(header, entityTag)
 	header["Cache-Control"] = current.getCacheControl(object)
-	if isPlayer {
-		httpheader.SetPlayerCaching(header, selected.Length, object.Size)
-	}
 	setObjectHeaders(header, describeObject(current.name, object))
 	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
 		header.Set("Content-Encoding", encoding)
 	}
-	if status == http.StatusPartialContent {
-		header.Set("Content-Range", selected.FormatContentRange(object.Size))
-	}
-	if body == nil {
-		return h.writeHeader(current, status), nil
-	}
-	return h.sendBody(current, status, body), nil
+	return h.sendBody(current, &body), nil
 }
 
 func (e exchange) getCacheControl(object *names.Object) []string {

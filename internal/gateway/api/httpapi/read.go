@@ -1,10 +1,9 @@
 package httpapi
 
 import (
-	"io"
 	"net/http"
-	"strconv"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 )
 
@@ -40,88 +39,62 @@ func (h *Handler) serveRead(current exchange) (int, error) {
 	request, header, entityTag := current.request, current.writer.Header(), current.getEntityTag()
 	conditionStatus := current.getValidators().EvaluateConditions(request.Header, "")
 	rangeHeader := current.getEffectiveRange(current.getValidators())
-	if conditionStatus == 0 && rangeHeader == "" && request.Method == http.MethodGet {
-		return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, 0)
+	selected := filebody.Selection{SHA256: current.sha256, Range: httpheader.Range{Length: -1}, Status: http.StatusOK}
+	if conditionStatus != 0 || rangeHeader != "" || request.Method != http.MethodGet {
+		size, err := h.config.Backend.Stat(current.ctx, current.sha256)
+		switch {
+		case err != nil:
+			return 0, err
+		case conditionStatus == http.StatusPreconditionFailed:
+			return 0, newPreconditionError(entityTag)
+		case conditionStatus == http.StatusNotModified:
+			header["Etag"], header["Cache-Control"] = []string{entityTag}, h.cacheControl
+			return h.writeHeader(current, conditionStatus), nil
+		}
+		if selected, err = current.selectRange(rangeHeader, current.sha256, size); err != nil {
+			return 0, err
+		}
 	}
-	size, err := h.config.Backend.Stat(current.ctx, current.sha256)
+	body, err := filebody.Open(current.ctx, h.config.Backend, request, selected)
 	if err != nil {
 		return 0, err
 	}
+	defer body.Close()
+	h.setFileHeaders(header, entityTag)
 	switch {
-	case conditionStatus == http.StatusPreconditionFailed:
-		return 0, newPreconditionError(entityTag)
-	case conditionStatus == http.StatusNotModified:
-		header["Etag"], header["Cache-Control"] = []string{entityTag}, h.cacheControl
-		return h.writeHeader(current, conditionStatus), nil
 	case request.Method == http.MethodHead:
-		h.setFileHeaders(header, entityTag, size)
-		return h.writeHeader(current, http.StatusOK), nil
-	}
-	selected, status, err := current.selectRange(rangeHeader, size)
-	switch {
-	case err != nil:
-		return 0, err
-	case status == http.StatusPartialContent:
-		return h.sendContent(current, entityTag, selected, size)
-	}
-	return h.sendContent(current, entityTag, httpheader.Range{Length: -1}, 0)
-}
-
-// sendContent answers 200 if selected.Length is -1, and otherwise 206 for a file of size bytes.
-func (h *Handler) sendContent(current exchange, entityTag string, selected httpheader.Range, size int64) (int, error) {
-	isPartial := selected.Length >= 0
-	isPlayer := isPartial && httpheader.IsPlayerRange(current.request)
-	content, err := h.config.Backend.Read(current.ctx, current.sha256, selected.Offset, selected.Length, isPlayer)
-	if err != nil {
-		return 0, err
-	}
-	defer content.Body.Close()
-	status, header := http.StatusOK, current.writer.Header()
-	h.setFileHeaders(header, entityTag, content.Length)
-	switch {
 	case current.name.Bucket != "": // A hit would reveal a read of the same content in another bucket.
-	case content.CacheHit:
+	case body.IsCacheHit():
 		header["X-Cache"] = cacheHitValue
 	default:
 		header["X-Cache"] = cacheMissValue
 	}
-	if isPlayer {
-		httpheader.SetPlayerCaching(header, content.Length, size)
-	}
-	if selected.Length = content.Length; isPartial {
-		status, header["Content-Range"] = http.StatusPartialContent, []string{selected.FormatContentRange(size)}
-	}
-	if content.Length == 0 {
-		return h.writeHeader(current, status), nil
-	}
-	return h.sendBody(current, status, content.Body), nil
+	return h.sendBody(current, &body), nil
 }
 
-// selectRange applies rangeHeader, which may be empty, to a file of size bytes. status is 200 or 206.
-func (e exchange) selectRange(rangeHeader string, size int64) (selected httpheader.Range, status int, err error) {
-	if selected, status = httpheader.SelectRange(rangeHeader, size); status == http.StatusRequestedRangeNotSatisfiable {
+// selectRange applies rangeHeader, which may be empty, to a file of size bytes.
+func (e exchange) selectRange(rangeHeader string, sha256 [32]byte, size int64) (selected filebody.Selection, err error) {
+	selected.SHA256, selected.FileSize = sha256, size
+	if selected.Range, selected.Status = httpheader.SelectRange(rangeHeader, size); selected.Status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(size))
-		err = newError(status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
+		err = newError(selected.Status, "range_not_satisfiable", "Range is %.200q, but the file has %d bytes", rangeHeader, size)
 	}
-	return selected, status, err
+	return selected, err
 }
 
-// sendBody starts a response, writes a body that is not empty, and returns the status to record.
-func (h *Handler) sendBody(current exchange, status int, body io.WriterTo) int {
-	current.writer.WriteHeader(status)
-	// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
-	if _, err := body.WriteTo(h.newBodyWriter(current)); err != nil {
+// sendBody completes a response, and returns the status to record.
+func (h *Handler) sendBody(current exchange, body *filebody.Body) int {
+	body.SetHeaders(current.writer.Header())
+	if err := body.Send(current.ctx, current.writer, current.request, h.config.StallTimeout); err != nil {
 		h.config.Logger.Debug("response body interrupted", "path", current.request.URL.Path, "error", err)
 		return statusClientClosedRequest
 	}
-	return status
+	return body.Status
 }
 
 // setFileHeaders describes stored bytes so that no browser runs them as part of the gateway's origin.
-func (h *Handler) setFileHeaders(header http.Header, entityTag string, length int64) {
-	values := []string{entityTag, strconv.FormatInt(length, 10)}
-	header["Etag"] = values[0:1:1]
-	header["Content-Length"] = values[1:2:2]
+func (h *Handler) setFileHeaders(header http.Header, entityTag string) {
+	header["Etag"] = []string{entityTag}
 	header["Content-Type"] = octetStreamValue
 	header["X-Content-Type-Options"] = noSniffValue
 	header["Content-Security-Policy"] = sandboxValue

@@ -120,6 +120,11 @@ func (w *Writer) ExtendDeadline(byteCount int) {
 	_ = http.NewResponseController(w.writer).SetWriteDeadline(w.drainTime.Add(w.stallTimeout))
 }
 
+// ClearDeadline ends the timeout until the next write. Over HTTP/2, it would reset the stream even between writes.
+func (w *Writer) ClearDeadline() {
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(time.Time{})
+}
+
 // WriteHeader starts a response without a body, with a timeout.
 func (w *Writer) WriteHeader(status int) {
 	w.ExtendDeadline(0)

@@ -6,13 +6,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 )
-
-// PlayerParameter is the query parameter that permits shortened ranges for the players that IsPlayerRange knows.
-const PlayerParameter = "player"
 
 // Range is a part of a file.
 type Range struct{ Offset, Length int64 }
@@ -57,25 +53,6 @@ func SelectRange(header string, size int64) (selected Range, status int) {
 	return wholeFile, http.StatusOK
 }
 
-// IsPlayerRange reports whether a request's "bytes=N-" may be answered with a prefix, since no body starts before all
-// of it is verified. RFC 9110, section 15.3.7, allows that, and media players request the rest. Download tools take
-// the response for the whole remainder, with exit code 0, and so do FFmpeg's programs. The evidence must therefore be
-// in the client's own headers: a URL can be passed on.
-func IsPlayerRange(request *http.Request) bool {
-	// A closed range may be that of a cache which fetches slices with the player's other headers.
-	if !strings.HasSuffix(request.Header.Get("Range"), "-") {
-		return false
-	}
-	if destination := request.Header.Get("Sec-Fetch-Dest"); destination != "" {
-		return destination == "video" || destination == "audio"
-	}
-	userAgent := request.UserAgent()
-	// Over plain HTTP, only this value distinguishes Chromium's media element from its downloads.
-	isKnownPlayer := strings.Contains(userAgent, "Chrome/") && request.Header.Get("Accept-Encoding") == "identity;q=1, *;q=0" ||
-		userAgent == "libmpv" || strings.HasPrefix(userAgent, "mpv ") || strings.Contains(userAgent, "LibVLC/")
-	return isKnownPlayer && request.URL.Query().Get(PlayerParameter) == "true"
-}
-
 // parseRange clamps one range to the file. The length of an unsatisfiable range is not positive.
 func parseRange(specifier string, size int64) (result Range, isValid bool) {
 	firstText, lastText, hasDash := strings.Cut(specifier, "-")
@@ -104,15 +81,4 @@ func parsePosition(text string) (int64, bool) {
 		return math.MaxInt64, true
 	}
 	return position, true
-}
-
-// SetPlayerCaching follows the other headers of a response to IsPlayerRange, which has length bytes of a file of size.
-// No cache may keep a part of the file. A shared one could give it to another program, and Chromium's would end the
-// player's later ranges at the next cached byte, so that they could not be shortened.
-func SetPlayerCaching(header http.Header, length, size int64) {
-	if length < size {
-		header["Cache-Control"] = []string{"no-store"}
-		// A proxy can be configured to ignore Cache-Control.
-		header["Vary"] = slices.Concat(header["Vary"], []string{"Sec-Fetch-Dest, User-Agent, Accept-Encoding"})
-	}
 }

@@ -7,7 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
@@ -43,18 +44,12 @@ func newConditionError(object *names.Object) error {
 	return newError(codePreconditionFailed, "the request's condition is false for ETag %q", object.EntityTag)
 }
 
-// selection is the part of an object that a response describes.
-type selection struct {
-	httpheader.Range
-	status int
-}
-
-func (e *exchange) selectBytes(object *names.Object) (selected selection, err error) {
+func (e *exchange) selectBytes(object *names.Object) (selected filebody.Selection, err error) {
 	header, validators := e.request.Header, httpheader.GetValidators(object)
 	if status := validators.EvaluateConditions(header, ""); status == http.StatusPreconditionFailed {
 		return selected, newConditionError(object)
 	} else if status != 0 {
-		return selection{status: status}, nil
+		return filebody.Selection{Status: status}, nil
 	}
 	if e.query.Has("partNumber") {
 		if header.Get("Range") != "" {
@@ -63,32 +58,32 @@ func (e *exchange) selectBytes(object *names.Object) (selected selection, err er
 		return e.selectPart(object)
 	}
 	rangeHeader := validators.GetEffectiveRange(header)
-	selected.Range, selected.status = httpheader.SelectRange(rangeHeader, object.Size)
-	if selected.status == http.StatusRequestedRangeNotSatisfiable {
+	selected.Range, selected.Status = httpheader.SelectRange(rangeHeader, object.Size)
+	if selected.Status == http.StatusRequestedRangeNotSatisfiable {
 		e.writer.Header().Set("Content-Range", httpheader.FormatUnsatisfiedRange(object.Size))
 		return selected, newError(codeInvalidRange, "Range is %.200q, but the object has %d bytes", rangeHeader, object.Size)
 	}
 	return selected, nil
 }
 
-func (e *exchange) selectPart(object *names.Object) (selection, error) {
+func (e *exchange) selectPart(object *names.Object) (filebody.Selection, error) {
 	partNumber, err := e.parsePartNumber()
 	if err != nil {
-		return selection{}, err
+		return filebody.Selection{}, err
 	}
 	sizes := object.PartSizes
 	if len(sizes) == 0 {
 		sizes = []int64{object.Size}
 	}
 	if partNumber > len(sizes) || (sizes[partNumber-1] == 0 && object.Size > 0) {
-		return selection{}, newError(codeInvalidPartNumber, "part %d is empty or absent; the object has %d parts", partNumber, len(sizes))
+		return filebody.Selection{}, newError(codeInvalidPartNumber, "part %d is empty or absent; the object has %d parts", partNumber, len(sizes))
 	}
-	selected := selection{httpheader.Range{Length: sizes[partNumber-1]}, http.StatusPartialContent}
+	selected := filebody.Selection{Range: httpheader.Range{Length: sizes[partNumber-1]}, Status: http.StatusPartialContent}
 	for _, size := range sizes[:partNumber-1] {
 		selected.Offset += size
 	}
 	if object.Size == 0 {
-		selected.status = http.StatusOK
+		selected.Status = http.StatusOK
 	}
 	return selected, nil
 }
@@ -105,35 +100,25 @@ func (h *Handler) getObject(e *exchange) error {
 		if err != nil {
 			return err
 		}
-		var content *gateway.Content
-		isPlayer := selected.status == http.StatusPartialContent && httpheader.IsPlayerRange(e.request)
-		if e.request.Method == http.MethodGet && selected.Length > 0 {
-			stop := e.startInterimResponses()
-			content, err = h.Files.ReadRange(e.ctx, [32]byte(object.Sha256), selected.Offset, selected.Length, isPlayer)
-			if stop(); err != nil {
-				return err
-			}
-			defer content.Close()
-			selected.Length = content.Length
+		selected.SHA256, selected.FileSize = [32]byte(object.Sha256), object.Size
+		stop := e.startInterimResponses()
+		body, err := filebody.Open(e.ctx, filebody.GatewaySource{Files: h.Files}, e.request, selected)
+		if stop(); err != nil {
+			return err
 		}
-		e.setObjectHeaders(object, selected)
-		if content == nil {
-			return e.writeEmpty(selected.status)
-		}
-		if isPlayer {
-			httpheader.SetPlayerCaching(e.writer.Header(), selected.Length, object.Size)
-		}
-		e.setStatus(selected.status)
-		e.writer.WriteHeader(selected.status)
-		// The server closes the connection after a body shorter than Content-Length, so the client sees the failure.
-		if _, err := content.WriteTo(e.newBodyWriter()); err != nil {
+		defer body.Close()
+		e.setObjectHeaders(object, body.Length)
+		body.SetHeaders(e.writer.Header())
+		e.setStatus(body.Status)
+		if err := body.Send(e.ctx, e.writer, e.request, httpbody.DefaultStallTimeout); err != nil {
 			h.Logger.Debug("S3 response body interrupted", "error", err)
 		}
 		return nil
 	})
 }
 
-func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
+// setObjectHeaders describes an object, of which the response has length bytes.
+func (e *exchange) setObjectHeaders(object *names.Object, length int64) {
 	header := e.writer.Header()
 	header["Content-Type"] = defaultTypeValue
 	delete(header, "Cache-Control")
@@ -149,22 +134,16 @@ func (e *exchange) setObjectHeaders(object *names.Object, selected selection) {
 		header["Cache-Control"] = e.publicBucket.GetCacheControl(object)
 	}
 	restrictCaching(header, e.signature)
-	values := []string{
-		quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat),
-		strconv.FormatInt(selected.Length, 10), hex.EncodeToString(object.Sha256),
-	}
-	header["Etag"], header["Last-Modified"], header["Content-Length"] = values[0:1:1], values[1:2:2], values[2:3:3]
-	header["X-Holdfast-Sha256"], header["Accept-Ranges"], header["X-Content-Type-Options"] = values[3:4:4], bytesValue, noSniffValue
+	values := []string{quoteEntityTag(object.EntityTag), time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat), hex.EncodeToString(object.Sha256)}
+	header["Etag"], header["Last-Modified"], header["X-Holdfast-Sha256"] = values[0:1:1], values[1:2:2], values[2:3:3]
+	header["Accept-Ranges"], header["X-Content-Type-Options"] = bytesValue, noSniffValue
 	if !isPassiveType(header["Content-Type"][0]) {
 		header["Content-Security-Policy"] = sandboxValue
-	}
-	if selected.status == http.StatusPartialContent {
-		header.Set("Content-Range", selected.FormatContentRange(object.Size))
 	}
 	if len(object.PartSizes) > 0 && e.query.Has("partNumber") {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(object.PartSizes)))
 	}
-	if selected.Length == object.Size && strings.EqualFold(e.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
+	if length == object.Size && strings.EqualFold(e.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		setChecksumHeaders(header, object)
 	}
 }
