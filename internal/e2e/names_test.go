@@ -331,12 +331,12 @@ func TestNamesConditionalCopyOntoSourceKeepsConcurrentOverwrite(t *testing.T) {
 	c.UploadOnce([]byte("first"))
 	c.putObject("key", "text/plain", []byte("first"))
 	editCount := 0
-	mustSucceed(store.Copy(t.Context(), name, name, &names.Condition{EntityTag: "*"}, func(*names.Object) error {
+	mustSucceed(store.Copy(t.Context(), name, name, names.CopyOptions{Condition: &names.Condition{EntityTag: "*"}, Edit: func(*names.Object) error {
 		if editCount++; editCount == 1 {
 			c.putObject("key", "text/plain", []byte("second"))
 		}
 		return nil
-	}))(t)
+	}}))(t)
 	c.expectObject("key", []byte("second"))
 	input := &s3.CopyObjectInput{Bucket: s3Bucket, Key: new("key"), CopySource: new("archive/key"), MetadataDirective: "REPLACE", IfMatch: new(`"other"`)}
 	expectS3Value(t, "error", getS3ErrorCode(c.clients[0].CopyObject(t.Context(), input)), "PreconditionFailed")

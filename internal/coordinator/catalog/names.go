@@ -88,6 +88,10 @@ func validateChange(change *wire.ChangeName) error {
 		return link.Errorf(link.CodeInvalid, "upload.created_ms is not set")
 	case change.IsPurge && (change.Kind != wire.ChangeName_KIND_DELETE || change.Object != nil):
 		return link.Errorf(link.CodeInvalid, "is_purge is set in a change that is no delete")
+	case change.RemovedVersionId != nil && (change.Kind != wire.ChangeName_KIND_DELETE || change.Object != nil || change.IsPurge || change.FenceSequence == nil):
+		return link.Errorf(link.CodeInvalid, "removed_version_id is set in a change that is no plain, fenced delete")
+	case change.SetsOnlyTags && (change.Kind != wire.ChangeName_KIND_PUT || len(change.Condition.GetReference()) == 0):
+		return link.Errorf(link.CodeInvalid, "sets_only_tags is set in a change that is no put with condition.reference")
 	}
 	return nil
 }
@@ -150,7 +154,7 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
 			log.recordRequest(change.RequestKey, &wire.NameResult{
 				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
-				UnpurgedVersionId: result.UnpurgedVersionId,
+				UnpurgedVersionId: result.UnpurgedVersionId, VersionId: result.VersionId,
 			})
 		}
 	}
@@ -229,8 +233,15 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	if !t.hasRestoredVersion(change) {
 		return wire.NameResult_STATUS_NO_VERSION
 	}
+	if change.RemovedVersionId != nil {
+		return t.removeVersion(change, current, log, result)
+	}
 	replaced := current
-	if change.Condition.GetIsEqual() {
+	if change.SetsOnlyTags {
+		retagged := proto.CloneOf(current)
+		retagged.Reference, retagged.Tags = next.Reference, next.Tags
+		replaced, next, change.Object = nil, retagged, retagged
+	} else if change.Condition.GetIsEqual() {
 		if !isSameVersion(current, next) {
 			return wire.NameResult_STATUS_CONDITION_FAILED
 		}
@@ -242,7 +253,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	}
 	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
-		if next != nil && !change.Condition.GetIsEqual() {
+		if next != nil && !change.Condition.GetIsEqual() && !change.SetsOnlyTags {
 			log.stampVersion(key, change)
 		}
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference

@@ -52,7 +52,7 @@ func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.Scan
 	if err := checkNameKey(request.Prefix); err != nil {
 		return page, err
 	}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: request.Prefix, UpperBound: wire.ComputePrefixEnd(request.Prefix)})
+	iterator, err := openNameIterator(reader, request)
 	if err != nil {
 		return page, err
 	}

@@ -1,11 +1,12 @@
 package catalog
 
 // Retained versions. A version keeps the reference that it had as an object, so its file's shard sees no change, and the
-// sweep finds the reference in use. Only purgeVersion releases it. No version becomes an object again: an undelete is a
-// put with a reference of its own.
+// sweep finds the reference in use. Only purgeVersion releases it. An undelete is a put with a reference of its own, and
+// only removeVersion makes a version the object again. A key's object has a higher ID than its retained versions.
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -47,33 +48,51 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 		return false
 	}
 	state, next := t.raiseRetentionClock(change.ClockMs), change.Object
+	isEquivalent := current.IsEquivalent(next)
 	switch {
 	case change.IsPurge:
 		t.purgeKey(change, result)
 		return false
-	case current.IsEquivalent(next):
+	case change.SetsOnlyTags || isEquivalent && (!change.IsNewVersion || change.Condition.GetIsEqual()):
 		next.VersionId, next.CurrentSinceMs, result.VersionId = current.VersionId, current.GetStartMs(), current.VersionId
 		return false
 	case next != nil:
-		// With the time in it, an ID is not issued again after the restore of a backup.
-		state.LastVersionId = max(state.LastVersionId+1, uint64(max(change.ProposedMs, 0))<<16)
-		next.VersionId, next.CurrentSinceMs, result.VersionId = state.LastVersionId, change.ProposedMs, state.LastVersionId
+		result.VersionId = t.issueVersionID(change)
+		next.VersionId, next.CurrentSinceMs = result.VersionId, change.ProposedMs
 		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.Count > 0 && t.readObject(deletedKey) != nil {
 			t.remove(deletedKey)
 		}
 	}
-	if current == nil || *change.RetentionMs <= 0 {
+	if current == nil {
 		return false
 	}
-	t.retainVersion(change, current)
-	return true
+	var markers []*wire.DeleteMarker
+	if next == nil {
+		markers = []*wire.DeleteMarker{{VersionId: t.issueVersionID(change), CreatedMs: change.ProposedMs}}
+	}
+	isRetained = *change.RetentionMs > 0
+	if isRetained {
+		t.retainVersion(change, current, markers, isEquivalent)
+	}
+	if next == nil && (isRetained || t.passDeleteMarkers(change.Bucket, change.Key, markers)) {
+		result.VersionId = markers[0].VersionId
+	}
+	return isRetained
 }
 
-func (t *shardTransaction) retainVersion(change *wire.ChangeName, version *wire.ObjectRecord) {
+// issueVersionID puts the time in an ID, so that it is not issued again after the restore of a backup.
+func (t *shardTransaction) issueVersionID(change *wire.ChangeName) uint64 {
+	state := t.meta.Versions
+	state.LastVersionId = max(state.LastVersionId+1, uint64(max(change.ProposedMs, 0))<<16)
+	return state.LastVersionId
+}
+
+func (t *shardTransaction) retainVersion(change *wire.ChangeName, version *wire.ObjectRecord, markers []*wire.DeleteMarker, isRepeated bool) {
 	state, name := t.meta.Versions, &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
 	expiryMs := state.ClockMs + *change.RetentionMs
 	version.Retention = &wire.VersionRetention{
 		EndedMs: change.ProposedMs, IsDeleted: change.Object == nil, RetentionMs: *change.RetentionMs, ExpiryClockMs: expiryMs,
+		DeleteMarkers: markers, IsRepeated: isRepeated,
 	}
 	t.write(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId), version)
 	t.write(makeExpiryKey(version), name)
@@ -93,12 +112,9 @@ func (t *shardTransaction) hasRestoredVersion(change *wire.ChangeName) bool {
 	if change.Restored == nil {
 		return true
 	}
-	key := wire.MakeVersionKey(change.Bucket, change.Key, change.Restored.VersionId)
-	if !change.Restored.IsLatest {
-		return t.readObject(key) != nil
-	}
-	latest := t.scanNames(wire.MakeVersionPrefix(change.Bucket, change.Key), 1).Keys
-	return len(latest) > 0 && slices.Equal(latest[0], key)
+	restored := change.Restored
+	return t.readObject(wire.MakeVersionKey(change.Bucket, change.Key, restored.VersionId)) != nil &&
+		(!restored.IsLatest || t.findVersion(change.Bucket, change.Key, math.MaxUint64).GetVersionId() <= max(restored.VersionId, restored.SkippedVersionId))
 }
 
 // purgeKey purges the latest maxPurgedVersions of a change's key.
@@ -116,12 +132,25 @@ func (t *shardTransaction) purgeKey(change *wire.ChangeName, result *wire.NameRe
 
 // purgeVersion does nothing if the version is not retained.
 func (t *shardTransaction) purgeVersion(name *wire.VersionName, result *wire.NameResult) {
-	key, deletedKey := wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId), makeDeletedKey(name.Bucket, name.Key)
-	version := t.readObject(key)
+	version := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	if version == nil {
 		return
 	}
-	t.remove(key)
+	t.dropVersion(name, version)
+	t.passDeleteMarkers(name.Bucket, name.Key, version.Retention.DeleteMarkers)
+	t.endObject(version, result)
+}
+
+// endObject releases the reference of an object or a version, and returns it to the gateway.
+func (t *shardTransaction) endObject(object *wire.ObjectRecord, result *wire.NameResult) {
+	t.releaseReference(object, result)
+	result.References = append(result.References, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
+}
+
+// dropVersion is the inverse of retainVersion. The version's reference stays in use.
+func (t *shardTransaction) dropVersion(name *wire.VersionName, version *wire.ObjectRecord) {
+	deletedKey := makeDeletedKey(name.Bucket, name.Key)
+	t.remove(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	t.remove(makeExpiryKey(version))
 	t.remove(makeFileVersionKey(version))
 	if deleted := t.readObject(deletedKey); deleted != nil && deleted.VersionId == version.VersionId {
@@ -129,8 +158,6 @@ func (t *shardTransaction) purgeVersion(name *wire.VersionName, result *wire.Nam
 	}
 	t.meta.Versions.Count--
 	t.meta.Versions.Bytes -= version.Size
-	t.releaseReference(version, result)
-	result.References = append(result.References, &wire.FileReference{FileId: version.FileId, Reference: version.Reference})
 }
 
 func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult) {

@@ -97,7 +97,7 @@ func TestRaiseOfBucketVersionKeepsLaterDelete(t *testing.T) {
 	store := c.openStore(cluster)
 	for index := 0; !cluster.hasIntercepted.Load(); index++ {
 		name := names.Name{Bucket: revived, Key: fmt.Sprint(index)}
-		_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "source"}, name, nil, nil)
+		_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "source"}, name, names.CopyOptions{})
 		if !cluster.hasIntercepted.Load() { // The key is in shard 0.
 			c.Require(err)
 			c.Require(store.Delete(t.Context(), name, nil))

@@ -222,7 +222,7 @@ var storeChanges = map[string]storeChange{
 		return store.Delete(ctx, name, nil)
 	},
 	"copy": func(ctx context.Context, store *names.Store, name names.Name, _ string) error {
-		_, err := store.Copy(ctx, names.Name{Bucket: bucket, Key: "source"}, name, nil, nil)
+		_, err := store.Copy(ctx, names.Name{Bucket: bucket, Key: "source"}, name, names.CopyOptions{})
 		return err
 	},
 	"part": func(ctx context.Context, store *names.Store, name names.Name, uploadID string) error {

@@ -26,9 +26,9 @@ func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
 	switch actor := auth.GetActor(ctx); {
 	case actor == nil:
 		return nil
-	case change.IsPurge:
+	case change.IsPurge || change.RemovedVersionId != nil:
 		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckPurge())
-	case change.Kind == wire.ChangeName_KIND_DELETE || change.Condition.GetEntityTag() != "":
+	case change.Kind == wire.ChangeName_KIND_DELETE || change.SetsOnlyTags || change.Condition.GetEntityTag() != "":
 		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite(), actor.CheckDelete())
 	default:
 		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite())
@@ -43,6 +43,8 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	var origin any
 	if change.IsPurge {
 		origin = "purge"
+	} else if change.RemovedVersionId != nil {
+		origin = *change.RemovedVersionId
 	}
 	s.setRequestKey(ctx, change, origin)
 	return s.commitChange(ctx, shard, change, precondition)
@@ -76,14 +78,14 @@ func haveEqualContent(first, second *Object) bool {
 }
 
 func haveEqualContentAndHeaders(first, second *Object) bool {
-	return haveEqualContent(first, second) && first.EntityTag == second.EntityTag && len(first.Headers) == len(second.Headers) &&
+	return haveEqualContent(first, second) && first.EntityTag == second.EntityTag && first.HasEqualTags(second) && len(first.Headers) == len(second.Headers) &&
 		!slices.ContainsFunc(first.Headers, func(header *wire.ObjectHeader) bool { return GetHeader(second, header.Name) != string(header.Value) })
 }
 
 // getAuditAction returns "" for a change that can neither remove nor restore an object's content.
 func getAuditAction(change *wire.ChangeName) string {
 	switch condition := change.Condition; {
-	case change.IsPurge:
+	case change.IsPurge || change.RemovedVersionId != nil:
 		return "purge"
 	case change.Restored != nil && !condition.GetIsEqual():
 		return "undelete"
@@ -100,6 +102,8 @@ func describeAuditSubject(change *wire.ChangeName) []any {
 	subject := []any{"bucket", change.Bucket, "key", change.Key}
 	if change.Restored != nil {
 		subject = append(subject, "version", wire.FormatVersionID(change.Restored.VersionId))
+	} else if change.RemovedVersionId != nil {
+		subject = append(subject, "version", wire.FormatVersionID(*change.RemovedVersionId))
 	}
 	return subject
 }
@@ -114,6 +118,7 @@ func (s *Store) logIntent(ctx context.Context, change *wire.ChangeName) {
 // logChange logs a change if it removed or restored an object, or may have done so. It takes the results of sendUntilFinal.
 func (s *Store) logChange(ctx context.Context, change *wire.ChangeName, result *wire.NameResult, err error) {
 	hasEffect := result.GetHasReplaced() || change.IsPurge && len(result.GetReferences()) > 0 ||
+		change.RemovedVersionId != nil && (len(result.GetReferences()) > 0 || result.GetVersionId() != 0) ||
 		change.Restored != nil && result != nil && result.Status == wire.NameResult_STATUS_OK
 	isUnknown := errors.Is(err, gateway.ErrUnavailable) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED
 	if action := getAuditAction(change); action != "" && (hasEffect || isUnknown) {

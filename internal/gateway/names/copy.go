@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -24,35 +23,63 @@ func newCopyChange(destination Name, original *Object, condition *Condition) *wi
 	return newPutChange(destination, next, condition)
 }
 
-// Copy gives source's content a second name without moving bytes. edit, if not nil, receives each candidate for the new
-// object and may change its Headers and Checksum, or fail. A copy onto its source is atomic, and
-// ignores condition.Reference.
-func (s *Store) Copy(ctx context.Context, source, destination Name, condition *Condition, edit func(*Object) error) (copied *Object, err error) {
+// CopyOptions are the options of Copy.
+type CopyOptions struct {
+	// VersionID selects the source's version, as in StatVersion.
+	VersionID *uint64
+	Condition *Condition
+	// Edit, if not nil, receives each candidate for the source, and may change its Headers, Checksum and Tags, or fail.
+	Edit func(*Object) error
+	// IsNewVersion is that of Attributes.
+	IsNewVersion bool
+}
+
+// Copy gives source's content a second name without moving bytes. A copy of the current object onto its own name is
+// atomic, and ignores options.Condition.Reference.
+func (s *Store) Copy(ctx context.Context, source, destination Name, options CopyOptions) (copied *Object, err error) {
 	if err := s.CheckName(ctx, destination); err != nil {
 		return nil, err
 	}
-	err = s.Visit(ctx, source, func(object *Object) (err error) {
+	err = s.VisitVersion(ctx, source, options.VersionID, func(object *Object) (err error) {
 		next := proto.CloneOf(object)
-		if edit != nil {
-			if err := edit(next); err != nil {
+		if options.Edit != nil {
+			if err := options.Edit(next); err != nil {
 				return err
 			}
 		}
-		change := newCopyChange(destination, next, condition)
-		if source == destination {
-			change.Condition = &Condition{Reference: object.Reference, EntityTag: condition.GetEntityTag(), IsAbsent: condition.GetIsAbsent()}
+		change, isInPlace := newCopyChange(destination, next, options.Condition), source == destination && object.Retention == nil
+		if change.IsNewVersion = options.IsNewVersion; isInPlace {
+			change.Condition = &Condition{Reference: object.Reference, EntityTag: options.Condition.GetEntityTag(), IsAbsent: options.Condition.GetIsAbsent()}
 		}
 		copied, _, err = s.writeObject(ctx, objectWrite{change: change, source: source})
-		if source == destination && errors.Is(err, ErrConditionFailed) {
-			if current, statErr := s.Stat(ctx, source); statErr != nil {
+		if isInPlace && errors.Is(err, ErrConditionFailed) {
+			if current, statErr := s.readObject(ctx, source); statErr != nil {
 				return statErr
 			} else if !bytes.Equal(current.Reference, object.Reference) {
-				return gateway.ErrNotFound // Visit starts again with the newer version.
+				return errObjectChanged
 			}
 		}
 		return err
 	})
 	return copied, err
+}
+
+// SetTags replaces the tags of the current object, which keeps its version ID and its date. versionID is that of StatVersion.
+// The object gets a new reference, so that a concurrent move or copy in place does not discard the tags.
+func (s *Store) SetTags(ctx context.Context, name Name, versionID *uint64, tags []*wire.Tag) (tagged *Object, err error) {
+	err = s.VisitVersion(ctx, name, versionID, func(object *Object) (err error) {
+		if object.Retention != nil {
+			return fmt.Errorf("%w: version %s of %v is not its current object", ErrRetainedVersion, wire.FormatVersionID(object.VersionId), name)
+		}
+		change := newCopyChange(name, object, &Condition{Reference: object.Reference})
+		change.Object.Tags, change.SetsOnlyTags = tags, true
+		tagged, _, err = s.writeObject(ctx, objectWrite{change: change, requestKey: changeguard.ComputeRequestKey(ctx, "set_tags", name.Bucket, name.Key)})
+		if errors.Is(err, ErrConditionFailed) {
+			return errObjectChanged
+		}
+		return err
+	})
+	return tagged, err
 }
 
 // TransferOptions are the options of Transfer.
@@ -81,7 +108,7 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 		}
 		if source == destination {
 			if copied, err = s.renewReference(ctx, source, object.Sha256, nil, nil); errors.Is(err, ErrConditionFailed) {
-				return gateway.ErrNotFound // Visit starts again with the newer version.
+				return errObjectChanged
 			}
 			return err
 		}
@@ -127,8 +154,11 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 	return copied, err
 }
 
-// checkMovedHeaders refuses a move that would discard a header of source, because an existing destination keeps its own.
+// checkMovedHeaders refuses a move that would discard a header or a tag of source, because an existing destination keeps its own.
 func checkMovedHeaders(destination Name, existing, source *Object) error {
+	if len(source.Tags) > 0 && !existing.HasEqualTags(source) {
+		return fmt.Errorf("%v %w: its tags differ from the source's", destination, ErrOtherMetadata)
+	}
 	for _, header := range source.Headers {
 		if !slices.ContainsFunc(existing.Headers, func(kept *wire.ObjectHeader) bool { return proto.Equal(kept, header) }) {
 			return fmt.Errorf("%v %w: its %s differs from the source's", destination, ErrOtherMetadata, header.Name)

@@ -24,6 +24,8 @@ type ListOptions struct {
 	After string
 	// Limit is the most entries, at most MaxListEntries.
 	Limit int
+
+	includesObjects bool
 }
 
 // Entry is an object, a retained version, a multipart upload or a common prefix.
@@ -85,6 +87,7 @@ func (s *Store) listTable(ctx context.Context, table wire.NameTable, bucket stri
 	}
 	request := &wire.ScanNamesRequest{
 		Prefix: wire.MakeNameKey(table, bucket, options.Prefix), Start: wire.MakeNameKey(table, bucket, start), Delimiter: []byte(options.Delimiter),
+		IncludesObjects: options.includesObjects,
 	}
 	if rest, ok := strings.CutPrefix(options.After, options.Prefix); ok && options.Delimiter != "" {
 		// A marker at or under a common prefix sorts at or after it, so the whole prefix is excluded.
@@ -140,6 +143,7 @@ func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesReq
 		group.Go(func() (err error) {
 			pages[index], err = shard.scanPage(ctx, &wire.ScanNamesRequest{
 				Shard: shard.index, Prefix: request.Prefix, Start: request.Start, Delimiter: request.Delimiter, Limit: uint32(limit),
+				IncludesObjects: request.IncludesObjects,
 			})
 			return err
 		})
@@ -176,7 +180,15 @@ func scanRecords[Record any, Pointer interface {
 	proto.Message
 }](ctx context.Context, shard *shard, prefix []byte, visit func(key []byte, record Pointer) error,
 ) error {
-	request := &wire.ScanNamesRequest{Shard: shard.index, Prefix: prefix, Limit: MaxListEntries}
+	return scanRequestedRecords(ctx, shard, &wire.ScanNamesRequest{Shard: shard.index, Prefix: prefix, Limit: MaxListEntries}, visit)
+}
+
+// scanRequestedRecords is scanRecords from the page of request.
+func scanRequestedRecords[Record any, Pointer interface {
+	*Record
+	proto.Message
+}](ctx context.Context, shard *shard, request *wire.ScanNamesRequest, visit func(key []byte, record Pointer) error,
+) error {
 	for {
 		page, err := shard.scanPage(ctx, request)
 		if err != nil {

@@ -174,7 +174,7 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 		object.PartSizes = append(object.PartSizes, part.Size)
 	}
 	write := objectWrite{change: newPutChange(name, object, completion.Condition)}
-	write.change.UploadId = uploadID
+	write.change.UploadId, write.change.IsNewVersion = uploadID, completion.Attributes.IsNewVersion
 	upload, err := s.StatUpload(ctx, name, uploadID)
 	if err != nil {
 		return nil, err

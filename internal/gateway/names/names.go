@@ -53,6 +53,8 @@ var (
 	ErrBucketNotEmpty  = errors.New("bucket is not empty")
 	ErrNoObject        = errors.New("key not found")
 	ErrNoVersion       = errors.New("no retained version")
+	ErrDeleteMarker    = errors.New("the version is a delete marker")
+	ErrRetainedVersion = errors.New("a retained version cannot be changed")
 	ErrNoUpload        = errors.New("multipart upload not found")
 	ErrInvalidPart     = errors.New("invalid part")
 	ErrConditionFailed = errors.New("the condition is false")

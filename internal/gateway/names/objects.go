@@ -18,6 +18,9 @@ type Attributes struct {
 	EntityTag string
 	Headers   []*wire.ObjectHeader
 	Checksum  *wire.ObjectChecksum
+	Tags      []*wire.Tag
+	// IsNewVersion gives the object a version ID of its own even if it is equivalent to the current one.
+	IsNewVersion bool
 }
 
 // Condition restricts a change to a state of the current object. nil allows any state.
@@ -50,9 +53,17 @@ func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
 // Visit calls use with an object's current description, typically to read its file. An overwrite or delete can remove
 // that file first, so Visit starts again whenever use fails with gateway.ErrNotFound.
 func (s *Store) Visit(ctx context.Context, name Name, use func(*Object) error) error {
+	return s.VisitVersion(ctx, name, nil, use)
+}
+
+// errObjectChanged makes Visit start again.
+var errObjectChanged = errors.New("the object has changed since it was read")
+
+// VisitVersion is Visit for the result of StatVersion.
+func (s *Store) VisitVersion(ctx context.Context, name Name, versionID *uint64, use func(*Object) error) error {
 	var previous *Object
 	for range maxAttempts {
-		object, err := s.Stat(ctx, name)
+		object, err := s.StatVersion(ctx, name, versionID)
 		if err != nil {
 			return err
 		}
@@ -60,28 +71,40 @@ func (s *Store) Visit(ctx context.Context, name Name, use func(*Object) error) e
 			s.config.Logger.Error("a name refers to a file that the catalog lacks", "name", name, "file_id", fmt.Sprintf("%x", object.FileId))
 			return fmt.Errorf("%w: the catalog lacks the file of %v", gateway.ErrUnavailable, name)
 		}
-		if err := use(object); !errors.Is(err, gateway.ErrNotFound) {
+		switch err := use(object); {
+		case errors.Is(err, errObjectChanged):
+			previous = nil // The removal of a later version can bring the same reference back.
+		case errors.Is(err, gateway.ErrNotFound):
+			previous = object
+		default:
 			return err
 		}
-		previous = object
 	}
 	return newContentionError(name)
 }
 
 // Put stores a received body under a name. The caller closes upload.
 func (s *Store) Put(ctx context.Context, name Name, upload *gateway.Upload, attributes Attributes, condition *Condition) (*Object, error) {
-	object, _, err := s.writeObject(ctx, objectWrite{change: newPutChange(name, attributes.newObject(), condition), upload: upload})
+	change := newPutChange(name, attributes.newObject(), condition)
+	change.IsNewVersion = attributes.IsNewVersion
+	object, _, err := s.writeObject(ctx, objectWrite{change: change, upload: upload})
 	return object, err
 }
 
 func (a Attributes) newObject() *Object {
-	return &Object{EntityTag: a.EntityTag, Headers: a.Headers, Checksum: a.Checksum}
+	return &Object{EntityTag: a.EntityTag, Headers: a.Headers, Checksum: a.Checksum, Tags: a.Tags}
 }
 
 // Delete removes a name, and retains its object for the bucket's retention. It succeeds if the name does not exist.
 func (s *Store) Delete(ctx context.Context, name Name, condition *Condition) error {
-	_, err := s.deleteName(ctx, newDeleteChange(name, condition), nil)
+	_, err := s.AddDeleteMarker(ctx, name, condition)
 	return err
+}
+
+// AddDeleteMarker is Delete, and returns the ID of its delete marker. That is zero if the name had no object, or has no version left.
+func (s *Store) AddDeleteMarker(ctx context.Context, name Name, condition *Condition) (markerID uint64, err error) {
+	result, err := s.deleteName(ctx, newDeleteChange(name, condition), nil)
+	return result.GetVersionId(), err
 }
 
 func newDeleteChange(name Name, condition *Condition) *wire.ChangeName {

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -51,10 +51,7 @@ func (s *Store) checkPurgedVersion(ctx context.Context, shard *shard, name Name)
 	if !changeguard.NeedsVersion(ctx) {
 		return nil
 	}
-	latest, err := s.readObject(ctx, name)
-	if err == nil && latest.Reference == nil {
-		latest, err = shard.findLatestVersion(ctx, name)
-	}
+	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
 	if latest == nil {
 		return err
 	}
@@ -68,16 +65,20 @@ func (s *Store) PurgeVersion(ctx context.Context, name Name, versionID uint64) e
 	if err = cmp.Or(err, checkChangeAccess(ctx, newPurgeChange(name))); err != nil {
 		return err
 	}
-	switch current, version, err := s.selectVersion(ctx, shard, name, UndeleteOptions{VersionID: &versionID}); {
-	case errors.Is(err, ErrNoVersion):
-		return nil
-	case err != nil:
-		return err
-	case version == current:
-		return fmt.Errorf("%w: version %s of %v is its current object, not a retained version", ErrConditionFailed, wire.FormatVersionID(versionID), name)
+	// The version can become the object before the command, which then leaves it.
+	for range maxAttempts {
+		switch version, err := shard.readVersion(ctx, name, versionID); {
+		case err != nil || version == nil || version.VersionId != versionID:
+			return err
+		case version.Retention == nil:
+			return fmt.Errorf("%w: version %s of %v is its current object, not a retained version", ErrConditionFailed, wire.FormatVersionID(versionID), name)
+		}
+		purge := versionPurge{s, shard, []*wire.VersionName{{Bucket: name.Bucket, Key: name.Key, VersionId: versionID}}}
+		if err := purge.commitBatch(ctx); err != nil {
+			return err
+		}
 	}
-	purge := versionPurge{s, shard, []*wire.VersionName{{Bucket: name.Bucket, Key: name.Key, VersionId: versionID}}}
-	return purge.commitBatch(ctx)
+	return newContentionError(name)
 }
 
 // versionPurge purges listed versions of one shard in batches. IDs are never reused, so a late command destroys nothing else.

@@ -1,10 +1,12 @@
 package names
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -34,22 +36,26 @@ func (s *Store) ListBucketsWithDeletedKeys(ctx context.Context) (buckets []strin
 	}
 }
 
-// VersionListOptions selects a page of retained versions.
+// VersionListOptions selects a page of versions.
 type VersionListOptions struct {
 	// Key, if not empty, replaces Prefix by exactly that key.
 	Key, Prefix string
+	// Delimiter is that of ListOptions. It needs an empty Key.
+	Delimiter string
 	// After excludes the keys up to it. With AfterVersionID, the earlier versions of that key are included.
 	After          string
 	AfterVersionID *uint64
 	// Limit is the most entries, at most MaxListEntries.
 	Limit int
+	// IncludesObjects also lists the current objects, which have no Retention.
+	IncludesObjects bool
 }
 
 // ListVersions returns retained versions in ascending order of their keys, and the latest of each key first. The bucket
 // need not exist.
 func (s *Store) ListVersions(ctx context.Context, bucket string, options VersionListOptions) (Page, error) {
-	if strings.ContainsRune(options.Key+options.Prefix+options.After, 0) {
-		return Page{}, fmt.Errorf("%w: key, prefix or after contains NUL", ErrInvalidKey)
+	if strings.ContainsRune(options.Key+options.Prefix+options.Delimiter+options.After, 0) {
+		return Page{}, fmt.Errorf("%w: key, prefix, delimiter or after contains NUL", ErrInvalidKey)
 	}
 	if err := ValidateBucket(bucket); err != nil {
 		return Page{}, err
@@ -62,27 +68,73 @@ func (s *Store) ListVersions(ctx context.Context, bucket string, options Version
 	if id := options.AfterVersionID; id != nil {
 		start = string(wire.MakeVersionKey(bucket, options.After, *id)[len(wire.MakeNameKey(table, bucket, "")):]) + "\x00"
 	}
-	return s.listTable(ctx, table, bucket, ListOptions{Prefix: prefix, Limit: options.Limit}, start, attachObject)
+	listOptions := ListOptions{Prefix: prefix, Delimiter: options.Delimiter, After: options.After, Limit: options.Limit, includesObjects: options.IncludesObjects}
+	return s.listTable(ctx, table, bucket, listOptions, start, attachObject)
 }
 
-var errStopScan = errors.New("the scan has found its record")
+// StatVersion returns the object or retained version with an ID, or fails with ErrNoVersion or ErrDeleteMarker. For nil it is Stat.
+func (s *Store) StatVersion(ctx context.Context, name Name, versionID *uint64) (*Object, error) {
+	if versionID == nil {
+		return s.Stat(ctx, name)
+	}
+	shard, err := s.findShard(ctx, name)
+	if err = cmp.Or(err, checkBucketAccess(ctx, name.Bucket)); err != nil {
+		return nil, err
+	}
+	version, err := shard.readVersion(ctx, name, *versionID)
+	switch {
+	case err != nil:
+		return nil, err
+	case version != nil && version.VersionId == *versionID:
+		return version, nil
+	case version.FindDeleteMarker(*versionID) >= 0:
+		return nil, fmt.Errorf("%w: %s of %v", ErrDeleteMarker, wire.FormatVersionID(*versionID), name)
+	}
+	return nil, s.explainAbsence(ctx, shard, name.Bucket, fmt.Errorf("%w of %v has the ID %s", ErrNoVersion, name, wire.FormatVersionID(*versionID)))
+}
 
-// findVersion returns the latest retained version of a name that isMatch accepts, or nil.
-func (s *shard) findVersion(ctx context.Context, name Name, isMatch func(*Object) bool) (found *Object, err error) {
-	err = scanRecords(ctx, s, wire.MakeVersionPrefix(name.Bucket, name.Key), func(_ []byte, version *Object) error {
-		if !isMatch(version) {
-			return nil
-		}
-		found = version
-		return errStopScan
-	})
-	if found != nil {
-		return found, nil
+// FindDeleteMarker returns the delete marker that is a name's latest version, or nil.
+func (s *Store) FindDeleteMarker(ctx context.Context, name Name) (*wire.DeleteMarker, error) {
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
+	if markers := latest.GetRetention().GetDeleteMarkers(); len(markers) > 0 {
+		return markers[0], nil
 	}
 	return nil, err
 }
 
-// findLatestVersion returns nil if a name has no retained version.
-func (s *shard) findLatestVersion(ctx context.Context, name Name) (*Object, error) {
-	return s.findVersion(ctx, name, func(*Object) bool { return true })
+// RemoveVersion deletes the object, retained version or delete marker with an ID for good, as wire.ChangeName.RemovedVersionId
+// describes. It succeeds if there is none.
+func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) (isDeleteMarker bool, err error) {
+	change := newDeleteChange(name, nil)
+	change.RemovedVersionId = &versionID
+	result, err := s.deleteName(ctx, change, nil)
+	return result.GetVersionId() != 0, err
+}
+
+// GetRetention returns how long an object of bucket that is deleted or overwritten now is kept.
+func (s *Store) GetRetention(ctx context.Context, bucket string) (time.Duration, error) {
+	if _, err := s.listShards(ctx); err != nil {
+		return 0, err
+	}
+	return s.getDirectory().GetRetention(bucket), nil
+}
+
+func (s *shard) newVersionScan(name Name, limit uint32) *wire.ScanNamesRequest {
+	return &wire.ScanNamesRequest{Shard: s.index, Prefix: wire.MakeVersionPrefix(name.Bucket, name.Key), IncludesObjects: true, Limit: limit}
+}
+
+// readVersion returns a name's object or retained version with the highest ID up to maxID, or nil.
+func (s *shard) readVersion(ctx context.Context, name Name, maxID uint64) (*Object, error) {
+	request := s.newVersionScan(name, 1)
+	request.Start = wire.MakeVersionKey(name.Bucket, name.Key, maxID)
+	page, err := s.scanPage(ctx, request)
+	if len(page.GetValues()) == 0 {
+		return nil, err
+	}
+	version := &Object{}
+	return version, decodeRecord(page.Values[0], version)
 }

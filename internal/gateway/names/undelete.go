@@ -36,6 +36,8 @@ func (o UndeleteOptions) describeSelection(name Name) string {
 	return fmt.Sprintf("of %v exists", name)
 }
 
+func (o UndeleteOptions) selectsLatest() bool { return o.VersionID == nil && o.AsOf == nil }
+
 // selectsVersion takes a current object or a retained version.
 func (o UndeleteOptions) selectsVersion(version *Object) bool {
 	switch {
@@ -56,7 +58,8 @@ func (s *Store) Undelete(ctx context.Context, name Name, options UndeleteOptions
 	}
 	var missingReference []byte
 	for range maxAttempts {
-		current, version, err := s.selectVersion(ctx, shard, name, options)
+		selected, err := shard.selectVersion(ctx, name, options)
+		current, version := selected.current, selected.version
 		if err == nil {
 			isChanged = !current.IsEquivalent(version)
 			err = checkReplacement(ctx, name, current, version, options.MayOverwrite)
@@ -69,7 +72,7 @@ func (s *Store) Undelete(ctx context.Context, name Name, options UndeleteOptions
 		case bytes.Equal(version.Reference, missingReference):
 			return nil, false, fmt.Errorf("%w: the catalog lacks the file of version %s of %v", gateway.ErrUnavailable, wire.FormatVersionID(version.VersionId), name)
 		}
-		object, _, err = s.writeObject(ctx, s.newUndeleteWrite(ctx, name, current, version, options))
+		object, _, err = s.writeObject(ctx, s.newUndeleteWrite(ctx, name, selected, options))
 		switch {
 		case errors.Is(err, ErrNoBucket):
 			if err := s.CreateBucket(ctx, name.Bucket); err != nil && !errors.Is(err, ErrBucketExists) {
@@ -84,21 +87,35 @@ func (s *Store) Undelete(ctx context.Context, name Name, options UndeleteOptions
 	return nil, false, newContentionError(name)
 }
 
-// selectVersion returns a name's current object, or nil, and the version that options select, which may be that object.
-func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, options UndeleteOptions) (current, version *Object, err error) {
-	// An object can become a retained version, but not the reverse, so this order of reads misses neither.
-	if current, err = s.readObject(ctx, name); err != nil {
-		return nil, nil, err
+// selection is the result of selectVersion.
+type selection struct {
+	// current is the name's object or nil, and version may be the same.
+	current, version *Object
+	// skippedID is the ID of the latest retained version that was skipped, or zero.
+	skippedID uint64
+}
+
+var errStopScan = errors.New("the scan has found its record")
+
+// selectVersion fails with ErrNoVersion unless options select a version.
+func (s *shard) selectVersion(ctx context.Context, name Name, options UndeleteOptions) (selected selection, err error) {
+	err = scanRequestedRecords(ctx, s, s.newVersionScan(name, MaxListEntries), func(_ []byte, version *Object) error {
+		if version.Retention == nil {
+			selected.current = version
+		}
+		// Repeated uploads of the current object must not hide the version before it.
+		if options.selectsLatest() && version.Retention.GetIsRepeated() && version.IsEquivalent(selected.current) {
+			selected.skippedID = max(selected.skippedID, version.VersionId)
+		} else if options.selectsVersion(version) {
+			selected.version = version
+			return errStopScan
+		}
+		return nil
+	})
+	if selected.version != nil {
+		return selected, nil
 	}
-	if current.Reference == nil {
-		current = nil
-	} else if options.selectsVersion(current) {
-		return current, current, nil
-	}
-	if version, err = shard.findVersion(ctx, name, options.selectsVersion); version == nil && err == nil {
-		err = fmt.Errorf("%w %s", ErrNoVersion, options.describeSelection(name))
-	}
-	return current, version, err
+	return selected, cmp.Or(err, fmt.Errorf("%w %s", ErrNoVersion, options.describeSelection(name)))
 }
 
 // checkReplacement fails unless the request may replace current, which may be nil, by version.
@@ -117,10 +134,11 @@ func checkReplacement(ctx context.Context, name Name, current, version *Object, 
 
 var errSelectionOutdated = errors.New("the key has changed since its version was selected")
 
-func (s *Store) newUndeleteWrite(ctx context.Context, name Name, current, version *Object, options UndeleteOptions) objectWrite {
+func (s *Store) newUndeleteWrite(ctx context.Context, name Name, selected selection, options UndeleteOptions) objectWrite {
+	current, version := selected.current, selected.version
 	// The key omits the selected version, because a repeated request finds another one latest.
 	write := objectWrite{change: newCopyChange(name, version, nil), requestKey: changeguard.ComputeRequestKey(ctx, "undelete", options.describeSelection(name))}
-	write.change.Restored = &wire.RestoredVersion{VersionId: version.VersionId, IsLatest: options.VersionID == nil && options.AsOf == nil}
+	write.change.Restored = &wire.RestoredVersion{VersionId: version.VersionId, IsLatest: options.selectsLatest(), SkippedVersionId: selected.skippedID}
 	if s.getDirectory().GetRetention(name.Bucket) == 0 {
 		// An undelete destroys nothing, even if the retention was turned off since.
 		write.change.RetentionMs = &version.Retention.RetentionMs

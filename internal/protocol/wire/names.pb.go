@@ -216,7 +216,7 @@ func (x ChangeName_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeName_Kind.Descriptor instead.
 func (ChangeName_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type NameResult_Status int32
@@ -291,7 +291,7 @@ func (x NameResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NameResult_Status.Descriptor instead.
 func (NameResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // BucketRecord is a version of a bucket's state. Shard 0 orders the versions, and the other shards hold copies.
@@ -388,7 +388,10 @@ type BucketSettings struct {
 	// Allows anonymous reads by name.
 	PublicRead bool `protobuf:"varint,1,opt,name=public_read,json=publicRead,proto3" json:"public_read,omitempty"`
 	// The time for which HTTP caches may keep the response to an anonymous read.
-	MaxAgeS       uint32 `protobuf:"varint,2,opt,name=max_age_s,json=maxAgeS,proto3" json:"max_age_s,omitempty"`
+	MaxAgeS uint32 `protobuf:"varint,2,opt,name=max_age_s,json=maxAgeS,proto3" json:"max_age_s,omitempty"`
+	// The first rule that matches a request applies.
+	CorsRules     []*CorsRule `protobuf:"bytes,260,rep,name=cors_rules,json=corsRules,proto3" json:"cors_rules,omitempty"`
+	Tags          []*Tag      `protobuf:"bytes,261,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +440,158 @@ func (x *BucketSettings) GetMaxAgeS() uint32 {
 	return 0
 }
 
+func (x *BucketSettings) GetCorsRules() []*CorsRule {
+	if x != nil {
+		return x.CorsRules
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+// CorsRule is a rule of an S3 CORS configuration. An origin or an allowed header may contain one "*".
+type CorsRule struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AllowedOrigins []string               `protobuf:"bytes,2,rep,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
+	AllowedMethods []string               `protobuf:"bytes,3,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
+	AllowedHeaders []string               `protobuf:"bytes,4,rep,name=allowed_headers,json=allowedHeaders,proto3" json:"allowed_headers,omitempty"`
+	ExposedHeaders []string               `protobuf:"bytes,5,rep,name=exposed_headers,json=exposedHeaders,proto3" json:"exposed_headers,omitempty"`
+	MaxAgeS        *uint32                `protobuf:"varint,6,opt,name=max_age_s,json=maxAgeS,proto3,oneof" json:"max_age_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CorsRule) Reset() {
+	*x = CorsRule{}
+	mi := &file_wire_names_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsRule) ProtoMessage() {}
+
+func (x *CorsRule) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
+func (*CorsRule) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CorsRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CorsRule) GetAllowedOrigins() []string {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedMethods() []string {
+	if x != nil {
+		return x.AllowedMethods
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedHeaders() []string {
+	if x != nil {
+		return x.AllowedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetExposedHeaders() []string {
+	if x != nil {
+		return x.ExposedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetMaxAgeS() uint32 {
+	if x != nil && x.MaxAgeS != nil {
+		return *x.MaxAgeS
+	}
+	return 0
+}
+
+// Tag is an S3 tag. Every list of tags is in ascending order of its distinct keys.
+type Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_wire_names_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tag) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Tag) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 // ObjectRecord describes an object, or a part of a multipart upload.
 type ObjectRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -470,13 +625,14 @@ type ObjectRecord struct {
 	CurrentSinceMs int64 `protobuf:"varint,151,opt,name=current_since_ms,json=currentSinceMs,proto3" json:"current_since_ms,omitempty"`
 	// Set only in a retained version.
 	Retention     *VersionRetention `protobuf:"bytes,152,opt,name=retention,proto3" json:"retention,omitempty"`
+	Tags          []*Tag            `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectRecord) Reset() {
 	*x = ObjectRecord{}
-	mi := &file_wire_names_proto_msgTypes[2]
+	mi := &file_wire_names_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +644,7 @@ func (x *ObjectRecord) String() string {
 func (*ObjectRecord) ProtoMessage() {}
 
 func (x *ObjectRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[2]
+	mi := &file_wire_names_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +657,7 @@ func (x *ObjectRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectRecord.ProtoReflect.Descriptor instead.
 func (*ObjectRecord) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{2}
+	return file_wire_names_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ObjectRecord) GetSha256() []byte {
@@ -637,6 +793,13 @@ func (x *ObjectRecord) GetRetention() *VersionRetention {
 	return nil
 }
 
+func (x *ObjectRecord) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // ObjectHeader is a content header or user metadata, with its name as a response has it.
 type ObjectHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -648,7 +811,7 @@ type ObjectHeader struct {
 
 func (x *ObjectHeader) Reset() {
 	*x = ObjectHeader{}
-	mi := &file_wire_names_proto_msgTypes[3]
+	mi := &file_wire_names_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +823,7 @@ func (x *ObjectHeader) String() string {
 func (*ObjectHeader) ProtoMessage() {}
 
 func (x *ObjectHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[3]
+	mi := &file_wire_names_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +836,7 @@ func (x *ObjectHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectHeader.ProtoReflect.Descriptor instead.
 func (*ObjectHeader) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{3}
+	return file_wire_names_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ObjectHeader) GetName() string {
@@ -702,7 +865,7 @@ type ObjectChecksum struct {
 
 func (x *ObjectChecksum) Reset() {
 	*x = ObjectChecksum{}
-	mi := &file_wire_names_proto_msgTypes[4]
+	mi := &file_wire_names_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +877,7 @@ func (x *ObjectChecksum) String() string {
 func (*ObjectChecksum) ProtoMessage() {}
 
 func (x *ObjectChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[4]
+	mi := &file_wire_names_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +890,7 @@ func (x *ObjectChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectChecksum.ProtoReflect.Descriptor instead.
 func (*ObjectChecksum) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{4}
+	return file_wire_names_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ObjectChecksum) GetAlgorithm() string {
@@ -762,14 +925,15 @@ type MultipartRecord struct {
 	// The SHA-256 that the object must have, or empty.
 	ExpectedSha256 []byte `protobuf:"bytes,5,opt,name=expected_sha256,json=expectedSha256,proto3" json:"expected_sha256,omitempty"`
 	// The latest modified_ms of the key's deleted versions, which the ChangeLog may forget before the upload ends.
-	DeletedModifiedMs int64 `protobuf:"varint,20,opt,name=deleted_modified_ms,json=deletedModifiedMs,proto3" json:"deleted_modified_ms,omitempty"`
+	DeletedModifiedMs int64  `protobuf:"varint,20,opt,name=deleted_modified_ms,json=deletedModifiedMs,proto3" json:"deleted_modified_ms,omitempty"`
+	Tags              []*Tag `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MultipartRecord) Reset() {
 	*x = MultipartRecord{}
-	mi := &file_wire_names_proto_msgTypes[5]
+	mi := &file_wire_names_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +945,7 @@ func (x *MultipartRecord) String() string {
 func (*MultipartRecord) ProtoMessage() {}
 
 func (x *MultipartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[5]
+	mi := &file_wire_names_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +958,7 @@ func (x *MultipartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartRecord.ProtoReflect.Descriptor instead.
 func (*MultipartRecord) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{5}
+	return file_wire_names_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MultipartRecord) GetCreatedMs() int64 {
@@ -839,6 +1003,13 @@ func (x *MultipartRecord) GetDeletedModifiedMs() int64 {
 	return 0
 }
 
+func (x *MultipartRecord) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type FileReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FileId        []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
@@ -849,7 +1020,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_wire_names_proto_msgTypes[6]
+	mi := &file_wire_names_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1032,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[6]
+	mi := &file_wire_names_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1045,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{6}
+	return file_wire_names_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileReference) GetFileId() []byte {
@@ -910,7 +1081,7 @@ type NameCommand struct {
 
 func (x *NameCommand) Reset() {
 	*x = NameCommand{}
-	mi := &file_wire_names_proto_msgTypes[7]
+	mi := &file_wire_names_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1093,7 @@ func (x *NameCommand) String() string {
 func (*NameCommand) ProtoMessage() {}
 
 func (x *NameCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[7]
+	mi := &file_wire_names_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1106,7 @@ func (x *NameCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCommand.ProtoReflect.Descriptor instead.
 func (*NameCommand) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{7}
+	return file_wire_names_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NameCommand) GetCommand() isNameCommand_Command {
@@ -1086,7 +1257,7 @@ type SetBucket struct {
 
 func (x *SetBucket) Reset() {
 	*x = SetBucket{}
-	mi := &file_wire_names_proto_msgTypes[8]
+	mi := &file_wire_names_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1269,7 @@ func (x *SetBucket) String() string {
 func (*SetBucket) ProtoMessage() {}
 
 func (x *SetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[8]
+	mi := &file_wire_names_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1282,7 @@ func (x *SetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBucket.ProtoReflect.Descriptor instead.
 func (*SetBucket) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{8}
+	return file_wire_names_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetBucket) GetBucket() string {
@@ -1178,15 +1349,22 @@ type ChangeName struct {
 	// The leader's reading of the retention clock when it sets proposed_ms.
 	ClockMs int64 `protobuf:"varint,151,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// For a delete: also purges the key's retained versions, even if the bucket does not exist.
-	IsPurge       bool             `protobuf:"varint,152,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
-	Restored      *RestoredVersion `protobuf:"bytes,153,opt,name=restored,proto3" json:"restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPurge  bool             `protobuf:"varint,152,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
+	Restored *RestoredVersion `protobuf:"bytes,153,opt,name=restored,proto3" json:"restored,omitempty"`
+	// For a put: the object is a new version even if it is equivalent to the current one, as S3 clients expect.
+	IsNewVersion bool `protobuf:"varint,260,opt,name=is_new_version,json=isNewVersion,proto3" json:"is_new_version,omitempty"`
+	// For a put with condition.reference: the current object takes only the reference and the tags of object.
+	SetsOnlyTags bool `protobuf:"varint,261,opt,name=sets_only_tags,json=setsOnlyTags,proto3" json:"sets_only_tags,omitempty"`
+	// For a delete: removes only the object, retained version or delete marker with this ID, for good. If the key then has no
+	// object, its latest retained version becomes the object, unless a delete marker follows that.
+	RemovedVersionId *uint64 `protobuf:"fixed64,262,opt,name=removed_version_id,json=removedVersionId,proto3,oneof" json:"removed_version_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeName) Reset() {
 	*x = ChangeName{}
-	mi := &file_wire_names_proto_msgTypes[9]
+	mi := &file_wire_names_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1376,7 @@ func (x *ChangeName) String() string {
 func (*ChangeName) ProtoMessage() {}
 
 func (x *ChangeName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[9]
+	mi := &file_wire_names_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1389,7 @@ func (x *ChangeName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeName.ProtoReflect.Descriptor instead.
 func (*ChangeName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{9}
+	return file_wire_names_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeName) GetKind() ChangeName_Kind {
@@ -1354,6 +1532,27 @@ func (x *ChangeName) GetRestored() *RestoredVersion {
 	return nil
 }
 
+func (x *ChangeName) GetIsNewVersion() bool {
+	if x != nil {
+		return x.IsNewVersion
+	}
+	return false
+}
+
+func (x *ChangeName) GetSetsOnlyTags() bool {
+	if x != nil {
+		return x.SetsOnlyTags
+	}
+	return false
+}
+
+func (x *ChangeName) GetRemovedVersionId() uint64 {
+	if x != nil && x.RemovedVersionId != nil {
+		return *x.RemovedVersionId
+	}
+	return 0
+}
+
 // LeaderTime is a reading of a leader's monotonic clock.
 type LeaderTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1366,7 +1565,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1577,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1590,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{10}
+	return file_wire_names_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaderTime) GetTermId() uint64 {
@@ -1425,7 +1624,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1636,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1649,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11}
+	return file_wire_names_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeLog) GetSequence() uint64 {
@@ -1503,7 +1702,7 @@ type RecentChange struct {
 
 func (x *RecentChange) Reset() {
 	*x = RecentChange{}
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1714,7 @@ func (x *RecentChange) String() string {
 func (*RecentChange) ProtoMessage() {}
 
 func (x *RecentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1727,7 @@ func (x *RecentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChange.ProtoReflect.Descriptor instead.
 func (*RecentChange) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12}
+	return file_wire_names_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecentChange) GetSequence() uint64 {
@@ -1569,7 +1768,7 @@ type NameCondition struct {
 
 func (x *NameCondition) Reset() {
 	*x = NameCondition{}
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1780,7 @@ func (x *NameCondition) String() string {
 func (*NameCondition) ProtoMessage() {}
 
 func (x *NameCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1793,7 @@ func (x *NameCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
 func (*NameCondition) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13}
+	return file_wire_names_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NameCondition) GetIsAbsent() bool {
@@ -1637,7 +1836,7 @@ type AbortReferences struct {
 
 func (x *AbortReferences) Reset() {
 	*x = AbortReferences{}
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1848,7 @@ func (x *AbortReferences) String() string {
 func (*AbortReferences) ProtoMessage() {}
 
 func (x *AbortReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1861,7 @@ func (x *AbortReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortReferences.ProtoReflect.Descriptor instead.
 func (*AbortReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{14}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortReferences) GetBeforeMs() int64 {
@@ -1693,7 +1892,7 @@ type SettleReferences struct {
 
 func (x *SettleReferences) Reset() {
 	*x = SettleReferences{}
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1904,7 @@ func (x *SettleReferences) String() string {
 func (*SettleReferences) ProtoMessage() {}
 
 func (x *SettleReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1917,7 @@ func (x *SettleReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleReferences.ProtoReflect.Descriptor instead.
 func (*SettleReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettleReferences) GetRemoved() []*FileReference {
@@ -1766,7 +1965,7 @@ type NameResult struct {
 	Object *ObjectRecord `protobuf:"bytes,11,opt,name=object,proto3" json:"object,omitempty"`
 	// Set if a purge has left versions, because one command removes a bounded number. Their IDs are at most this.
 	UnpurgedVersionId *uint64 `protobuf:"fixed64,150,opt,name=unpurged_version_id,json=unpurgedVersionId,proto3,oneof" json:"unpurged_version_id,omitempty"`
-	// That of the object that a put has committed.
+	// That of the object that a put has committed, or of the delete marker that a delete has added or removed.
 	VersionId     uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1774,7 +1973,7 @@ type NameResult struct {
 
 func (x *NameResult) Reset() {
 	*x = NameResult{}
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1985,7 @@ func (x *NameResult) String() string {
 func (*NameResult) ProtoMessage() {}
 
 func (x *NameResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1998,7 @@ func (x *NameResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameResult.ProtoReflect.Descriptor instead.
 func (*NameResult) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NameResult) GetStatus() NameResult_Status {
@@ -1903,7 +2102,7 @@ type ApplyNameRequest struct {
 
 func (x *ApplyNameRequest) Reset() {
 	*x = ApplyNameRequest{}
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2114,7 @@ func (x *ApplyNameRequest) String() string {
 func (*ApplyNameRequest) ProtoMessage() {}
 
 func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2127,7 @@ func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyNameRequest.ProtoReflect.Descriptor instead.
 func (*ApplyNameRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyNameRequest) GetShard() uint32 {
@@ -1957,7 +2156,7 @@ type GetNamesRequest struct {
 
 func (x *GetNamesRequest) Reset() {
 	*x = GetNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2168,7 @@ func (x *GetNamesRequest) String() string {
 func (*GetNamesRequest) ProtoMessage() {}
 
 func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2181,7 @@ func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesRequest.ProtoReflect.Descriptor instead.
 func (*GetNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetNamesRequest) GetShard() uint32 {
@@ -2015,7 +2214,7 @@ type GetNamesResponse struct {
 
 func (x *GetNamesResponse) Reset() {
 	*x = GetNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2226,7 @@ func (x *GetNamesResponse) String() string {
 func (*GetNamesResponse) ProtoMessage() {}
 
 func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2239,7 @@ func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesResponse.ProtoReflect.Descriptor instead.
 func (*GetNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetNamesResponse) GetValues() [][]byte {
@@ -2080,15 +2279,17 @@ type ScanNamesRequest struct {
 	// The smallest key to consider.
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Keys that contain delimiter after prefix are reported once, up to and including it, with an empty value.
-	Delimiter     []byte `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Delimiter []byte `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	Limit     uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For NAME_TABLE_VERSIONS: also lists each object, under the key that it will have as a retained version.
+	IncludesObjects bool `protobuf:"varint,260,opt,name=includes_objects,json=includesObjects,proto3" json:"includes_objects,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2301,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2314,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -2151,6 +2352,13 @@ func (x *ScanNamesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ScanNamesRequest) GetIncludesObjects() bool {
+	if x != nil {
+		return x.IncludesObjects
+	}
+	return false
+}
+
 type ScanNamesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -2162,7 +2370,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2382,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2395,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -2223,7 +2431,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2443,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2456,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22}
+	return file_wire_names_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NameCursor) GetTermId() uint64 {
@@ -2281,7 +2489,7 @@ type WatchNamesRequest struct {
 
 func (x *WatchNamesRequest) Reset() {
 	*x = WatchNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2501,7 @@ func (x *WatchNamesRequest) String() string {
 func (*WatchNamesRequest) ProtoMessage() {}
 
 func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2514,7 @@ func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{23}
+	return file_wire_names_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchNamesRequest) GetShard() uint32 {
@@ -2352,7 +2560,7 @@ type WatchNamesResponse struct {
 
 func (x *WatchNamesResponse) Reset() {
 	*x = WatchNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2572,7 @@ func (x *WatchNamesResponse) String() string {
 func (*WatchNamesResponse) ProtoMessage() {}
 
 func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2585,7 @@ func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNamesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{24}
+	return file_wire_names_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchNamesResponse) GetCursor() *NameCursor {
@@ -2418,7 +2626,7 @@ type RevokedName struct {
 
 func (x *RevokedName) Reset() {
 	*x = RevokedName{}
-	mi := &file_wire_names_proto_msgTypes[25]
+	mi := &file_wire_names_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2638,7 @@ func (x *RevokedName) String() string {
 func (*RevokedName) ProtoMessage() {}
 
 func (x *RevokedName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[25]
+	mi := &file_wire_names_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2651,7 @@ func (x *RevokedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedName.ProtoReflect.Descriptor instead.
 func (*RevokedName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{25}
+	return file_wire_names_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokedName) GetBucket() string {
@@ -2477,11 +2685,26 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DELETING\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"M\n" +
+	"\rSTATE_DELETED\x10\x03\"\xaf\x01\n" +
 	"\x0eBucketSettings\x12\x1f\n" +
 	"\vpublic_read\x18\x01 \x01(\bR\n" +
 	"publicRead\x12\x1a\n" +
-	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\"\xc1\x05\n" +
+	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\x127\n" +
+	"\n" +
+	"cors_rules\x18\x84\x02 \x03(\v2\x17.holdfast.wire.CorsRuleR\tcorsRules\x12'\n" +
+	"\x04tags\x18\x85\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"\xed\x01\n" +
+	"\bCorsRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x0fallowed_origins\x18\x02 \x03(\tR\x0eallowedOrigins\x12'\n" +
+	"\x0fallowed_methods\x18\x03 \x03(\tR\x0eallowedMethods\x12'\n" +
+	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
+	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12\x1f\n" +
+	"\tmax_age_s\x18\x06 \x01(\rH\x00R\amaxAgeS\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_age_s\"-\n" +
+	"\x03Tag\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xea\x05\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -2507,14 +2730,15 @@ const file_wire_names_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x96\x01 \x01(\x06R\tversionId\x12)\n" +
 	"\x10current_since_ms\x18\x97\x01 \x01(\x03R\x0ecurrentSinceMs\x12>\n" +
-	"\tretention\x18\x98\x01 \x01(\v2\x1f.holdfast.wire.VersionRetentionR\tretention\"8\n" +
+	"\tretention\x18\x98\x01 \x01(\v2\x1f.holdfast.wire.VersionRetentionR\tretention\x12'\n" +
+	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +
 	"\x0eObjectChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
-	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\x9c\x02\n" +
+	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\xc5\x02\n" +
 	"\x0fMultipartRecord\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x12\x1f\n" +
@@ -2523,7 +2747,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\aheaders\x18\x03 \x03(\v2\x1b.holdfast.wire.ObjectHeaderR\aheaders\x129\n" +
 	"\bchecksum\x18\x04 \x01(\v2\x1d.holdfast.wire.ObjectChecksumR\bchecksum\x12'\n" +
 	"\x0fexpected_sha256\x18\x05 \x01(\fR\x0eexpectedSha256\x12.\n" +
-	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\"F\n" +
+	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\x12'\n" +
+	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\"\xcb\x04\n" +
@@ -2544,7 +2769,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc7\a\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xe0\b\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2570,7 +2795,10 @@ const file_wire_names_proto_rawDesc = "" +
 	"\fretention_ms\x18\x96\x01 \x01(\x03H\x01R\vretentionMs\x88\x01\x01\x12\x1a\n" +
 	"\bclock_ms\x18\x97\x01 \x01(\x03R\aclockMs\x12\x1a\n" +
 	"\bis_purge\x18\x98\x01 \x01(\bR\aisPurge\x12;\n" +
-	"\brestored\x18\x99\x01 \x01(\v2\x1e.holdfast.wire.RestoredVersionR\brestored\"}\n" +
+	"\brestored\x18\x99\x01 \x01(\v2\x1e.holdfast.wire.RestoredVersionR\brestored\x12%\n" +
+	"\x0eis_new_version\x18\x84\x02 \x01(\bR\fisNewVersion\x12%\n" +
+	"\x0esets_only_tags\x18\x85\x02 \x01(\bR\fsetsOnlyTags\x122\n" +
+	"\x12removed_version_id\x18\x86\x02 \x01(\x06H\x02R\x10removedVersionId\x88\x01\x01\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -2579,7 +2807,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\rKIND_PUT_PART\x10\x04\x12\x15\n" +
 	"\x11KIND_ABORT_UPLOAD\x10\x05B\x11\n" +
 	"\x0f_fence_sequenceB\x0f\n" +
-	"\r_retention_ms\"D\n" +
+	"\r_retention_msB\x15\n" +
+	"\x13_removed_version_id\"D\n" +
 	"\n" +
 	"LeaderTime\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x1d\n" +
@@ -2657,13 +2886,14 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\x90\x01\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\xbc\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limitJ\x04\b\x06\x10\a\"h\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12*\n" +
+	"\x10includes_objects\x18\x84\x02 \x01(\bR\x0fincludesObjectsJ\x04\b\x06\x10\a\"h\n" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
@@ -2712,7 +2942,7 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_names_proto_goTypes = []any{
 	(NameTable)(0),             // 0: holdfast.wire.NameTable
 	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
@@ -2720,78 +2950,84 @@ var file_wire_names_proto_goTypes = []any{
 	(NameResult_Status)(0),     // 3: holdfast.wire.NameResult.Status
 	(*BucketRecord)(nil),       // 4: holdfast.wire.BucketRecord
 	(*BucketSettings)(nil),     // 5: holdfast.wire.BucketSettings
-	(*ObjectRecord)(nil),       // 6: holdfast.wire.ObjectRecord
-	(*ObjectHeader)(nil),       // 7: holdfast.wire.ObjectHeader
-	(*ObjectChecksum)(nil),     // 8: holdfast.wire.ObjectChecksum
-	(*MultipartRecord)(nil),    // 9: holdfast.wire.MultipartRecord
-	(*FileReference)(nil),      // 10: holdfast.wire.FileReference
-	(*NameCommand)(nil),        // 11: holdfast.wire.NameCommand
-	(*SetBucket)(nil),          // 12: holdfast.wire.SetBucket
-	(*ChangeName)(nil),         // 13: holdfast.wire.ChangeName
-	(*LeaderTime)(nil),         // 14: holdfast.wire.LeaderTime
-	(*ChangeLog)(nil),          // 15: holdfast.wire.ChangeLog
-	(*RecentChange)(nil),       // 16: holdfast.wire.RecentChange
-	(*NameCondition)(nil),      // 17: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),    // 18: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),   // 19: holdfast.wire.SettleReferences
-	(*NameResult)(nil),         // 20: holdfast.wire.NameResult
-	(*ApplyNameRequest)(nil),   // 21: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),    // 22: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),   // 23: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),   // 24: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),  // 25: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),         // 26: holdfast.wire.NameCursor
-	(*WatchNamesRequest)(nil),  // 27: holdfast.wire.WatchNamesRequest
-	(*WatchNamesResponse)(nil), // 28: holdfast.wire.WatchNamesResponse
-	(*RevokedName)(nil),        // 29: holdfast.wire.RevokedName
-	(*VersionRetention)(nil),   // 30: holdfast.wire.VersionRetention
-	(*PurgeVersions)(nil),      // 31: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),     // 32: holdfast.wire.ExpireVersions
-	(*RestoredVersion)(nil),    // 33: holdfast.wire.RestoredVersion
+	(*CorsRule)(nil),           // 6: holdfast.wire.CorsRule
+	(*Tag)(nil),                // 7: holdfast.wire.Tag
+	(*ObjectRecord)(nil),       // 8: holdfast.wire.ObjectRecord
+	(*ObjectHeader)(nil),       // 9: holdfast.wire.ObjectHeader
+	(*ObjectChecksum)(nil),     // 10: holdfast.wire.ObjectChecksum
+	(*MultipartRecord)(nil),    // 11: holdfast.wire.MultipartRecord
+	(*FileReference)(nil),      // 12: holdfast.wire.FileReference
+	(*NameCommand)(nil),        // 13: holdfast.wire.NameCommand
+	(*SetBucket)(nil),          // 14: holdfast.wire.SetBucket
+	(*ChangeName)(nil),         // 15: holdfast.wire.ChangeName
+	(*LeaderTime)(nil),         // 16: holdfast.wire.LeaderTime
+	(*ChangeLog)(nil),          // 17: holdfast.wire.ChangeLog
+	(*RecentChange)(nil),       // 18: holdfast.wire.RecentChange
+	(*NameCondition)(nil),      // 19: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),    // 20: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),   // 21: holdfast.wire.SettleReferences
+	(*NameResult)(nil),         // 22: holdfast.wire.NameResult
+	(*ApplyNameRequest)(nil),   // 23: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),    // 24: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),   // 25: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),   // 26: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),  // 27: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),         // 28: holdfast.wire.NameCursor
+	(*WatchNamesRequest)(nil),  // 29: holdfast.wire.WatchNamesRequest
+	(*WatchNamesResponse)(nil), // 30: holdfast.wire.WatchNamesResponse
+	(*RevokedName)(nil),        // 31: holdfast.wire.RevokedName
+	(*VersionRetention)(nil),   // 32: holdfast.wire.VersionRetention
+	(*PurgeVersions)(nil),      // 33: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),     // 34: holdfast.wire.ExpireVersions
+	(*RestoredVersion)(nil),    // 35: holdfast.wire.RestoredVersion
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
 	5,  // 1: holdfast.wire.BucketRecord.settings:type_name -> holdfast.wire.BucketSettings
-	7,  // 2: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
-	8,  // 3: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	30, // 4: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
-	7,  // 5: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
-	8,  // 6: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	12, // 7: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
-	13, // 8: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
-	10, // 9: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	18, // 10: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	19, // 11: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
-	10, // 12: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	31, // 13: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
-	32, // 14: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	4,  // 15: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	14, // 16: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 17: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	6,  // 18: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	9,  // 19: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	17, // 20: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	14, // 21: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	33, // 22: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	10, // 23: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	10, // 24: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	10, // 25: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	10, // 26: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 27: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 28: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	10, // 29: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	6,  // 30: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 31: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	26, // 32: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	14, // 33: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	26, // 34: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	26, // 35: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	29, // 36: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 2: holdfast.wire.BucketSettings.cors_rules:type_name -> holdfast.wire.CorsRule
+	7,  // 3: holdfast.wire.BucketSettings.tags:type_name -> holdfast.wire.Tag
+	9,  // 4: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
+	10, // 5: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
+	32, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	7,  // 7: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
+	9,  // 8: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
+	10, // 9: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
+	7,  // 10: holdfast.wire.MultipartRecord.tags:type_name -> holdfast.wire.Tag
+	14, // 11: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
+	15, // 12: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
+	12, // 13: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
+	20, // 14: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	21, // 15: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	12, // 16: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
+	33, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	34, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	4,  // 19: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	16, // 20: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 21: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 22: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 23: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	19, // 24: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	16, // 25: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	35, // 26: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	12, // 27: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 28: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 29: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 30: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 31: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 32: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 33: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 34: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	13, // 35: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	28, // 36: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	16, // 37: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	28, // 38: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	28, // 39: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	31, // 40: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -2800,7 +3036,8 @@ func file_wire_names_proto_init() {
 		return
 	}
 	file_wire_versions_proto_init()
-	file_wire_names_proto_msgTypes[7].OneofWrappers = []any{
+	file_wire_names_proto_msgTypes[2].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[9].OneofWrappers = []any{
 		(*NameCommand_SetBucket)(nil),
 		(*NameCommand_ChangeName)(nil),
 		(*NameCommand_AddReference)(nil),
@@ -2810,15 +3047,15 @@ func file_wire_names_proto_init() {
 		(*NameCommand_PurgeVersions)(nil),
 		(*NameCommand_ExpireVersions)(nil),
 	}
-	file_wire_names_proto_msgTypes[9].OneofWrappers = []any{}
-	file_wire_names_proto_msgTypes[16].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[11].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,10 +46,21 @@ func GetVersionID(versionKey []byte) uint64 {
 	return ^binary.BigEndian.Uint64(versionKey[len(versionKey)-8:])
 }
 
-// IsEquivalent reports whether both objects exist and have equal content and headers, so that replacing one by the other
+// IsEquivalent reports whether both objects exist and have equal content, headers and tags, so that replacing one by the other
 // loses nothing. The catalog's state machine calls it, so stored logs need its result to stay as it is.
 func (o *ObjectRecord) IsEquivalent(other *ObjectRecord) bool {
-	return o != nil && other != nil && bytes.Equal(o.Sha256, other.Sha256) && o.hasHeaders(other.Headers) && other.hasHeaders(o.Headers)
+	return o != nil && other != nil && bytes.Equal(o.Sha256, other.Sha256) && o.hasHeaders(other.Headers) && other.hasHeaders(o.Headers) &&
+		o.HasEqualTags(other)
+}
+
+// HasEqualTags reports whether both objects have the same tags.
+func (o *ObjectRecord) HasEqualTags(other *ObjectRecord) bool {
+	return slices.EqualFunc(o.Tags, other.Tags, func(first, second *Tag) bool { return first.Key == second.Key && first.Value == second.Value })
+}
+
+// FindDeleteMarker returns the index of a retained version's delete marker with an ID, or -1.
+func (o *ObjectRecord) FindDeleteMarker(versionID uint64) int {
+	return slices.IndexFunc(o.GetRetention().GetDeleteMarkers(), func(marker *DeleteMarker) bool { return marker.VersionId == versionID })
 }
 
 func (o *ObjectRecord) hasHeaders(headers []*ObjectHeader) bool {

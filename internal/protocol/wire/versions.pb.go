@@ -95,6 +95,10 @@ type VersionRetention struct {
 	RetentionMs int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The value of VersionState.clock_ms from which the version may be removed.
 	ExpiryClockMs int64 `protobuf:"varint,4,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
+	// The delete markers between this version and the key's next one, the latest first.
+	DeleteMarkers []*DeleteMarker `protobuf:"bytes,260,rep,name=delete_markers,json=deleteMarkers,proto3" json:"delete_markers,omitempty"`
+	// True if an equivalent object replaced the version.
+	IsRepeated    bool `protobuf:"varint,261,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +161,74 @@ func (x *VersionRetention) GetExpiryClockMs() int64 {
 	return 0
 }
 
+func (x *VersionRetention) GetDeleteMarkers() []*DeleteMarker {
+	if x != nil {
+		return x.DeleteMarkers
+	}
+	return nil
+}
+
+func (x *VersionRetention) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
+// DeleteMarker is what S3 clients see of a delete. Its ID is from the sequence of version IDs.
+type DeleteMarker struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId uint64                 `protobuf:"fixed64,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The leader's Unix time at the delete.
+	CreatedMs     int64 `protobuf:"varint,2,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteMarker) Reset() {
+	*x = DeleteMarker{}
+	mi := &file_wire_versions_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteMarker) ProtoMessage() {}
+
+func (x *DeleteMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteMarker.ProtoReflect.Descriptor instead.
+func (*DeleteMarker) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DeleteMarker) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
+func (x *DeleteMarker) GetCreatedMs() int64 {
+	if x != nil {
+		return x.CreatedMs
+	}
+	return 0
+}
+
 // VersionState summarizes a shard's retained versions.
 type VersionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +246,7 @@ type VersionState struct {
 
 func (x *VersionState) Reset() {
 	*x = VersionState{}
-	mi := &file_wire_versions_proto_msgTypes[2]
+	mi := &file_wire_versions_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +258,7 @@ func (x *VersionState) String() string {
 func (*VersionState) ProtoMessage() {}
 
 func (x *VersionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[2]
+	mi := &file_wire_versions_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +271,7 @@ func (x *VersionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionState.ProtoReflect.Descriptor instead.
 func (*VersionState) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{2}
+	return file_wire_versions_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VersionState) GetClockMs() int64 {
@@ -242,14 +314,16 @@ type RestoredVersion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId uint64                 `protobuf:"fixed64,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The key must retain no later version.
-	IsLatest      bool `protobuf:"varint,2,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLatest bool `protobuf:"varint,2,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	// With is_latest: later versions up to this ID are allowed.
+	SkippedVersionId uint64 `protobuf:"fixed64,260,opt,name=skipped_version_id,json=skippedVersionId,proto3" json:"skipped_version_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoredVersion) Reset() {
 	*x = RestoredVersion{}
-	mi := &file_wire_versions_proto_msgTypes[3]
+	mi := &file_wire_versions_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +335,7 @@ func (x *RestoredVersion) String() string {
 func (*RestoredVersion) ProtoMessage() {}
 
 func (x *RestoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[3]
+	mi := &file_wire_versions_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +348,7 @@ func (x *RestoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredVersion.ProtoReflect.Descriptor instead.
 func (*RestoredVersion) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{3}
+	return file_wire_versions_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoredVersion) GetVersionId() uint64 {
@@ -291,6 +365,13 @@ func (x *RestoredVersion) GetIsLatest() bool {
 	return false
 }
 
+func (x *RestoredVersion) GetSkippedVersionId() uint64 {
+	if x != nil {
+		return x.SkippedVersionId
+	}
+	return 0
+}
+
 // PurgeVersions removes those of the retained versions that exist, and releases their references.
 type PurgeVersions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -301,7 +382,7 @@ type PurgeVersions struct {
 
 func (x *PurgeVersions) Reset() {
 	*x = PurgeVersions{}
-	mi := &file_wire_versions_proto_msgTypes[4]
+	mi := &file_wire_versions_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +394,7 @@ func (x *PurgeVersions) String() string {
 func (*PurgeVersions) ProtoMessage() {}
 
 func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[4]
+	mi := &file_wire_versions_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +407,7 @@ func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVersions.ProtoReflect.Descriptor instead.
 func (*PurgeVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{4}
+	return file_wire_versions_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PurgeVersions) GetVersions() []*VersionName {
@@ -346,7 +427,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_wire_versions_proto_msgTypes[5]
+	mi := &file_wire_versions_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +439,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[5]
+	mi := &file_wire_versions_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +452,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{5}
+	return file_wire_versions_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpireVersions) GetClockMs() int64 {
@@ -394,7 +475,7 @@ type InspectDeleteRequest struct {
 
 func (x *InspectDeleteRequest) Reset() {
 	*x = InspectDeleteRequest{}
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +487,7 @@ func (x *InspectDeleteRequest) String() string {
 func (*InspectDeleteRequest) ProtoMessage() {}
 
 func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +500,7 @@ func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteRequest.ProtoReflect.Descriptor instead.
 func (*InspectDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{6}
+	return file_wire_versions_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InspectDeleteRequest) GetShard() uint32 {
@@ -455,7 +536,7 @@ type InspectDeleteResponse struct {
 
 func (x *InspectDeleteResponse) Reset() {
 	*x = InspectDeleteResponse{}
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +548,7 @@ func (x *InspectDeleteResponse) String() string {
 func (*InspectDeleteResponse) ProtoMessage() {}
 
 func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +561,7 @@ func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteResponse.ProtoReflect.Descriptor instead.
 func (*InspectDeleteResponse) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{7}
+	return file_wire_versions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InspectDeleteResponse) GetReferenceCount() uint64 {
@@ -506,23 +587,32 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x03 \x01(\x06R\tversionId\"\x97\x01\n" +
+	"version_id\x18\x03 \x01(\x06R\tversionId\"\xfe\x01\n" +
 	"\x10VersionRetention\x12\x19\n" +
 	"\bended_ms\x18\x01 \x01(\x03R\aendedMs\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x02 \x01(\bR\tisDeleted\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12&\n" +
-	"\x0fexpiry_clock_ms\x18\x04 \x01(\x03R\rexpiryClockMs\"\xae\x01\n" +
+	"\x0fexpiry_clock_ms\x18\x04 \x01(\x03R\rexpiryClockMs\x12C\n" +
+	"\x0edelete_markers\x18\x84\x02 \x03(\v2\x1b.holdfast.wire.DeleteMarkerR\rdeleteMarkers\x12 \n" +
+	"\vis_repeated\x18\x85\x02 \x01(\bR\n" +
+	"isRepeated\"L\n" +
+	"\fDeleteMarker\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1d\n" +
+	"\n" +
+	"created_ms\x18\x02 \x01(\x03R\tcreatedMs\"\xae\x01\n" +
 	"\fVersionState\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12/\n" +
 	"\x14next_expiry_clock_ms\x18\x02 \x01(\x03R\x11nextExpiryClockMs\x12&\n" +
 	"\x0flast_version_id\x18\x03 \x01(\x06R\rlastVersionId\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"M\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"|\n" +
 	"\x0fRestoredVersion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1b\n" +
-	"\tis_latest\x18\x02 \x01(\bR\bisLatest\"G\n" +
+	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12-\n" +
+	"\x12skipped_version_id\x18\x84\x02 \x01(\x06R\x10skippedVersionId\"G\n" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
@@ -549,24 +639,26 @@ func file_wire_versions_proto_rawDescGZIP() []byte {
 	return file_wire_versions_proto_rawDescData
 }
 
-var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_versions_proto_goTypes = []any{
 	(*VersionName)(nil),           // 0: holdfast.wire.VersionName
 	(*VersionRetention)(nil),      // 1: holdfast.wire.VersionRetention
-	(*VersionState)(nil),          // 2: holdfast.wire.VersionState
-	(*RestoredVersion)(nil),       // 3: holdfast.wire.RestoredVersion
-	(*PurgeVersions)(nil),         // 4: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),        // 5: holdfast.wire.ExpireVersions
-	(*InspectDeleteRequest)(nil),  // 6: holdfast.wire.InspectDeleteRequest
-	(*InspectDeleteResponse)(nil), // 7: holdfast.wire.InspectDeleteResponse
+	(*DeleteMarker)(nil),          // 2: holdfast.wire.DeleteMarker
+	(*VersionState)(nil),          // 3: holdfast.wire.VersionState
+	(*RestoredVersion)(nil),       // 4: holdfast.wire.RestoredVersion
+	(*PurgeVersions)(nil),         // 5: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 6: holdfast.wire.ExpireVersions
+	(*InspectDeleteRequest)(nil),  // 7: holdfast.wire.InspectDeleteRequest
+	(*InspectDeleteResponse)(nil), // 8: holdfast.wire.InspectDeleteResponse
 }
 var file_wire_versions_proto_depIdxs = []int32{
-	0, // 0: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: holdfast.wire.VersionRetention.delete_markers:type_name -> holdfast.wire.DeleteMarker
+	0, // 1: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_wire_versions_proto_init() }
@@ -580,7 +672,7 @@ func file_wire_versions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_versions_proto_rawDesc), len(file_wire_versions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,14 +60,14 @@ func (h *Handler) serveMetadataUpdate(current exchange) (int, error) {
 	if hashText := request.Header.Get(client.SHA256Header); !decodeHash(&expectedHash, hashText) {
 		return 0, newRequestError("%s is %.100q; expected the SHA-256 of the object's content", client.SHA256Header, hashText)
 	}
-	object, err := h.config.Names.Store.Copy(current.ctx, current.name, current.name, nil, func(object *names.Object) error {
+	object, err := h.config.Names.Store.Copy(current.ctx, current.name, current.name, names.CopyOptions{Edit: func(object *names.Object) error {
 		if !bytes.Equal(object.Sha256, expectedHash[:]) {
 			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %x", current.name, object.Sha256, expectedHash)
 		}
 		names.SetHeaders(object, attributes.Headers)
 		// Copy replaces only the version with this reference.
 		return changeguard.CheckVersion(current.ctx, object.Reference)
-	})
+	}})
 	if err != nil {
 		return 0, err
 	}

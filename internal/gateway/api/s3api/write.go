@@ -185,7 +185,7 @@ func (h *Handler) copyObject(e *exchange) error {
 	}
 	var copied *names.Object
 	if err := e.runWithKeepalive(func() (err error) {
-		copied, err = h.Names.Copy(e.ctx, source, e.name, condition, editCopy)
+		copied, err = h.Names.Copy(e.ctx, source, e.name, names.CopyOptions{Condition: condition, Edit: editCopy})
 		return err
 	}); err != nil {
 		return err

@@ -1,0 +1,91 @@
+package catalog
+
+// The S3 view of a key is a stack of versions and delete markers. A marker is stored in the record of the latest retained
+// version before it, so it has no row or expiry of its own, and ends when it has no earlier version left to hide.
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// maxDeleteMarkers bounds the consecutive markers of a key. The earliest ones are dropped.
+const maxDeleteMarkers = 16
+
+// findVersion returns the key's retained version with the highest ID up to maxID, or nil.
+func (t *shardTransaction) findVersion(bucket, key string, maxID uint64) *wire.ObjectRecord {
+	if t.meta.Versions.GetCount() == 0 {
+		return nil
+	}
+	page, err := ScanNames(t.batch, &wire.ScanNamesRequest{Prefix: wire.MakeVersionPrefix(bucket, key), Start: wire.MakeVersionKey(bucket, key, maxID), Limit: 1})
+	if t.fail(err); len(page.Values) == 0 {
+		return nil
+	}
+	version := &wire.ObjectRecord{}
+	t.fail(proto.Unmarshal(page.Values[0], version))
+	return version
+}
+
+// setDeleteMarkers rewrites a retained version, and its copy among the deleted keys.
+func (t *shardTransaction) setDeleteMarkers(bucket, key string, version *wire.ObjectRecord, markers []*wire.DeleteMarker) {
+	version.Retention.DeleteMarkers = markers[:min(len(markers), maxDeleteMarkers)]
+	t.write(wire.MakeVersionKey(bucket, key, version.VersionId), version)
+	if deleted := t.readObject(makeDeletedKey(bucket, key)); deleted != nil && deleted.VersionId == version.VersionId {
+		t.write(makeDeletedKey(bucket, key), version)
+	}
+}
+
+// passDeleteMarkers stores the markers of a version that is not retained with the version before it, and reports whether there is one.
+func (t *shardTransaction) passDeleteMarkers(bucket, key string, markers []*wire.DeleteMarker) bool {
+	if len(markers) == 0 {
+		return false
+	}
+	earlier := t.findVersion(bucket, key, markers[0].VersionId)
+	if earlier != nil {
+		t.setDeleteMarkers(bucket, key, earlier, slices.Concat(markers, earlier.Retention.DeleteMarkers))
+	}
+	return earlier != nil
+}
+
+// removeVersion implements wire.ChangeName.RemovedVersionId. current is the key's object, or nil.
+func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.ObjectRecord, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
+	id, objectKey := *change.RemovedVersionId, makeObjectKey(change)
+	if log.isChangedInSilence(objectKey, change, current) {
+		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
+	}
+	switch version := t.findVersion(change.Bucket, change.Key, id); {
+	case current != nil && current.VersionId == id:
+		log.recordChange(objectKey, change, result, max(current.ModifiedMs, current.EarlierModifiedMs))
+		t.endObject(current, result)
+		t.replaceObject(objectKey, current, nil)
+		result.HasReplaced = true
+		t.uncoverVersion(change)
+	case version != nil && version.VersionId == id:
+		t.purgeVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: id}, result)
+	case version.FindDeleteMarker(id) >= 0:
+		index := version.FindDeleteMarker(id)
+		log.recordChange(objectKey, change, result, 0)
+		t.setDeleteMarkers(change.Bucket, change.Key, version, slices.Delete(version.Retention.DeleteMarkers, index, index+1))
+		if result.VersionId = id; current == nil {
+			t.uncoverVersion(change)
+		}
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+// uncoverVersion gives a key without an object the state of its latest retained version.
+func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
+	switch version := t.findVersion(change.Bucket, change.Key, math.MaxUint64); {
+	case version == nil:
+	case len(version.Retention.DeleteMarkers) == 0:
+		t.dropVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}, version)
+		// A later version may have been served under any date from this version's until now.
+		version.Retention, version.EarlierModifiedMs, version.CommittedMs = nil, max(version.ModifiedMs, version.EarlierModifiedMs), change.ProposedMs
+		t.replaceObject(makeObjectKey(change), nil, version)
+	case version.Retention.IsDeleted:
+		t.write(makeDeletedKey(change.Bucket, change.Key), version)
+	}
+}
