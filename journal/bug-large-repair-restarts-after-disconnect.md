@@ -8,6 +8,6 @@
 
 **Cost.** If the sources stay away, the volume's next transfer starts up to a minute later.
 
-**Remaining.** A file still restarts after a longer absence of all its sources, a disconnect of its destination, or a change of leader or gateway (`TestLargeCopyContinuesAfterLongAbsenceOfSource`, `TestLargeCopyContinuesAfterInterruption`). It does not wait if earlier files of its transfer [await activation](bug-source-wait-delays-activation.md).
+**Later.** A file still restarted after a longer absence of all its sources, a disconnect of its destination, or a change of leader or gateway. It now [resumes](repair-resumption.md).
 
 **Tests.** `TestLargeCopyContinuesAfterSourcesReconnect` shows the fix. `TestWaitForSourceIsBoundedAndHoldsNoBuffer` guards the bounds.

@@ -18,4 +18,4 @@ Summing the destination's jobs since their own starts let an older one hide a sl
 
 **Tests.** `TestRepairToSlowDownlinkDoesNotBlockAnother`, `TestRepairEndsIfEveryDestinationIsSlow`, `TestOnlySlowDestinationIsAbandoned`.
 
-**Cost.** An abandoned repair discards 30 s and at most 7.5 MiB. The policy does not remember a slow peer, so each volume can try it. A slow destination [beside other copies](bug-repair-abandons-usable-destination.md) is kept, and the fourth of a volume. So is one that gets batches of small files at over about 1 Mbit/s, because each ends within 30 s.
+**Cost.** An abandoned repair discards 30 s and at most 7.5 MiB. The policy does not remember a slow peer, so each volume can try it. A slow destination [beside only slow ones](bug-repair-abandons-usable-destination.md) is kept, and the fourth of a volume. So is one that gets batches of small files at over about 1 Mbit/s, because each ends within 30 s.

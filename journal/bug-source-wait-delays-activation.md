@@ -12,4 +12,4 @@
 
 **Tests.** `TestOnlyBatchesAfterStagedFilesDelayActivation`, and the case "staged files" of `TestWaitForSourceIsBoundedAndHoldsNoBuffer`.
 
-**Open.** Another model tester measured that cost: with sources that paused for 5 s in every 40 s, five photos before a video extended its repair from 80 s to 220 and 240 s. `TestLargeCopyAfterStagedFilesContinuesAfterSourceReconnects` shows the restart. No fix was tried: it would have to activate a holder in the middle of a job.
+**Later.** Another model tester measured that cost: with sources that paused for 5 s in every 40 s, five photos before a video extended its repair from 80 s to 220 and 240 s. The video now [resumes](repair-resumption.md) after the activation.

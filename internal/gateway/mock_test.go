@@ -89,6 +89,7 @@ func newMockPeer(id uint64) *mockPeer {
 	wire.Read.HandleWithPayload(p.mux, p.handleRead)
 	wire.Prove.Handle(p.mux, p.handleProve)
 	wire.Append.HandleWithPayload(p.mux, p.handleAppend)
+	p.registerResumeWrite()
 	wire.AppendFiles.HandleWithPayload(p.mux, p.handleAppendFiles)
 	wire.Locate.Handle(p.mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 		p.locateCount.Add(1)

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -81,12 +79,23 @@ func TestDestinationsThatShareUplinkAreKept(t *testing.T) {
 	}
 }
 
-func TestSlowDestinationBesideAnotherIsAbandoned(t *testing.T) {
-	var symptom error
-	if countAbandonments(t, wire.PartSize/64, wire.PartSize/2) == 0 {
-		symptom = errors.New("the destination with 1/32 of the other's rate was kept")
+func TestDestinationsWithUnequalSharesOfUplinkAreKept(t *testing.T) {
+	const rate = wire.PartSize / 8
+	if count := countAbandonments(t, rate/2, rate, 3*rate/2); count != 0 {
+		t.Errorf("%d of 3 destinations with unequal shares were abandoned; expected 0", count)
 	}
-	testutil.ExpectFailure(t, "a gateway abandons no destination while it copies to another", symptom)
+}
+
+func TestSlowDestinationBesideAnotherIsAbandoned(t *testing.T) {
+	if count := countAbandonments(t, wire.PartSize/64, wire.PartSize/2); count != 1 {
+		t.Errorf("%d destinations were abandoned; expected the one with 1/32 of the other's rate", count)
+	}
+}
+
+func TestSlowDestinationsDoNotExcuseEachOther(t *testing.T) {
+	if count := countAbandonments(t, wire.PartSize/64, wire.PartSize/8, 4*wire.PartSize); count != 2 {
+		t.Errorf("%d destinations were abandoned; expected both slow ones, after a brief transfer to a fast one", count)
+	}
 }
 
 func TestDestinationOfSeveralJobsIsJudgedByTheirSum(t *testing.T) {

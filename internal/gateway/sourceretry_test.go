@@ -107,7 +107,7 @@ func TestLargeCopyContinuesAfterLongAbsenceOfSource(t *testing.T) {
 			symptom = fmt.Errorf("the second copy transferred all %d bytes", second.TransferredBytes)
 		}
 	})
-	testutil.ExpectFailure(t, "an interrupted copy restarts its file", symptom)
+	testutil.RequireNoError(t, symptom)
 }
 
 // checkInterruptedCopy returns an error if a large file's copy restarts after interrupt, which runs halfway through it.
@@ -159,7 +159,7 @@ func TestLargeCopyAfterStagedFilesContinuesAfterSourceReconnects(t *testing.T) {
 	}
 	t.Run("no staged files", func(t *testing.T) { testutil.RequireNoError(t, checkInterruptedCopy(t, false, disconnectSource)) })
 	t.Run("staged files", func(t *testing.T) {
-		testutil.ExpectFailure(t, "a copy after staged files does not wait for its source", checkInterruptedCopy(t, true, disconnectSource))
+		testutil.RequireNoError(t, checkInterruptedCopy(t, true, disconnectSource))
 	})
 }
 
@@ -180,7 +180,7 @@ func TestLargeCopyContinuesAfterInterruption(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testutil.ExpectFailure(t, "an interrupted copy restarts its file", checkInterruptedCopy(t, false, interrupt))
+			testutil.RequireNoError(t, checkInterruptedCopy(t, false, interrupt))
 		})
 	}
 }

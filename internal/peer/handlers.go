@@ -27,6 +27,10 @@ func (d *daemon) newMux() *link.Mux {
 		return &wire.ProveResponse{Digest: digest}, err
 	})
 	wire.Append.HandleWithPayload(mux, d.handleAppend)
+	wire.ResumeWrite.Handle(mux, func(_ context.Context, request *wire.ResumeWriteRequest) (*wire.ResumeWriteResponse, error) {
+		parts, err := d.store.ResumeWrite(request)
+		return &wire.ResumeWriteResponse{ReceivedParts: []byte(parts)}, err
+	})
 	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
@@ -38,7 +42,7 @@ func (d *daemon) newMux() *link.Mux {
 		return d.store.Activate(request.VolumeId, request.Placement)
 	})
 	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {
-		return nil, d.store.DiscardStaged(request.VolumeId, request.Placement)
+		return nil, d.store.DiscardStaged(request)
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
 		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {

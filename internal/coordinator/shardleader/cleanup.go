@@ -68,7 +68,9 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 		isTransferring := state.work != nil && state.work.transfer.isRunning() || state.getOverdueDestination() == holder.PeerID
 		switch {
 		case holder.State == catalog.HolderStaged:
-			if !isTransferring {
+			if !isTransferring && state.getResumingPeer() == holder.PeerID {
+				plan.requests = append(plan.requests, cleanupStep{c.slots.suspendTransfer, holder})
+			} else if !isTransferring {
 				plan.requests = append(plan.requests, cleanupStep{c.slots.fenceTransfer, holder})
 			}
 		case c.slots.mayHaveReturned(holder, &peer.Peer) && (!peer.IsOutdated() || peer.State == policy.StateExpired):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,10 @@ type copyJob struct {
 	isSourceOverloaded, isSourceServing bool
 	// isDestinationFull reports that the destination refused a file for lack of space, which ends the job.
 	isDestinationFull bool
+	// resumableBytes is the highest of the batches' wire.CopyFilesResponse since the last that copied a file.
+	resumableBytes int64
+	// isProgressUnknown reports that the gateway was lost during the batch of a resumable file.
+	isProgressUnknown bool
 }
 
 func (j *copyJob) listNeededFiles() seqset.Set {
@@ -154,6 +159,7 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	if err != nil {
 		job.transferredBytes += batchBytes
+		job.isProgressUnknown = ctx.Err() == nil && slices.ContainsFunc(files, (*wire.FileEntry).IsResumable)
 		return fmt.Errorf("copy files of volume %016x: %w", job.volumeID, err)
 	}
 	job.transferredBytes += response.TransferredBytes
@@ -163,6 +169,9 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		return err
 	}
 	job.copied, job.damaged = job.copied.Union(copied), job.damaged.Union(damaged).Subtract(copied)
+	if job.resumableBytes = max(job.resumableBytes, response.ResumableBytes); !copied.IsEmpty() {
+		job.resumableBytes = response.ResumableBytes
+	}
 	if copied.Count() < int64(len(files)) {
 		// Like a timeout, an overload shows nothing about a peer or its copies, until audits have found that it lasts.
 		isBusy := job.isSourceOverloaded && (job.isSourceServing || !c.Roster.GetPeer(job.sourcePeerIDs[0]).Distrusted)

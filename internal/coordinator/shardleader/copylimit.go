@@ -133,12 +133,21 @@ func (s *slotManager) rejoinHolder(ctx context.Context, volume *catalog.Volume, 
 
 // fenceTransfer frees the slot of a transfer that was abandoned.
 func (s *slotManager) fenceTransfer(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	return s.removeStagedHolder(ctx, volume, holder, makePlacementRequest(volume, holder))
+}
+
+// suspendTransfer is fenceTransfer, except that the peer keeps the parts of unfinished files for the next transfer.
+func (s *slotManager) suspendTransfer(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	return s.removeStagedHolder(ctx, volume, holder, &wire.PlacementRequest{VolumeId: volume.ID, Placement: holder.Placement, KeepsResumableWrites: true})
+}
+
+func (s *slotManager) removeStagedHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, request *wire.PlacementRequest) error {
 	if err := s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
 	defer cancel()
-	if _, err := wire.DiscardStaged.Call(ctx, s.Network.Route(holder.PeerID), makePlacementRequest(volume, holder)); err != nil {
+	if _, err := wire.DiscardStaged.Call(ctx, s.Network.Route(holder.PeerID), request); err != nil {
 		s.Logger.Debug("staged transfer was not discarded", "error", err)
 	}
 	return nil

@@ -55,7 +55,7 @@ type transferScheduler struct {
 }
 
 // finishTransfer notes the result of a job with a destination. slot is the one whose backoff delays the next attempt.
-func (t *transferScheduler) finishTransfer(state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error) {
+func (t *transferScheduler) finishTransfer(kind taskKind, state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error) {
 	peerID := job.destination.PeerID
 	if err != nil && job.transferredBytes > 0 {
 		// The job may have written copies whose confirmation was lost.
@@ -65,7 +65,15 @@ func (t *transferScheduler) finishTransfer(state *volumeState, slot *taskSlot, j
 	if err == nil {
 		delete(state.failedDestinations, peerID)
 	}
-	if err == nil || errors.Is(err, context.Canceled) || link.GetCode(err) == link.CodeNotLeader {
+	if err == nil || errors.Is(err, context.Canceled) {
+		state.forgetInterruption(peerID)
+		return
+	}
+	if kind == taskRepair && state.noteInterruption(job, duration) {
+		slot.failureCount = min(slot.failureCount, maxResumptionDoubles)
+		return
+	}
+	if link.GetCode(err) == link.CodeNotLeader {
 		return
 	}
 	if state.failedDestinations == nil {
@@ -84,6 +92,7 @@ func (t *transferScheduler) finishTransfer(state *volumeState, slot *taskSlot, j
 		}
 	}
 	if failure.isPersistent() {
+		state.forgetInterruption(peerID)
 		// The delay outlasts an attempt at each of the other failing peers, so that a further peer gets its turn.
 		attemptTime := duration + max(0, time.Until(slot.retryTime))
 		doubleCount := min(max(0, failure.refusalCount-transientRefusalCount), maxDestinationRetryDoubles)
@@ -183,7 +192,7 @@ func (t *transferScheduler) startTransfer(ctx context.Context, kind taskKind, st
 		if work.delivery == started {
 			work.delivery = nil
 		}
-		if t.finishTransfer(state, slot, job, time.Since(start), err); finish != nil {
+		if t.finishTransfer(kind, state, slot, job, time.Since(start), err); finish != nil {
 			finish(err)
 		}
 	})

@@ -64,6 +64,7 @@ func (m *maintenance) watchChanges() {
 	m.peerChanges, m.stopWatching = peerChanges, func() { stopVolumes(); stopPeers() }
 	for _, volume := range volumes {
 		m.index.putVolume(volume)
+		m.index.volumes[volume.ID].noteStagedHolders()
 	}
 	m.applyChanges()
 }
@@ -239,7 +240,7 @@ func (m *maintenance) startVolumeTasks(ctx context.Context) {
 		}
 	}
 	m.repairs.startRepairs(ctx, slices.DeleteFunc(m.repairCandidates, func(state *volumeState) bool {
-		return state.work.belowFloor.IsEmpty() || !state.work.transfer.isReady()
+		return state.work.belowFloor.IsEmpty() || !state.work.transfer.isReady() || m.index.isWaitingForDestination(state)
 	}))
 	m.repairCandidates = m.repairCandidates[:0]
 }

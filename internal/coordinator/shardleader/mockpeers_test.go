@@ -206,6 +206,8 @@ type mockNetwork struct {
 	onInventory func(peer *mockPeer)
 	// onBatch is called with the mutex held when a gateway begins to copy files.
 	onBatch func(*wire.CopyFilesRequest)
+	// resumableBytes is what the gateway reports for each batch that fails.
+	resumableBytes int64
 	// onCopy is called with the mutex held after a disk has gained a copy.
 	onCopy func(peer *mockPeer, file *simulatedFile)
 }
@@ -660,7 +662,7 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 		case isRead && n.appendFile(destinationID, request.VolumeId, request.Placement, file.Generation, request.Staged):
 			n.copiedBytes += file.SealedSize
 		default:
-			response.Failure = "a source or the destination failed"
+			response.Failure, response.ResumableBytes = "a source or the destination failed", n.resumableBytes
 			if !isRead {
 				response.UnsentGenerations = []byte(seqset.Set(response.UnsentGenerations).Union(seqset.Of(file.Generation)))
 			}

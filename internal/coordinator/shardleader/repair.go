@@ -150,7 +150,7 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		// A file is at risk only if the copies that online holders are undelivered do not suffice.
+		// A file is at risk only if the online holders' undelivered copies do not suffice.
 		if holder.Undelivered.Contains(generation) && (!class.includes(classPresumed) || !state.work.atRisk.Contains(generation)) {
 			result.UndeliveredHolders = append(result.UndeliveredHolders, peer.Index)
 		}
@@ -165,6 +165,10 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 		if peer := r.index.peers[peerID]; peer != nil && volume.FindPeer(peerID) == nil && state.isFailedDestination(peerID) {
 			result.OtherHolders, result.UnwritableHolders = append(result.OtherHolders, peer.Index), append(result.UnwritableHolders, peer.Index)
 		}
+	}
+	// The policy prefers OtherHolders to new ones.
+	if peer := r.index.peers[state.getResumingPeer()]; peer != nil && volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID) {
+		result.OtherHolders = append(result.OtherHolders, peer.Index)
 	}
 	return result
 }

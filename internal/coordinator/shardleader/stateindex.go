@@ -23,6 +23,8 @@ type volumeState struct {
 	dueTime time.Duration
 	// failedDestinations is keyed by peer ID, and nil for nearly all volumes.
 	failedDestinations map[uint64]destinationFailure
+	// interruption is nil for nearly all volumes.
+	interruption *interruption
 	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
 	isPurged bool
 }

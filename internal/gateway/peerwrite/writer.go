@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -98,6 +99,24 @@ type Writer struct {
 // NewWriter returns a writer with a random ID, under which the peer collects the parts.
 func NewWriter(peer *health.Peer, volumeID uint64, placement uint32, file *wire.FileEntry) *Writer {
 	return &Writer{peer: peer, volumeID: volumeID, writerID: rand.Uint64(), placement: placement, file: file}
+}
+
+// Resume precedes the first append. It returns the indexes of the parts that the peer has from an interrupted transfer,
+// and whether the peer will keep this writer's parts after an interruption.
+func (w *Writer) Resume(ctx context.Context) (receivedParts seqset.Set, isResumable bool, err error) {
+	request := &wire.ResumeWriteRequest{VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID, Staged: w.IsStaged}
+	err = w.peer.GuardCall(ctx, BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) error {
+		response, err := wire.ResumeWrite.Call(ctx, caller, request)
+		if err == nil {
+			receivedParts, err = seqset.Parse(response.ReceivedParts)
+		}
+		return err
+	})
+	if link.GetCode(err) == link.CodeInvalid { // The peer's release lacks the method.
+		return "", false, nil
+	}
+	partCount := (w.file.SealedSize + wire.PartSize - 1) / wire.PartSize
+	return receivedParts.Intersect(seqset.Range(0, uint64(partCount))), err == nil, err
 }
 
 // AppendPart waits for room in the peer's window, and sends a part.

@@ -45,6 +45,8 @@ type Copier struct {
 	slowSourceBuffers, slowDestinationBuffers *semaphore.Weighted
 	// copyDestinations maps each running copyJob that has a destination to that peer's ID.
 	copyDestinations sync.Map
+	// appendObservers has the *appendRates of each running abandonSlowDestination as a key.
+	appendObservers sync.Map
 }
 
 // New returns a Copier.

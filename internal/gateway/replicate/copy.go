@@ -48,6 +48,7 @@ type copyJob struct {
 	// abort ends the job when the destination fails.
 	abort             context.CancelFunc
 	transferredBytes  atomic.Int64
+	resumableBytes    atomic.Int64
 	isDestinationFull atomic.Bool
 	// readingPartCount counts the parts that the destination has room for, and that have not been read.
 	readingPartCount atomic.Int32
@@ -120,7 +121,7 @@ func (c *Copier) CopyFiles(ctx context.Context, request *wire.CopyFilesRequest) 
 
 	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
 	answer.DamagedGenerations = []byte(seqset.Of(job.damaged...))
-	answer.IsDestinationFull = job.isDestinationFull.Load()
+	answer.IsDestinationFull, answer.ResumableBytes = job.isDestinationFull.Load(), job.resumableBytes.Load()
 	answer.UnsentGenerations = []byte(job.listUnsentFiles())
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
@@ -244,10 +245,11 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		if err := j.appends.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		part, finishTransfer := peerwrite.NewPart(sealed), destination.DestinationPace.BeginTransfer()
+		part, finishTransfer, start := peerwrite.NewPart(sealed), destination.DestinationPace.BeginTransfer(), time.Now()
 		if err = writer.AppendPart(ctx, index, part); err == nil {
 			refresher.recordAppend(index, part)
 			finishTransfer(length)
+			c.recordAppend(destination.ID, length, start)
 		} else {
 			finishTransfer(0)
 		}
@@ -281,13 +283,43 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		j.digests[file.Generation] = digest.Sum(nil)
 		return nil
 	}
-	if writer != nil && file.SealedSize > copyWindowBytes && !request.DelaysActivation {
-		transferPart = j.addSourceRetries(transferPart)
+	if writer != nil && file.IsResumable() {
+		return j.resumeFile(ctx, size, writer, &sentPartCount, transferPart)
 	}
 	if err := peerwrite.TransferParts(ctx, size, nil, transferPart); err != nil || writer == nil {
 		return err
 	}
 	return writer.CheckSynced()
+}
+
+// resumeFile transfers the parts of a large file that the destination lacks, and adds the others to sentPartCount.
+func (j *copyJob) resumeFile(ctx context.Context, size int64, writer *peerwrite.Writer, sentPartCount *atomic.Int64, transferPart func(context.Context, int64) error) error {
+	receivedParts, isResumable, err := writer.Resume(ctx)
+	if err != nil {
+		return err
+	}
+	sentPartCount.Add(receivedParts.Count())
+	if !j.request.DelaysActivation {
+		transferPart = j.addSourceRetries(transferPart)
+	}
+	var storedPartCount atomic.Int64
+	err = peerwrite.TransferParts(ctx, size, nil, func(ctx context.Context, index int64) error {
+		if receivedParts.Contains(uint64(index)) {
+			return nil
+		}
+		err := transferPart(ctx, index)
+		if err == nil {
+			storedPartCount.Add(1)
+		}
+		return err
+	})
+	if err == nil {
+		return writer.CheckSynced()
+	}
+	if isResumable {
+		j.resumableBytes.Add((receivedParts.Count() + storedPartCount.Load()) * wire.PartSize)
+	}
+	return err
 }
 
 // getFirstSource returns the first source that is not known to be unreachable, or else the last.

@@ -11,26 +11,40 @@ import (
 
 const (
 	// A destination is slow if its jobs have read under slowDestinationBytes, which is 2 Mbit/s, after slowDestinationSampleCount
-	// samples, and in at most a quarter of them waited for a source or the gateway's buffers, or shared the gateway's uplink.
+	// samples, and in at most a quarter of them waited for a source or the gateway's buffers.
 	slowDestinationSampleInterval = 100 * time.Millisecond
 	slowDestinationSampleCount    = 300
 	slowDestinationBytes          = 15 * wire.PartSize / 2
+	// Destinations that share the gateway's saturated uplink are all slow. So time in which it is shared counts as waiting, unless
+	// other destinations took a part's bytes at minRateRatio times the rate.
+	minRateRatio = 4
 )
 
-// abandonSlowDestination ends the job if its destination is slow. It decides once, so it discards at most slowDestinationBytes.
+// abandonSlowDestination ends the job if its destination is slow. It decides once, before the job has read slowDestinationBytes.
 func (j *copyJob) abandonSlowDestination(ctx context.Context) {
-	start, excusedSampleCount, initialBytes := time.Now(), 0, j.listDestinationBytes()
+	rates := &appendRates{totals: map[uint64]appendTotals{}}
+	j.copier.appendObservers.Store(rates, nil)
+	defer j.copier.appendObservers.Delete(rates)
+	start, initialBytes := time.Now(), j.listDestinationBytes()
+	var excusedSampleCount, sharedSampleCount int
 	for range slowDestinationSampleCount {
 		if !syncutil.Sleep(ctx, slowDestinationSampleInterval) {
 			return
 		}
-		if j.readingPartCount.Load() > 0 || j.sharesUplink() {
+		if j.readingPartCount.Load() > 0 {
 			excusedSampleCount++
+		} else if j.sharesUplink() {
+			sharedSampleCount++
 		}
 	}
 	var transferredBytes int64
 	for job, byteCount := range j.listDestinationBytes() {
 		transferredBytes += byteCount - initialBytes[job]
+	}
+	// The destination may also have taken a part that was read before start.
+	rate := float64(transferredBytes+wire.PartSize) / time.Since(start).Seconds()
+	if rates.sumFasterBytes(j.request.DestinationPeerId, minRateRatio*rate) < wire.PartSize {
+		excusedSampleCount += sharedSampleCount
 	}
 	if transferredBytes >= slowDestinationBytes || excusedSampleCount > slowDestinationSampleCount/4 {
 		return

@@ -45,6 +45,8 @@ type write struct {
 	lastPartTime   time.Time
 	done           chan struct{}
 	err            error
+	// isResumable is set if ResumeWrite began the write.
+	isResumable bool
 }
 
 type bitmap []byte
@@ -65,21 +67,31 @@ func (s *Store) Append(request *wire.AppendRequest, payload []byte) (isComplete 
 		return false, err
 	}
 	defer s.endRequest(&err)
-	p := s.getOrCreatePack(request.VolumeId)
-	if !request.Staged {
-		p.reloadBeforeRewrite(target)
-	} else {
-		p.mu.Lock()
-		err = p.checkFences(target)
-		p.mu.Unlock()
-		if err != nil {
-			return false, err
-		}
-		if p, err = s.getOrCreateStagedPack(stagedKey{request.VolumeId, request.Placement}); err != nil {
-			return false, err
-		}
+	p, err := s.selectWrittenPack(request.VolumeId, target, request.Staged)
+	if err != nil {
+		return false, err
 	}
 	return p.appendPart(target, request.WriterId, request.Offset, payload)
+}
+
+// selectWrittenPack returns the volume's pack, or the staged pack of target's placement.
+func (s *Store) selectWrittenPack(volumeID uint64, target record, isStaged bool) (*pack, error) {
+	p := s.getOrCreatePack(volumeID)
+	if !isStaged {
+		p.reloadBeforeRewrite(target)
+		return p, nil
+	}
+	p.mu.Lock()
+	err := p.checkFences(target)
+	p.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	key := stagedKey{volumeID, target.placement}
+	if s.getStagedPack(key) == nil {
+		p.inheritStagedPack(key)
+	}
+	return s.getOrCreateStagedPack(key)
 }
 
 func parseFileEntry(file *wire.FileEntry, kind recordKind) (record, error) {
@@ -203,13 +215,7 @@ func (p *pack) beginPart(target record, writerID uint64, offset int64) (w *write
 		partCount := countParts(target.size)
 		w = &write{key: key, target: target, missingCount: partCount, syncEpoch: p.syncEpoch, done: make(chan struct{})}
 		w.received, w.written = make(bitmap, partCount/8+1), make(bitmap, partCount/8+1)
-		if p.writes == nil {
-			p.writes = map[writeKey]*write{}
-		}
-		p.writes[key] = w
-		if partCount > 1 {
-			p.store.scheduleMaintenance(p)
-		}
+		p.registerWrite(w)
 	}
 	if w.target.size != target.size {
 		return nil, false, link.Errorf(link.CodeInvalid, "sealed_size is %d; earlier parts had %d", target.size, w.target.size)
@@ -239,6 +245,16 @@ func (p *pack) endPart(w *write, offset int64, isFinished bool, err error) {
 	}
 	if err != nil && w.target.offset != 0 {
 		p.noteGarbage()
+	}
+}
+
+// registerWrite requires mu. The caller has added w to the store's writeCount.
+func (p *pack) registerWrite(w *write) {
+	if p.writes == nil {
+		p.writes = map[writeKey]*write{}
+	}
+	if p.writes[w.key] = w; w.target.size > wire.PartSize {
+		p.store.scheduleMaintenance(p)
 	}
 }
 

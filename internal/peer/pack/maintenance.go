@@ -18,7 +18,7 @@ const (
 	retryInterval = 10 * time.Second
 	// writeTimeout ends a partial write that receives no part.
 	writeTimeout = 2 * time.Minute
-	// stagingTimeout ends a staged pack that receives no part.
+	// stagingTimeout ends a staged pack or a resumable write that receives no part.
 	stagingTimeout = time.Hour
 
 	// A pack with at most smallPackBytes of live data is compacted for any garbage. A larger one is compacted when
@@ -87,19 +87,19 @@ func (s *Store) runMaintenance(ctx context.Context) {
 func (p *pack) maintain(ctx context.Context) (isPending bool) {
 	p.mu.Lock()
 	for _, w := range p.writes {
-		if w.activeCount == 0 && time.Since(w.lastPartTime) > writeTimeout {
+		if p.isExpired(w) {
 			p.unregisterWrite(w)
 			p.noteGarbage()
 		}
 	}
 	hasWrites, failure, idleTime := len(p.writes) > 0, p.failure, time.Since(p.lastWriteTime)
-	isWaiting := p.isWaiting()
+	isWaiting, isSuspended := p.isWaiting(), p.isSuspended
 	p.mu.Unlock()
 
 	hasReadErrors := !p.isStaged && p.retryFailedReads(ctx)
 	var err error
 	switch {
-	case p.isStaged && (failure != nil || idleTime > stagingTimeout):
+	case p.isStaged && (failure != nil || idleTime > stagingTimeout || isSuspended && !hasWrites):
 		p.discard()
 		return false
 	case p.isStaged:

@@ -21,7 +21,7 @@ type pack struct {
 	existedAtStart bool
 	firstLoad      sync.Once
 
-	// activateMu serializes activations.
+	// activateMu serializes the activation, suspension and inheritance of the volume's staged packs.
 	activateMu sync.Mutex
 	// writeMu is shared by writers. Holding it exclusively freezes the pack's content.
 	writeMu sync.RWMutex
@@ -46,6 +46,8 @@ type pack struct {
 	fileEpoch     uint64 // counts replacements of the file
 	syncEpoch     uint64 // counts failed syncs, each of which may have discarded any unsynced data
 	lastWriteTime time.Time
+	// isSuspended is set while a staged pack belongs to no placement, and stays only for its resumable writes.
+	isSuspended bool
 	// failure is set while the in-memory state does not describe the file. Maintenance reloads the pack.
 	failure error
 	// isSalvaged is set with failure if the index holds what was readable of the file. Its copies are served and listed.

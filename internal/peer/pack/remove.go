@@ -153,7 +153,7 @@ func (p *pack) drop(placement uint32, expectedAbsent seqset.Set) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, w := range p.writes {
-		if w.target.placement <= placement {
+		if w.target.placement <= placement && (!p.isStaged || !p.canResume(w)) {
 			p.unregisterWrite(w)
 		}
 	}

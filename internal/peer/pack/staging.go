@@ -52,13 +52,20 @@ func (s *Store) listStagedPacks() map[stagedKey]*pack {
 	return maps.Clone(s.stagedPacks)
 }
 
-// DiscardStaged deletes the staged pack of a placement, if there is one.
-func (s *Store) DiscardStaged(volumeID uint64, placement uint32) (err error) {
+// DiscardStaged deletes the staged files of a placement, if there are any.
+func (s *Store) DiscardStaged(request *wire.PlacementRequest) (err error) {
 	if err := s.beginRequest(); err != nil {
 		return err
 	}
 	defer s.endRequest(&err)
-	if staged := s.getStagedPack(stagedKey{volumeID, placement}); staged != nil {
+	p := s.getPack(request.VolumeId)
+	if p == nil {
+		return nil
+	}
+	p.activateMu.Lock()
+	defer p.activateMu.Unlock()
+	staged := s.getStagedPack(stagedKey{request.VolumeId, request.Placement})
+	if staged != nil && (!request.KeepsResumableWrites || !staged.suspend(request.Placement)) {
 		staged.discard()
 	}
 	return nil
@@ -131,6 +138,7 @@ func (p *pack) adoptStagedFile(staged *pack, placement uint32) (isAdopted bool, 
 	}
 	staged.mu.Lock()
 	records = append(records, staged.selectEntries(kindDamaged)...)
+	writes := staged.listResumableWrites()
 	staged.mu.Unlock()
 	if err := staged.commitRecords(records...); err != nil {
 		return false, err
@@ -148,6 +156,9 @@ func (p *pack) adoptStagedFile(staged *pack, placement uint32) (isAdopted bool, 
 	}
 	if err := p.load(); err != nil {
 		return true, err
+	}
+	if exists, _ := p.checkFile(); exists {
+		p.adoptWrites(writes)
 	}
 	_ = p.saveIndexCopy() // The records are durable without it.
 	return true, nil

@@ -68,6 +68,8 @@ type Store struct {
 	// lastRequestTime is the time from openTime to the last request that could use the disk, in nanoseconds.
 	lastRequestTime atomic.Int64
 	openTime        time.Time
+	// lastFullTime is when a request last failed with CodeFull, or nil.
+	lastFullTime atomic.Pointer[time.Time]
 
 	unloadedPackCount atomic.Int64
 	loaded            chan struct{}
@@ -182,6 +184,9 @@ func (s *Store) classifyError(err error) error {
 		s.hasRecentError.Store(true)
 		syncutil.Notify(s.probeWakeup)
 		err = link.Errorf(link.CodeUnavailable, "disk error: %v", err)
+	}
+	if link.GetCode(err) == link.CodeFull {
+		s.lastFullTime.Store(new(time.Now()))
 	}
 	if message := err.Error(); strings.Contains(message, s.directory) {
 		return link.Errorf(link.GetCode(err), "%s", strings.ReplaceAll(message, s.directory, packDirectoryName))

@@ -152,7 +152,7 @@ func TestActivationProtectsLiveCopiesFromOlderDrops(t *testing.T) {
 	f, file := newFixture(t), makeFile(1, 1, 100)
 	f.storeFiles(file)
 	f.stageFiles(3, makeFile(2, 2, 100))
-	f.expectCode(f.DiscardStaged(testVolume, 3), link.CodeOK)
+	f.expectCode(f.DiscardStaged(&wire.PlacementRequest{VolumeId: testVolume, Placement: 3}), link.CodeOK)
 	inventory, err := f.Activate(testVolume, 3)
 	f.expectTrue(err == nil && inventory.Placement == 3, "Activate returned %v, %v", inventory, err)
 	f.losePower(1)

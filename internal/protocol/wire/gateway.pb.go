@@ -525,6 +525,8 @@ type CopyFilesResponse struct {
 	IsSourceOverloaded bool `protobuf:"varint,52,opt,name=is_source_overloaded,json=isSourceOverloaded,proto3" json:"is_source_overloaded,omitempty"`
 	// With is_source_overloaded: the first source has recently returned authentic bytes for a client of this gateway.
 	IsSourceServing bool `protobuf:"varint,53,opt,name=is_source_serving,json=isSourceServing,proto3" json:"is_source_serving,omitempty"`
+	// The size of the parts of unfinished files that the destination keeps for a later request.
+	ResumableBytes int64 `protobuf:"varint,185,opt,name=resumable_bytes,json=resumableBytes,proto3" json:"resumable_bytes,omitempty"`
 	// By generation. Release 1 returns none.
 	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -615,6 +617,13 @@ func (x *CopyFilesResponse) GetIsSourceServing() bool {
 		return x.IsSourceServing
 	}
 	return false
+}
+
+func (x *CopyFilesResponse) GetResumableBytes() int64 {
+	if x != nil {
+		return x.ResumableBytes
+	}
+	return 0
 }
 
 func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
@@ -991,7 +1000,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\x12\x1b\n" +
 	"\tis_urgent\x18* \x01(\bR\bisUrgent\x12:\n" +
 	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\x12+\n" +
-	"\x11delays_activation\x18, \x01(\bR\x10delaysActivation\"\xeb\x03\n" +
+	"\x11delays_activation\x18, \x01(\bR\x10delaysActivation\"\x95\x04\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
@@ -1000,7 +1009,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x13damaged_generations\x182 \x01(\fR\x12damagedGenerations\x12-\n" +
 	"\x12unsent_generations\x183 \x01(\fR\x11unsentGenerations\x120\n" +
 	"\x14is_source_overloaded\x184 \x01(\bR\x12isSourceOverloaded\x12*\n" +
-	"\x11is_source_serving\x185 \x01(\bR\x0fisSourceServing\x12D\n" +
+	"\x11is_source_serving\x185 \x01(\bR\x0fisSourceServing\x12(\n" +
+	"\x0fresumable_bytes\x18\xb9\x01 \x01(\x03R\x0eresumableBytes\x12D\n" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

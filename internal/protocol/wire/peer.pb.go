@@ -1054,11 +1054,13 @@ func (x *RemoveRequest) GetFencedFiles() []*FileEntry {
 
 // PlacementRequest names one placement of a volume on a peer: to activate, or to discard while staged.
 type PlacementRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Placement     uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId  uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Placement uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	// A discard keeps the parts that a later placement can take over with ResumeWriteRequest.
+	KeepsResumableWrites bool `protobuf:"varint,185,opt,name=keeps_resumable_writes,json=keepsResumableWrites,proto3" json:"keeps_resumable_writes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PlacementRequest) Reset() {
@@ -1103,6 +1105,13 @@ func (x *PlacementRequest) GetPlacement() uint32 {
 		return x.Placement
 	}
 	return 0
+}
+
+func (x *PlacementRequest) GetKeepsResumableWrites() bool {
+	if x != nil {
+		return x.KeepsResumableWrites
+	}
+	return false
 }
 
 // DropVolumeRequest removes a volume's copies, and refuses placements up to the given one.
@@ -1834,10 +1843,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurplus\x18\x03 \x01(\bR\asurplus\x12\x1c\n" +
 	"\tplacement\x18\x04 \x01(\rR\tplacement\x12#\n" +
 	"\rfencing_token\x18\x05 \x01(\x10R\ffencingToken\x12;\n" +
-	"\ffenced_files\x18\x06 \x03(\v2\x18.holdfast.wire.FileEntryR\vfencedFiles\"M\n" +
+	"\ffenced_files\x18\x06 \x03(\v2\x18.holdfast.wire.FileEntryR\vfencedFiles\"\x84\x01\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
-	"\tplacement\x18\x02 \x01(\rR\tplacement\"\x9c\x01\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\x125\n" +
+	"\x16keeps_resumable_writes\x18\xb9\x01 \x01(\bR\x14keepsResumableWrites\"\x9c\x01\n" +
 	"\x11DropVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12'\n" +
