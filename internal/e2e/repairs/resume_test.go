@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,10 +17,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.Main(m, TestLargeRepairResumes) }
 
 const (
-	videoBytes = 20 << 20
+	// At slowUplink, the bytes after interruptionBytes take 15 s, so the interruption precedes the end of the repair.
+	videoBytes = 48 << 20
+	slowUplink = "20Mbit/s"
 	// A repair is interrupted after interruptionBytes. Only the parts in flight, which are 3 MiB, may be read again.
 	interruptionBytes = 12 << 20
 	maxRepeatedBytes  = interruptionBytes / 2
@@ -32,6 +33,8 @@ var copiedBytesPattern = regexp.MustCompile(`(?m)^\w+_copied_bytes_total (\S+)$`
 type repairCluster struct {
 	*clustertest.Cluster
 	sources []string
+	// destination is the only peer without a copy. The leader's simulation tests the choice among several.
+	destination string
 	// copiedBytes has each gateway's latest counter.
 	copiedBytes map[string]float64
 }
@@ -74,23 +77,17 @@ func (c *repairCluster) waitForEndOfTransfer() {
 	})
 }
 
-// findDestination returns the peer that has a staged pack.
-func (c *repairCluster) findDestination() string {
-	for _, name := range c.ListNodes(localcluster.RolePeer) {
-		if paths, _ := filepath.Glob(filepath.Join(c.GetNode(name).DataDirectory, "packs", "*.staged")); len(paths) > 0 {
-			return name
-		}
+func (c *repairCluster) setSourceUplinks(rate string) {
+	for _, name := range c.sources {
+		c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(name).DataDirectory, "--uplink", rate)
 	}
-	c.T.Fatal("no peer has a staged pack")
-	return ""
 }
 
 func pauseDestination(c *repairCluster) {
-	destination := c.findDestination()
-	c.ApplyToNodes(c.PauseNode, destination)
+	c.ApplyToNodes(c.PauseNode, c.destination)
 	c.WaitForPeersOnline(len(c.Options.Peers) - 2)
 	c.waitForEndOfTransfer()
-	c.ApplyToNodes(c.ResumeNode, destination)
+	c.ApplyToNodes(c.ResumeNode, c.destination)
 }
 
 func killLeader(c *repairCluster) {
@@ -107,38 +104,36 @@ func killCopyingGateway(c *repairCluster) {
 
 func TestLargeRepairResumes(t *testing.T) {
 	for name, test := range map[string]struct {
-		serverCount, photoCount int
-		interrupt               func(*repairCluster)
+		serverCount int
+		interrupt   func(*repairCluster)
 	}{
-		"sources stop":                    {1, 0, stopSources},
-		"sources stop after staged files": {1, 2, stopSources},
-		"destination disconnects":         {1, 0, pauseDestination},
-		"leader changes":                  {3, 0, killLeader},
-		"gateway changes":                 {3, 0, killCopyingGateway},
+		"sources stop":            {1, stopSources},
+		"destination disconnects": {1, pauseDestination},
+		"leader changes":          {3, killLeader},
+		"gateway changes":         {3, killCopyingGateway},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &repairCluster{copiedBytes: map[string]float64{}, Cluster: clustertest.Start(t, func(options *localcluster.Options) {
 				options.CoordinatorCount, options.GatewayCount = test.serverCount, test.serverCount
 				options.Settings.ShardCount, options.Settings.Target = 1, 3
+				options.Peers = options.Peers[:4]
 			})}
-			for range test.photoCount {
-				c.Upload(clustertest.MakeContent(10_000))
-			}
-			video := c.Upload(clustertest.MakeContent(videoBytes))
-			holders := c.WaitForHolders(video, "online", 3)
-			c.sources = holders[1:]
-			for _, name := range c.sources {
-				c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(name).DataDirectory, "--uplink", "20Mbit/s")
-			}
+			video, holders := c.UploadWithoutSpares(clustertest.MakeContent(videoBytes))
+			c.sources, c.destination = holders[1:], c.ListNodes(localcluster.RolePeer)[len(holders)]
+			c.setSourceUplinks(slowUplink)
 			initialBytes := c.sumCopiedBytes()
 			c.ApplyToNodes(c.KillNode, holders[0])
 			c.waitForCopiedBytes(initialBytes + interruptionBytes)
 			test.interrupt(c)
-			c.WaitForDiskCopies(video, 4)
+			c.WaitForPeersOnline(len(c.Options.Peers) - 1)
+			c.setSourceUplinks("1Gbit/s")
+			c.WaitForHolders(video, "online", 3)
 			repeatedBytes := c.sumCopiedBytes() - initialBytes - videoBytes
 			if t.Logf("repair read %d bytes twice", repeatedBytes); repeatedBytes > maxRepeatedBytes {
 				t.Errorf("expected at most %d", maxRepeatedBytes)
 			}
+			c.ApplyToNodes(c.KillNode, c.sources...)
+			c.WaitUntil(func() error { return c.CheckRead(video) })
 		})
 	}
 }
