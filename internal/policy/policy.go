@@ -92,7 +92,8 @@ const (
 	StateUnknown
 	// StateDeparted is a peer that is observed offline and has not expired.
 	StateDeparted
-	// StateExpired is a peer whose observed offline time since it was last online is at least DepartureTimeout.
+	// StateExpired is a peer whose observed offline time since it was last online is at least DepartureTimeout,
+	// plus the delay of SetExpiryDelay.
 	StateExpired
 )
 

@@ -22,6 +22,8 @@ const (
 type Population struct {
 	settings Settings
 	now      time.Duration
+	// expiryDelay is added to DepartureTimeout.
+	expiryDelay time.Duration
 
 	statuses []peerStatus
 	profiles []placementProfile
@@ -200,9 +202,9 @@ func (p *Population) Classify(index PeerIndex) State {
 	switch presence := p.statuses[index].presence; {
 	case presence == Online:
 		return StateOnline
-	case p.getAbsence(index) >= p.settings.DepartureTimeout:
+	case p.getAbsence(index)-p.expiryDelay >= p.settings.DepartureTimeout:
 		return StateExpired
-	case presence == Offline:
+	case presence == Offline || p.getAbsence(index) >= p.settings.DepartureTimeout:
 		return StateDeparted
 	}
 	return StateUnknown

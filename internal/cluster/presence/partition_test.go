@@ -2,7 +2,7 @@ package presence
 
 import (
 	"crypto/tls"
-	"errors"
+	"math"
 	"net"
 	"runtime"
 	"slices"
@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -166,17 +165,34 @@ func TestPartitionEnds(t *testing.T) {
 	})
 }
 
-func TestLongPartitionStartsNoRepair(t *testing.T) {
-	var symptom error
-	synctest.Test(t, func(t *testing.T) {
-		test := newPartitionTest(t)
-		test.cutOffPeers(20)
-		test.passTime(time.Hour)
-		if state, _ := test.view.GetPeer(1); state == Offline {
-			symptom = errors.New("a peer is offline after a partition of one hour")
-		}
-	})
-	testutil.ExpectFailure(t, "a partition that lasts over 10 minutes starts repairs", symptom)
+func TestGatewaySilenceLastsUntilGatewayIsSettledOrStopped(t *testing.T) {
+	for name, endSilence := range map[string]func(*partitionTest){
+		"return": func(t *partitionTest) { t.reportPeers(t.far, true, 1, 20) },
+		"stop record": func(t *partitionTest) {
+			t.view.SetCoordinator("coordinator", &wire.Directory{GatewayIncarnations: map[string]*wire.GatewayIncarnation{t.far.address: {IsStopped: true}}})
+		},
+	} {
+		runPartitionTest(t, name, func(t *partitionTest) {
+			t.cutOffPeers(20)
+			t.passTime(time.Hour)
+			t.view.applyUpdate(t.far, observationUnsettled, &wire.WatchPresenceResponse{Snapshot: true})
+			if actual, expected := t.view.GetGatewaySilence(), time.Hour+2*partitionTestWindow; actual != expected {
+				t.Errorf("the silence is %v; expected %v", actual, expected)
+			}
+			if endSilence(t); t.view.GetGatewaySilence() != 0 {
+				t.Errorf("the silence is %v afterwards; expected 0", t.view.GetGatewaySilence())
+			}
+		})
+	}
+}
+
+func TestSilenceOfGatewayThatWasNeverReachedHasNoBound(t *testing.T) {
+	view, gateways := newUnwatchedView(makeAddresses(2), nil)
+	test := &partitionTest{t, view, gateways[0], gateways[1]}
+	test.reportPeers(test.near, true, 1, 1)
+	if test.loseGateway(test.far); view.GetGatewaySilence() != math.MaxInt64 {
+		t.Errorf("the silence is %v; expected the maximum", view.GetGatewaySilence())
+	}
 }
 
 func TestLongOutageOfCoordinatorMakesNoPeerOffline(t *testing.T) {

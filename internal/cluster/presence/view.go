@@ -68,6 +68,7 @@ type View struct {
 	gateways          atomic.Pointer[[]*gateway] // sorted by address
 	heartbeatInterval atomic.Int64
 	coordinator       atomic.Pointer[wire.WatchingCoordinator]
+	directory         atomic.Pointer[wire.Directory] // nil in a gateway's view
 	// hasSettledLinks is set while a settled gateway lists a peer. Gateways that no peer reaches prove no absence.
 	hasSettledLinks    atomic.Bool
 	observationVersion atomic.Uint64
@@ -116,6 +117,7 @@ func newView(getCaller func(address string) link.Caller, onChange func(peerID ui
 // SetCoordinator makes each later watch name the coordinator at address. A gateway that knows that coordinator to be
 // replaced refuses the watch, so the view has no route through it.
 func (v *View) SetCoordinator(address string, directory *wire.Directory) {
+	v.directory.Store(directory)
 	v.coordinator.Store(&wire.WatchingCoordinator{
 		Address: address, Epoch: directory.Epoch, EpochTimeMs: directory.EpochTimeMs, DirectoryVersion: directory.Version,
 	})
@@ -148,6 +150,9 @@ func (v *View) replaceGateways(addresses []string) {
 			gateways = append(gateways, previous[index])
 		} else {
 			gateways = append(gateways, v.startWatcher(address))
+			if len(previous) > 0 { // It had no peer before its registration.
+				gateways[len(gateways)-1].settledTime.Store(new(time.Now()))
+			}
 		}
 	}
 	if slices.Equal(gateways, previous) {

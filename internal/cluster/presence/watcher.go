@@ -49,6 +49,8 @@ type gateway struct {
 	peerIDs      map[uint64]struct{}
 	cancel       context.CancelFunc
 	done         chan struct{}
+	// settledTime is that of the last response in which the gateway was settled, or nil.
+	settledTime atomic.Pointer[time.Time]
 	// partition is nil unless peers may be cut off together with this gateway.
 	partition atomic.Pointer[partition]
 	// isLongLost is set once the loss no longer explains a peer's absence. View.updateMutex guards the next three fields.
@@ -154,6 +156,7 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	}
 	if v.linkCount += len(g.peerIDs); next == observationSettled {
 		v.settledLinkCount += len(g.peerIDs)
+		g.settledTime.Store(new(time.Now()))
 	}
 
 	g.wasReached = g.wasReached || next != observationLost

@@ -15,6 +15,7 @@ import (
 type onlineSource struct{}
 
 func (onlineSource) GetObservationVersion() uint64        { return 1 }
+func (onlineSource) GetGatewaySilence() time.Duration     { return 0 }
 func (onlineSource) IsBehindPartition(uint64) bool        { return false }
 func (onlineSource) ResumePartition(map[uint64]time.Time) {}
 func (onlineSource) ListOnlinePeers() []uint64            { return []uint64{1} }

@@ -65,6 +65,7 @@ func (p *Peer) IsPresumedReachable() bool { return p.IsOnline() || p.State == po
 type Source interface {
 	GetPeer(peerID uint64) (presence.State, *wire.PeerPresence)
 	IsBehindPartition(peerID uint64) bool
+	GetGatewaySilence() time.Duration
 	ResumePartition(onlineTimes map[uint64]time.Time)
 	GetObservationVersion() uint64
 	ListOnlinePeers() []uint64
@@ -131,6 +132,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 	r.advance(r.clock.getTime())
 	r.openGap()
 	source.ResumePartition(r.listOnlineTimes())
+	r.delayExpiry()
 	r.refreshAll()
 	r.rankStablePeers()
 	return r, nil
@@ -166,6 +168,7 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 			r.skipPause()
 		}
 		r.advance(r.clock.getTime())
+		r.delayExpiry()
 		if version := r.source.GetObservationVersion(); version != observationVersion || wasPaused {
 			observationVersion = version
 			r.refreshAll()
@@ -176,7 +179,7 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 		if time.Since(lastScan) >= scanInterval {
 			lastScan = time.Now()
 			for _, peer := range r.table.Peers {
-				if peer.State == policy.StateDeparted {
+				if peer.State == policy.StateDeparted || peer.State == policy.StateExpired {
 					r.publish(peer)
 				}
 			}
@@ -240,6 +243,12 @@ func (r *Roster) ConvertToRealTime(span, limit time.Duration) time.Duration {
 func (r *Roster) advance(now time.Duration) {
 	r.table.Now = max(r.table.Now, now)
 	r.table.Population.Advance(r.table.Now)
+}
+
+// delayExpiry keeps the slots of the peers that may be connected to a silent gateway.
+func (r *Roster) delayExpiry() {
+	silence := float64(r.source.GetGatewaySilence()) * r.clock.getScale()
+	r.table.Population.SetExpiryDelay(time.Duration(min(silence, float64(policy.MaxExpiryDelay))))
 }
 
 // putPeer adds a peer or, with a spec, updates its declaration. It returns the peer's row with that spec.

@@ -182,8 +182,10 @@ func (noObserver) observeReservation(uint64, generationKey, uint32) {}
 
 // mockNetwork stands for the gateways and the peers. It implements Network and roster.Source.
 type mockNetwork struct {
-	changedPeers *changeset.Set[uint64, struct{}]
-	reportCopies func([]*wire.CopyReport)
+	// gatewayLossTime is zero unless a gateway is silent.
+	gatewayLossTime time.Time
+	changedPeers    *changeset.Set[uint64, struct{}]
+	reportCopies    func([]*wire.CopyReport)
 
 	mutex sync.Mutex
 	// peers[i] has the ID i+1.
@@ -387,6 +389,15 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 func (n *mockNetwork) IsBehindPartition(peerID uint64) (isPartitioned bool) {
 	n.withLock(func() { isPartitioned = n.peers[peerID-1].isPartitioned })
 	return isPartitioned
+}
+
+func (n *mockNetwork) GetGatewaySilence() (silence time.Duration) {
+	n.withLock(func() {
+		if !n.gatewayLossTime.IsZero() {
+			silence = time.Since(n.gatewayLossTime)
+		}
+	})
+	return silence
 }
 
 func (n *mockNetwork) ResumePartition(map[uint64]time.Time) {}
