@@ -142,15 +142,20 @@ func (s *slotManager) suspendTransfer(ctx context.Context, volume *catalog.Volum
 }
 
 func (s *slotManager) removeStagedHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, request *wire.PlacementRequest) error {
-	if err := s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE); err != nil {
-		return err
+	err := s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE)
+	if err == nil {
+		s.discardStagedFiles(ctx, holder.PeerID, request)
 	}
+	return err
+}
+
+// discardStagedFiles follows a fence. It only frees disk space, which the peer does by itself later.
+func (s *slotManager) discardStagedFiles(ctx context.Context, peerID uint64, request *wire.PlacementRequest) {
 	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
 	defer cancel()
-	if _, err := wire.DiscardStaged.Call(ctx, s.Network.Route(holder.PeerID), request); err != nil {
+	if _, err := wire.DiscardStaged.Call(ctx, s.Network.Route(peerID), request); err != nil {
 		s.Logger.Debug("staged transfer was not discarded", "error", err)
 	}
-	return nil
 }
 
 func (s *slotManager) forgetHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {

@@ -57,10 +57,13 @@ type trimJob struct {
 	compared, identical, empty evictionPlan
 	// isInventoried has the peers that were inventoried since the rollback. It is nil outside a recovery.
 	isInventoried map[uint64]bool
+	// discards run beside the later steps, so that a silent destination does not prolong the excess.
+	discards sync.WaitGroup
 }
 
 // run takes each step from the current volume, so that changes during a long verification do not waste it.
 func (j *trimJob) run(ctx context.Context) error {
+	defer j.discards.Wait()
 	j.verified, j.unreadable = map[uint64]seqset.Set{}, map[uint64]seqset.Set{}
 	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
 	for range maxTrimSteps {
@@ -86,7 +89,11 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		switch slots := volume.ListSlots(holder).Intersect(excess); {
 		case slots.IsEmpty():
 		case holder.State == catalog.HolderStaged && !j.isForRepair:
-			return j.slots.fenceTransfer(ctx, volume, holder)
+			err := j.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE)
+			if err == nil {
+				j.discards.Go(func() { j.slots.discardStagedFiles(ctx, holder.PeerID, makePlacementRequest(volume, holder)) })
+			}
+			return err
 		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
 			return j.finishRemoval(ctx, volume, holder)
 		}
