@@ -1,6 +1,9 @@
 package policy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// massDepartureShare is the share of all peers whose sudden, permanent loss a volume is meant to survive.
@@ -13,7 +16,7 @@ const (
 // estimateRelativeLoss returns the probability that a mass departure destroys the volume, divided by that for Target copies.
 func (p *Population) estimateRelativeLoss(volume *Volume) float64 {
 	loss := 1.0
-	for range p.settings.Target {
+	for range cmp.Or(volume.Target, p.settings.Target) {
 		loss /= massDepartureShare
 	}
 	for _, holders := range [...][]PeerIndex{volume.Holders, volume.UndeliveredHolders} {

@@ -46,6 +46,8 @@ const (
 type Volume struct {
 	ID    uint64
 	Bytes int64
+	// Target is the number of copies that replacing lost ones maintains. 0 means Settings.Target.
+	Target int
 	// Holders have the volume's least-replicated files. Expired holders are included.
 	Holders []PeerIndex
 	// PartialHolders occupy a slot but lack those files. A transfer to one needs no new slot.

@@ -202,7 +202,8 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 			holder.clearMissing(generation)
 		case created:
 			holder.Missing = holder.Missing.Union(generation)
-			if holder.IsWritable() && slices.Contains(command.UndeliveredPlacements, holder.Placement) {
+			isEligible := holder.IsWritable() || command.IncludesUnwritableHolders && holder.State != HolderExpired
+			if isEligible && slices.Contains(command.UndeliveredPlacements, holder.Placement) {
 				holder.Undelivered = holder.Undelivered.Union(generation)
 			}
 		}

@@ -93,6 +93,11 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	if isRemoved || isRenumbered {
 		volume.Holders = slices.DeleteFunc(volume.Holders, func(other Holder) bool { return other.Placement == holder.Placement })
 	}
+	if isRemoved && !holder.Undelivered.IsEmpty() {
+		// The peer stays a holder without slots, for the initial copies that waited for the end of this placement.
+		successor := volume.addHolder(holder.PeerID, HolderActive)
+		successor.Unreserved, successor.Undelivered = volume.ListFiles(), holder.Undelivered
+	}
 	if isRenumbered {
 		// Under the old placement number, the peer refuses evicted files and obeys a delayed drop.
 		volume.LastPlacement++
@@ -131,7 +136,13 @@ func (t *shardTransaction) applyCopyUpdate(volume *Volume, update *catalogpb.Cop
 		volume = t.editVolume(volume.ID)
 		current = volume.addHolder(update.PeerId, HolderExpired)
 	}
-	if current == nil || !current.HasCopies() || update.Placement != 0 && update.Placement != current.Placement {
+	if current == nil || update.Placement != 0 && update.Placement != current.Placement {
+		return
+	}
+	if !current.HasCopies() {
+		if remaining := current.Undelivered.Subtract(seqset.Set(update.Cancelled)); remaining != current.Undelivered {
+			t.editVolume(volume.ID).FindPeer(update.PeerId).Undelivered = remaining
+		}
 		return
 	}
 	holder := *current

@@ -134,6 +134,8 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		t.purgeRecords(command.PurgeRecords)
 	case *catalogpb.ShardCommand_RaiseCopyLimit:
 		t.meta.CopyLimit = max(t.meta.CopyLimit, command.RaiseCopyLimit)
+	case *catalogpb.ShardCommand_RaiseTarget:
+		t.raiseTarget(command.RaiseTarget)
 	case *catalogpb.ShardCommand_RaiseCatalogVersion:
 		t.raiseCatalogVersion(command.RaiseCatalogVersion)
 	case *catalogpb.ShardCommand_AcceptLoss:

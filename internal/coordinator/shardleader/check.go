@@ -288,7 +288,7 @@ func (c *checkService) verifyHolder(ctx context.Context, volume *catalog.Volume,
 // isAbsenceRoutine reports whether the holders that have all of files are only absent as in an ordinary night.
 func (c *checkService) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck, files seqset.Set) (isRoutine bool) {
 	c.Roster.Read(func(table *roster.Table) {
-		var description policy.Volume
+		description := policy.Volume{Target: c.getMaintainedCopyCount(volume.ID)}
 		for index, holder := range volume.Holders {
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(holders[index].bad)
 			if peer.Index >= 0 && holders[index].class.includes(classTrusted|classTimely) && files.Subtract(copies).IsEmpty() {

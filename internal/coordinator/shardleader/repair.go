@@ -133,7 +133,7 @@ func selectEqualMembership(files, set seqset.Set, generation uint64) (equal seqs
 // describeFile presents a volume to the policy as one of its files.
 func (r *repairScheduler) describeFile(state *volumeState, generation uint64) policy.Volume {
 	volume := state.volume
-	result := policy.Volume{ID: volume.ID, Bytes: estimateBytes(volume, state.listRepairedFiles(generation))}
+	result := policy.Volume{ID: volume.ID, Target: r.getMaintainedCopyCount(volume.ID), Bytes: estimateBytes(volume, state.listRepairedFiles(generation))}
 	// The policy counts every holder that it is given. Without a copy that counts toward floor, it gets one that does not, as the source.
 	var sourceID uint64
 	if !state.reachable.listAtLeast(1).Contains(generation) {

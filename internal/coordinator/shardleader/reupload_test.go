@@ -1,8 +1,11 @@
 package shardleader
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 )
 
 // deleteAndDelayDrop deletes a volume's only file. The offline holder has yet to remove it, so its content will return to
@@ -27,21 +30,30 @@ func (s *simulation) deleteAndDelayDrop() (file *simulatedFile, offlinePeerID, d
 
 func TestUploadDuringDropOfEmptyHolderGetsTargetCopies(t *testing.T) {
 	for name, cluster := range map[string]layout{"no other peer": {6, 6, 6, 4}, "no spare slot": {6, 6, 6, 0}, "other peers": {36, 6, 6, 4}} {
-		t.Run(name, func(t *testing.T) {
-			runSimulation(t, cluster, func(s *simulation) {
-				deleted, offlinePeerID, droppingPeerID := s.deleteAndDelayDrop()
-				time.AfterFunc(2*maintenanceInterval, func() {
-					s.editPeers(func(peer *mockPeer) { peer.refusesRequests = false }, droppingPeerID)
+		for _, dropDuration := range []time.Duration{2 * maintenanceInterval, time.Minute} {
+			t.Run(fmt.Sprint(name, "/", dropDuration), func(t *testing.T) {
+				runSimulation(t, cluster, func(s *simulation) {
+					deleted, offlinePeerID, droppingPeerID := s.deleteAndDelayDrop()
+					time.AfterFunc(dropDuration, func() {
+						s.editPeers(func(peer *mockPeer) { peer.refusesRequests = false }, droppingPeerID)
+					})
+					file, err := s.storeFile(deleted.id, smallFileSize, 6)
+					s.require(err)
+					s.require(s.commitFile(file))
+					s.setOnline(true, offlinePeerID)
+					time.Sleep(dropDuration + policyDay)
+					s.requireTargetCopies(file)
 				})
-				file, err := s.storeFile(deleted.id, smallFileSize, 6)
-				s.require(err)
-				s.require(s.commitFile(file))
-				s.setOnline(true, offlinePeerID)
-				time.Sleep(policyDay)
-				s.requireReadable(6, file)
-				s.requireAccurateCatalog(file)
 			})
-		})
+		}
+	}
+}
+
+func (s *simulation) requireTargetCopies(file *simulatedFile) {
+	s.t.Helper()
+	s.requireAccurateCatalog(file)
+	if copies := s.listReadableCopies(file); len(copies) != int(s.settings.Target) {
+		s.t.Fatalf("the file is readable on %v; expected %d peers", copies, s.settings.Target)
 	}
 }
 
@@ -52,9 +64,32 @@ func TestUploadSucceedsDuringDropThatNeverFinishes(t *testing.T) {
 		file, err := s.storeFile(deleted.id, smallFileSize, 6)
 		s.require(err)
 		s.require(s.commitFile(file))
-		if elapsed := time.Since(startTime); elapsed > dropWaitTimeout+maintenanceInterval {
-			s.t.Errorf("the upload took %v; expected about %v", elapsed, dropWaitTimeout)
+		if elapsed := time.Since(startTime); elapsed > maintenanceInterval {
+			s.t.Errorf("the upload took %v; expected no wait", elapsed)
 		}
 		s.requireReadable(4, file)
+	})
+}
+
+func TestUploadBesideStagedHolderGetsTargetCopies(t *testing.T) {
+	runSimulation(t, layout{6, 6, 6, 4}, func(s *simulation) {
+		const stagedPeerID = 6
+		s.setOnline(false, stagedPeerID)
+		time.Sleep(policyHour)
+		files := s.uploadFiles(2, smallFileSize)
+		s.editPeers(func(peer *mockPeer) { peer.downlink = 10 }, stagedPeerID)
+		s.setOnline(true, stagedPeerID)
+		s.setOnline(false, 1, 2)
+		time.Sleep(policyHour)
+		s.require(s.deleteFile(files[0]))
+		file, err := s.storeFile(files[0].id, smallFileSize, 6)
+		s.require(err)
+		s.require(s.commitFile(file))
+		if holder := s.group.shard.GetVolume(file.volumeID).FindPeer(stagedPeerID); holder == nil || holder.State != catalog.HolderStaged {
+			s.t.Fatalf("peer %d has the holder %+v; expected a staged one", stagedPeerID, holder)
+		}
+		s.setOnline(true, 1, 2)
+		time.Sleep(policyDay)
+		s.requireTargetCopies(file)
 	})
 }

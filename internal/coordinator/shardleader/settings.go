@@ -1,8 +1,11 @@
 package shardleader
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -16,4 +19,10 @@ func adoptCopyLimit(settings *wire.Settings, copyLimit uint32) *wire.Settings {
 		settings.Spare = copyLimit - settings.Target
 	}
 	return settings
+}
+
+// getMaintainedCopyCount returns the number of copies that repair maintains of a volume. A raised target applies only to
+// later volumes, and a raised floor to all.
+func (a *shardAccess) getMaintainedCopyCount(volumeID uint64) int {
+	return int(max(cmp.Or(catalog.GetVolumeTarget(a.Shard.GetMeta(), volumeID), a.Settings.Target), a.Settings.Floor))
 }

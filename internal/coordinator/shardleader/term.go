@@ -35,6 +35,7 @@ func (t *leaderTerm) beginTerm(ctx context.Context) {
 		batch := &catalogpb.CommandBatch{Commands: []*catalogpb.ShardCommand{
 			{Command: &catalogpb.ShardCommand_RaiseCopyLimit{RaiseCopyLimit: uint32(t.Settings.GetCopyLimit())}},
 			{Command: &catalogpb.ShardCommand_History{History: term}},
+			{Command: &catalogpb.ShardCommand_RaiseTarget{RaiseTarget: t.Settings.Target}},
 		}}
 		_, err := catalog.Propose(ctx, t.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
 		if err == nil || !syncutil.Sleep(ctx, maintenanceInterval) {

@@ -126,9 +126,9 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 	var factors []policy.Factors
 	commit := &catalogpb.CommitUpload{
 		FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference, RequestKey: request.RequestKey,
-		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration,
+		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration, IncludesUnwritableHolders: true,
 	}
-	var onlinePlacements, offlinePlacements, unreservedPlacements []uint32
+	var onlinePlacements, offlinePlacements, unreservedPlacements, unwritablePlacements []uint32
 	u.placer.plan(func(table *roster.Table) {
 		u.placer.releaseVolume(volume.ID, request.FileId)
 		for _, holder := range volume.Holders {
@@ -136,9 +136,11 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 			switch class := classifyHolder(&holder, peer); {
 			case peer.Index < 0:
 			case !volume.CanConfirm(&holder, request.Generation):
-				// Such a copy is delivered once a slot is free, as after the removal of an earlier generation.
+				// Such a copy is delivered once a slot is free, as after the removal of an earlier generation, a drop or a transfer.
 				if class.includes(classMember) {
 					unreservedPlacements = append(unreservedPlacements, holder.Placement)
+				} else if !holder.IsWritable() && holder.State != catalog.HolderExpired && class.includes(classCounted) && peer.Accepting {
+					unwritablePlacements = append(unwritablePlacements, holder.Placement)
 				}
 			case slices.Contains(request.Placements, holder.Placement):
 				factors = append(factors, table.Population.GetFactors(peer.Index))
@@ -153,7 +155,7 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 	if achieved := countSpread(factors); !achieved.covers(groupSpread) {
 		return preparedWrite{}, link.Errorf(link.CodeAborted, "the synced copies span %d churn groups; expected %d", achieved.groups, groupSpread.groups)
 	}
-	undelivered := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements)
+	undelivered := slices.Concat(onlinePlacements, offlinePlacements, unreservedPlacements, unwritablePlacements)
 	commit.UndeliveredPlacements = undelivered[:min(len(undelivered), max(0, int(u.Settings.Target)-len(factors)))]
 	for _, synced := range factors {
 		commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
@@ -18,9 +17,6 @@ import (
 
 // maxReplacementRounds bounds the evictions for one request, whose free slots a repair or a returning holder may take.
 const maxReplacementRounds = 3
-
-// dropWaitTimeout bounds the time for which an upload that has enough churn groups waits to reach its target count.
-const dropWaitTimeout = 2 * time.Second
 
 // uploadPlan is a choice of targets among a volume's online holders.
 type uploadPlan struct {
@@ -113,13 +109,7 @@ func (u *uploadService) growVolume(ctx context.Context, file *catalogpb.FileReco
 	u.placer.countGrowingUpload(file.VolumeId, 1)
 	defer u.placer.countGrowingUpload(file.VolumeId, -1)
 	for round := 0; ; round++ {
-		drops := u.listBlockingDrops(file.VolumeId, failedPeerIDs)
 		plan, isFull, err := u.addTargets(ctx, file, failedPeerIDs)
-		if err == nil && plan.vacancyCount > 0 && plan.getSpread().covers(groupSpread) && len(drops) > 0 {
-			// A vacancy that remains at the commit is not recorded, so only a repair below floor would fill it.
-			u.waitForDrops(ctx, file.VolumeId, failedPeerIDs)
-			plan, isFull, err = u.addTargets(ctx, file, failedPeerIDs)
-		}
 		if !u.getVolume(file.VolumeId).ListFiles().Contains(file.Generation) {
 			return nil, newDeadGenerationError(file.VolumeId, file.Generation)
 		}
@@ -149,28 +139,6 @@ func (u *uploadService) growVolume(ctx context.Context, file *catalogpb.FileReco
 		}
 		return nil, link.Errorf(link.CodeUnavailable, "the file's working holders span %d churn groups, %d are needed, and %s",
 			groupCount, groupSpread.groups, reason)
-	}
-}
-
-// listBlockingDrops returns the holders whose peers could be targets once their drops are finished.
-func (u *uploadService) listBlockingDrops(volumeID uint64, failedPeerIDs []uint64) (holders []catalog.Holder) {
-	for _, holder := range u.getVolume(volumeID).Holders {
-		if holder.Dropping && u.getClass(&holder).includes(classReachable) && u.Roster.GetPeer(holder.PeerID).Accepting &&
-			!slices.Contains(failedPeerIDs, holder.PeerID) {
-			holders = append(holders, holder)
-		}
-	}
-	return holders
-}
-
-// waitForDrops returns when maintenance has finished a volume's blocking drops, or after dropWaitTimeout.
-func (u *uploadService) waitForDrops(ctx context.Context, volumeID uint64, failedPeerIDs []uint64) {
-	ctx, cancel := context.WithTimeout(ctx, dropWaitTimeout)
-	defer cancel()
-	for len(u.listBlockingDrops(volumeID, failedPeerIDs)) > 0 {
-		if !syncutil.Sleep(ctx, maintenanceInterval) {
-			return
-		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (x FileRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileRecord_State.Descriptor instead.
 func (FileRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{2, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type ChangeHolder_Change int32
@@ -154,7 +154,7 @@ func (x ChangeHolder_Change) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeHolder_Change.Descriptor instead.
 func (ChangeHolder_Change) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type ShardMeta struct {
@@ -186,6 +186,8 @@ type ShardMeta struct {
 	// The ballot of the last AcceptLoss.
 	TrustedBallot uint64             `protobuf:"varint,130,opt,name=trusted_ballot,json=trustedBallot,proto3" json:"trusted_ballot,omitempty"`
 	Versions      *wire.VersionState `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	// In ascending order of both fields.
+	TargetPeriods []*TargetPeriod `protobuf:"bytes,210,rep,name=target_periods,json=targetPeriods,proto3" json:"target_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,66 @@ func (x *ShardMeta) GetVersions() *wire.VersionState {
 	return nil
 }
 
+func (x *ShardMeta) GetTargetPeriods() []*TargetPeriod {
+	if x != nil {
+		return x.TargetPeriods
+	}
+	return nil
+}
+
+// TargetPeriod is the setting target for the volumes from a counter on.
+type TargetPeriod struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	FirstVolumeCounter uint64                 `protobuf:"varint,1,opt,name=first_volume_counter,json=firstVolumeCounter,proto3" json:"first_volume_counter,omitempty"`
+	Target             uint32                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TargetPeriod) Reset() {
+	*x = TargetPeriod{}
+	mi := &file_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TargetPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TargetPeriod) ProtoMessage() {}
+
+func (x *TargetPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TargetPeriod.ProtoReflect.Descriptor instead.
+func (*TargetPeriod) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TargetPeriod) GetFirstVolumeCounter() uint64 {
+	if x != nil {
+		return x.FirstVolumeCounter
+	}
+	return 0
+}
+
+func (x *TargetPeriod) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
 // HashDeleteRecord has the fields of ShardMeta at a file's last delete by hash, which order it among lost uploads.
 // It is empty before catalog version 3.
 type HashDeleteRecord struct {
@@ -366,7 +428,7 @@ type HashDeleteRecord struct {
 
 func (x *HashDeleteRecord) Reset() {
 	*x = HashDeleteRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[1]
+	mi := &file_catalog_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +440,7 @@ func (x *HashDeleteRecord) String() string {
 func (*HashDeleteRecord) ProtoMessage() {}
 
 func (x *HashDeleteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[1]
+	mi := &file_catalog_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +453,7 @@ func (x *HashDeleteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashDeleteRecord.ProtoReflect.Descriptor instead.
 func (*HashDeleteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HashDeleteRecord) GetRollbackTimeMs() int64 {
@@ -439,7 +501,7 @@ type FileRecord struct {
 
 func (x *FileRecord) Reset() {
 	*x = FileRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[2]
+	mi := &file_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *FileRecord) String() string {
 func (*FileRecord) ProtoMessage() {}
 
 func (x *FileRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[2]
+	mi := &file_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *FileRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRecord.ProtoReflect.Descriptor instead.
 func (*FileRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FileRecord) GetState() FileRecord_State {
@@ -563,7 +625,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[3]
+	mi := &file_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +637,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[3]
+	mi := &file_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +650,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VolumeRecord) GetVersion() uint64 {
@@ -688,7 +750,7 @@ type HolderRecord struct {
 
 func (x *HolderRecord) Reset() {
 	*x = HolderRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[4]
+	mi := &file_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +762,7 @@ func (x *HolderRecord) String() string {
 func (*HolderRecord) ProtoMessage() {}
 
 func (x *HolderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[4]
+	mi := &file_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +775,7 @@ func (x *HolderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderRecord.ProtoReflect.Descriptor instead.
 func (*HolderRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HolderRecord) GetPeerId() uint64 {
@@ -824,6 +886,7 @@ type ShardCommand struct {
 	//	*ShardCommand_ForgetFiles
 	//	*ShardCommand_ClosePublicBuckets
 	//	*ShardCommand_AcceptLoss
+	//	*ShardCommand_RaiseTarget
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -831,7 +894,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +906,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +919,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardCommand) GetCommand() isShardCommand_Command {
@@ -1046,6 +1109,15 @@ func (x *ShardCommand) GetAcceptLoss() *AcceptLoss {
 	return nil
 }
 
+func (x *ShardCommand) GetRaiseTarget() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_RaiseTarget); ok {
+			return x.RaiseTarget
+		}
+	}
+	return 0
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -1133,6 +1205,11 @@ type ShardCommand_AcceptLoss struct {
 	AcceptLoss *AcceptLoss `protobuf:"bytes,132,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type ShardCommand_RaiseTarget struct {
+	// The target of later volumes. A lower value has no effect.
+	RaiseTarget uint32 `protobuf:"varint,210,opt,name=raise_target,json=raiseTarget,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -1173,6 +1250,8 @@ func (*ShardCommand_ClosePublicBuckets) isShardCommand_Command() {}
 
 func (*ShardCommand_AcceptLoss) isShardCommand_Command() {}
 
+func (*ShardCommand_RaiseTarget) isShardCommand_Command() {}
+
 // AcceptLoss follows a cold start that only --trust-disk permitted. It applies once for each ballot.
 type AcceptLoss struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1185,7 +1264,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1276,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1289,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptLoss) GetBallot() uint64 {
@@ -1237,7 +1316,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1328,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1341,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommandBatch) GetCommands() []*ShardCommand {
@@ -1293,7 +1372,7 @@ type BeginUpload struct {
 
 func (x *BeginUpload) Reset() {
 	*x = BeginUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1384,7 @@ func (x *BeginUpload) String() string {
 func (*BeginUpload) ProtoMessage() {}
 
 func (x *BeginUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1397,7 @@ func (x *BeginUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUpload.ProtoReflect.Descriptor instead.
 func (*BeginUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginUpload) GetFileId() []byte {
@@ -1387,13 +1466,15 @@ type CommitUpload struct {
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	// As in holdfast.wire.CommitUploadRequest.
 	FoundGeneration uint64 `protobuf:"varint,130,opt,name=found_generation,json=foundGeneration,proto3" json:"found_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// undelivered_placements applies to holders that are staged or being dropped too.
+	IncludesUnwritableHolders bool `protobuf:"varint,210,opt,name=includes_unwritable_holders,json=includesUnwritableHolders,proto3" json:"includes_unwritable_holders,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1486,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1499,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitUpload) GetFileId() []byte {
@@ -1491,6 +1572,13 @@ func (x *CommitUpload) GetFoundGeneration() uint64 {
 	return 0
 }
 
+func (x *CommitUpload) GetIncludesUnwritableHolders() bool {
+	if x != nil {
+		return x.IncludesUnwritableHolders
+	}
+	return false
+}
+
 type AbortUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1501,7 +1589,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1601,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1614,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortUpload) GetVolumeId() uint64 {
@@ -1559,7 +1647,7 @@ type RemoveReference struct {
 
 func (x *RemoveReference) Reset() {
 	*x = RemoveReference{}
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1659,7 @@ func (x *RemoveReference) String() string {
 func (*RemoveReference) ProtoMessage() {}
 
 func (x *RemoveReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1672,7 @@ func (x *RemoveReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReference.ProtoReflect.Descriptor instead.
 func (*RemoveReference) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveReference) GetFileId() []byte {
@@ -1637,7 +1725,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1737,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1750,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddHolder) GetVolumeId() uint64 {
@@ -1706,7 +1794,7 @@ type ChangeHolder struct {
 
 func (x *ChangeHolder) Reset() {
 	*x = ChangeHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1806,7 @@ func (x *ChangeHolder) String() string {
 func (*ChangeHolder) ProtoMessage() {}
 
 func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1819,7 @@ func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolder.ProtoReflect.Descriptor instead.
 func (*ChangeHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeHolder) GetVolumeId() uint64 {
@@ -1782,7 +1870,7 @@ type EvictCopies struct {
 
 func (x *EvictCopies) Reset() {
 	*x = EvictCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1882,7 @@ func (x *EvictCopies) String() string {
 func (*EvictCopies) ProtoMessage() {}
 
 func (x *EvictCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1895,7 @@ func (x *EvictCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictCopies.ProtoReflect.Descriptor instead.
 func (*EvictCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EvictCopies) GetVolumeId() uint64 {
@@ -1869,7 +1957,7 @@ type PurgeRecords struct {
 
 func (x *PurgeRecords) Reset() {
 	*x = PurgeRecords{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1969,7 @@ func (x *PurgeRecords) String() string {
 func (*PurgeRecords) ProtoMessage() {}
 
 func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1982,7 @@ func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecords.ProtoReflect.Descriptor instead.
 func (*PurgeRecords) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PurgeRecords) GetVolumeId() uint64 {
@@ -1915,7 +2003,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2015,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2028,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -1997,7 +2085,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2097,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2110,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -2139,7 +2227,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2239,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2252,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -2225,7 +2313,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2325,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2338,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -2350,7 +2438,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[20]
+	mi := &file_catalog_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2450,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[20]
+	mi := &file_catalog_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2463,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -2396,7 +2484,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\x80\x06\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\xc8\x06\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2418,7 +2506,11 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"epoch_base\x18? \x01(\x04R\tepochBase\x12&\n" +
 	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\x128\n" +
-	"\bversions\x18\x96\x01 \x01(\v2\x1b.holdfast.wire.VersionStateR\bversions\"~\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x1b.holdfast.wire.VersionStateR\bversions\x12F\n" +
+	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\"X\n" +
+	"\fTargetPeriod\x120\n" +
+	"\x14first_volume_counter\x18\x01 \x01(\x04R\x12firstVolumeCounter\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
@@ -2473,7 +2565,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12\x1a\n" +
 	"\bunmarked\x18\v \x01(\fR\bunmarked\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\fR\arefused\"\xcf\n" +
+	"\arefused\x18\x14 \x01(\fR\arefused\"\xf5\n" +
 	"\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
@@ -2499,7 +2591,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\fforget_files\x18\x83\x01 \x01(\v2!.holdfast.wire.ForgetFilesRequestH\x00R\vforgetFiles\x12I\n" +
 	"\x14close_public_buckets\x18\xaf\x01 \x01(\v2\x14.holdfast.wire.EmptyH\x00R\x12closePublicBuckets\x12@\n" +
 	"\vaccept_loss\x18\x84\x01 \x01(\v2\x1c.holdfast.catalog.AcceptLossH\x00R\n" +
-	"acceptLossB\t\n" +
+	"acceptLoss\x12$\n" +
+	"\fraise_target\x18\xd2\x01 \x01(\rH\x00R\vraiseTargetB\t\n" +
 	"\acommand\"=\n" +
 	"\n" +
 	"AcceptLoss\x12\x16\n" +
@@ -2515,7 +2608,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
 	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\x124\n" +
-	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\x80\x03\n" +
+	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xc1\x03\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2529,7 +2622,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12&\n" +
 	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12*\n" +
-	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\"J\n" +
+	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\x12?\n" +
+	"\x1bincludes_unwritable_holders\x18\xd2\x01 \x01(\bR\x19includesUnwritableHolders\"J\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -2634,86 +2728,88 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
 	(*ShardMeta)(nil),                   // 2: holdfast.catalog.ShardMeta
-	(*HashDeleteRecord)(nil),            // 3: holdfast.catalog.HashDeleteRecord
-	(*FileRecord)(nil),                  // 4: holdfast.catalog.FileRecord
-	(*VolumeRecord)(nil),                // 5: holdfast.catalog.VolumeRecord
-	(*HolderRecord)(nil),                // 6: holdfast.catalog.HolderRecord
-	(*ShardCommand)(nil),                // 7: holdfast.catalog.ShardCommand
-	(*AcceptLoss)(nil),                  // 8: holdfast.catalog.AcceptLoss
-	(*CommandBatch)(nil),                // 9: holdfast.catalog.CommandBatch
-	(*BeginUpload)(nil),                 // 10: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                // 11: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                 // 12: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),             // 13: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                   // 14: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                // 15: holdfast.catalog.ChangeHolder
-	(*EvictCopies)(nil),                 // 16: holdfast.catalog.EvictCopies
-	(*PurgeRecords)(nil),                // 17: holdfast.catalog.PurgeRecords
-	(*UpdateCopies)(nil),                // 18: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 19: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 20: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 21: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 22: holdfast.catalog.RecordHistory
-	nil,                                 // 23: holdfast.catalog.CopyUpdate.MarksEntry
-	(*wire.ShardHistory)(nil),           // 24: holdfast.wire.ShardHistory
-	(*wire.VersionState)(nil),           // 25: holdfast.wire.VersionState
-	(*wire.RecoverVolumeRequest)(nil),   // 26: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 27: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 28: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),      // 29: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),      // 30: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),     // 31: holdfast.wire.ForgetFilesRequest
-	(*wire.Empty)(nil),                  // 32: holdfast.wire.Empty
-	(*wire.FileVersion)(nil),            // 33: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 34: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 35: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 36: holdfast.wire.Observation
+	(*TargetPeriod)(nil),                // 3: holdfast.catalog.TargetPeriod
+	(*HashDeleteRecord)(nil),            // 4: holdfast.catalog.HashDeleteRecord
+	(*FileRecord)(nil),                  // 5: holdfast.catalog.FileRecord
+	(*VolumeRecord)(nil),                // 6: holdfast.catalog.VolumeRecord
+	(*HolderRecord)(nil),                // 7: holdfast.catalog.HolderRecord
+	(*ShardCommand)(nil),                // 8: holdfast.catalog.ShardCommand
+	(*AcceptLoss)(nil),                  // 9: holdfast.catalog.AcceptLoss
+	(*CommandBatch)(nil),                // 10: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                 // 11: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                // 12: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                 // 13: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),             // 14: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                   // 15: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                // 16: holdfast.catalog.ChangeHolder
+	(*EvictCopies)(nil),                 // 17: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                // 18: holdfast.catalog.PurgeRecords
+	(*UpdateCopies)(nil),                // 19: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                  // 20: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                    // 21: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                 // 22: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),               // 23: holdfast.catalog.RecordHistory
+	nil,                                 // 24: holdfast.catalog.CopyUpdate.MarksEntry
+	(*wire.ShardHistory)(nil),           // 25: holdfast.wire.ShardHistory
+	(*wire.VersionState)(nil),           // 26: holdfast.wire.VersionState
+	(*wire.RecoverVolumeRequest)(nil),   // 27: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),         // 28: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),            // 29: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),      // 30: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),      // 31: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),     // 32: holdfast.wire.ForgetFilesRequest
+	(*wire.Empty)(nil),                  // 33: holdfast.wire.Empty
+	(*wire.FileVersion)(nil),            // 34: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil), // 35: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),   // 36: holdfast.wire.ImportHistoryRequest
+	(*wire.Observation)(nil),            // 37: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	24, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
-	25, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
-	0,  // 2: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	4,  // 3: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
-	6,  // 4: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	10, // 5: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	11, // 6: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	12, // 7: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	13, // 8: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	14, // 9: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	15, // 10: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	18, // 11: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	26, // 12: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	27, // 13: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	28, // 14: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	9,  // 15: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	16, // 16: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	17, // 17: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	29, // 18: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	30, // 19: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
-	31, // 20: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	32, // 21: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
-	8,  // 22: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	7,  // 23: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	33, // 24: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	33, // 25: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 26: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	19, // 27: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	23, // 28: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	34, // 29: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	35, // 30: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	22, // 31: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	8,  // 32: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	36, // 33: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	25, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	26, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
+	3,  // 2: holdfast.catalog.ShardMeta.target_periods:type_name -> holdfast.catalog.TargetPeriod
+	0,  // 3: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
+	5,  // 4: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
+	7,  // 5: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	11, // 6: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	12, // 7: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	13, // 8: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	14, // 9: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	15, // 10: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	16, // 11: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	19, // 12: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	27, // 13: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	28, // 14: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	29, // 15: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	10, // 16: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	17, // 17: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	18, // 18: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	30, // 19: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	31, // 20: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	32, // 21: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	33, // 22: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
+	9,  // 23: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	8,  // 24: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	34, // 25: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	34, // 26: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 27: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	20, // 28: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	24, // 29: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	35, // 30: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	36, // 31: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	23, // 32: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	9,  // 33: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	37, // 34: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2721,7 +2817,7 @@ func file_catalog_catalog_proto_init() {
 	if File_catalog_catalog_proto != nil {
 		return
 	}
-	file_catalog_catalog_proto_msgTypes[5].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[6].OneofWrappers = []any{
 		(*ShardCommand_BeginUpload)(nil),
 		(*ShardCommand_CommitUpload)(nil),
 		(*ShardCommand_AbortUpload)(nil),
@@ -2742,8 +2838,9 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_ForgetFiles)(nil),
 		(*ShardCommand_ClosePublicBuckets)(nil),
 		(*ShardCommand_AcceptLoss)(nil),
+		(*ShardCommand_RaiseTarget)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[19].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[20].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
@@ -2756,7 +2853,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
