@@ -13,4 +13,13 @@ the leader sends at most 500 files in an order, and dead files before marks.
 
 **Cost.** A large delete takes eight times as many orders and commands. A peer without any free space refuses marks once its index block is full.
 
-**Limit.** A tombstone needs space. Removals that free none, as of scattered files under 4 KiB or without hole punching, still wait once the reserve is used up (`TestFullDiskRemovesScatteredSmallFiles`).
+## Removals that free no space
+
+A tombstone needs space, so removals of scattered files under 4 KiB, or without hole punching, still waited once the fixed reserve was used up. The reserve file now grows with the copies, and is released in steps. The pack format is unchanged.
+
+**Failed attempt.** The first version reserved 192 bytes for each copy. On a full ext4 image it removed half of 10,000 files of 600 bytes from 1 or 100 packs, but failed at the 203rd of 300 packs with 30 files each:
+a pack's first tombstone can need four blocks of the file system. Each pack now adds 16 KiB, and all three shapes pass on that image.
+
+**Cost.** About 95 MB on a full peer of 500 GB with the archive's mean file size. Another program that takes each released step can still use the reserve up.
+
+**Tests.** `TestFullDiskRemovesScatteredSmallFiles`, `TestFullDiskRemovesSmallFilesOfManyVolumes`, `TestFullDiskRemovesFilesOfEarlierReleaseInManyOrders`, `TestReserveFollowsNumberOfCopies`.

@@ -1,4 +1,4 @@
-# A partition between two sites started repairs (fixed for the first 10 minutes)
+# A partition between two sites started repairs
 
 **Found by** a model tester, who confirmed an admitted limit on real processes.
 
@@ -20,17 +20,29 @@ A partition longer than `departure_timeout` also exceeded the copy limit.
 | So did a partition soon after the gateway's restart. | Each loss opens the window again. |
 | The next attempt counted only the absent members, and failed when the link opened at the end of the window. | Every member counts. |
 
-**Still open, and why.** A complete partition and a site that has lost its power look the same to the coordinator: no packet arrives from either. It must therefore act alike in both,
+**Inherent.** A complete partition and a site that has lost its power look the same to the coordinator: no packet arrives from either. It must therefore act alike in both,
 for any length of time. Waiting leaves files with one copy in the second case, and repairing makes needless copies in the first. Data comes first, so the wait is short. A longer partition
-starts repairs, within the slots. After a further `departure_timeout` the peers expire, and their files can pass the copy limit until they are reconciled. There is no wait
+starts repairs, within the slots. There is no wait
 if a firewall answers with refusals, or if the partition begins while the far gateway is down or no peer is online.
 
-The copy limit cannot be kept either. Take a file whose slots are all taken, with one copy on the near side and the others behind the silence, after `departure_timeout`. If the far site is
-destroyed, its peers are expired, and the file must be repaired into their slots, or it stays at one copy for good. If the site is only cut off, the same repair passes the limit. The coordinator
-has received the same packets in both cases, so every rule breaks one of the two promises. The loss of a last copy is permanent, and an excess ends when the peers return, so it repairs.
-A holder is expired only when a write needs its slot. A [restart](bug-restart-forgets-partition.md) does not change the wait.
+A [restart](bug-restart-forgets-partition.md) does not change the wait.
 
 **Tests.** `TestPeersBehindPartitionAreUnknown`, `TestPeersThatVanishWithGatewayAreUnknown`, `TestPartitionEnds`, `TestPartitionPostponesRepairButNoRelease`.
-`TestLongPartitionStartsNoRepair` is an expected failure.
 
 **Cost.** After the silent loss of a gateway and a quarter of the peers, repairs start up to 10 minutes later. With fewer peers, they start six heartbeat intervals later.
+
+## The copy limit
+
+After `departure_timeout` the peers behind the partition expired, and repair reused their slots. This entry called that inherent: a destroyed site is as silent, and its files must be repaired. That is true only in the limit,
+because the operator can say which it is, and already must, for deletes.
+
+| Option | Verdict |
+| --- | --- |
+| No expiry while any gateway without a stop record is silent | Not built. A holder is expired only when a write needs its slot, so in an old cluster most volumes have all slots taken, partly by peers that left months ago. One dead gateway would stop nearly all repair. |
+| Only the members of a recognized partition keep their slots | Not built. A smaller partition, or a departed peer that returns behind one, would still pass the limit. |
+| Subtract each silence from each peer's absence | Not built. It needs a further record in the history, or a restart forgets it. |
+| Every expiry is postponed by the longest current silence, and at most by 7 days | Chosen. A peer that had expired before the silence stays expired. A restarted coordinator assumes 7 days for a gateway that it never reached, so it needs no record. |
+
+A gateway that refuses connections counts as silent, because a firewall can answer so. The delay ends when the gateway is settled, has a stop record or is removed.
+
+**Tests.** `TestLongPartitionExpiresNoPeer`, `TestLostGatewayPostponesRepairForBoundedTime`, `TestSilentGatewayPostponesNoExpiryThatPrecededIt` and `TestGatewaySilenceLastsUntilGatewayIsSettledOrStopped` replace `TestLongPartitionStartsNoRepair`.

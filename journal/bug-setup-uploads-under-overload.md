@@ -36,3 +36,6 @@ Pausing one of the five from 5 s before that upload until 1 s after it gave the 
 A holder that has removed a volume's last file is dropped. While another holder has yet to remove that file, its content returns to the same volume. The peer that is being dropped can be neither a target nor a new holder. With no other peer or no spare slot, the upload was committed with a vacancy, which nothing records. `TestUploadDuringDropOfEmptyHolderGetsTargetCopies` reproduces both cases in the leader's simulation. The failed runs on real processes did not record their holders' states.
 
 Such an upload now waits up to 2 s for the drop. Two options were rejected without a trial: an undelivered copy would end with the holder's record, and a second drop request from the upload would race with that of maintenance.
+
+That wait left the vacancy if the drop took longer, or if the holder was staged. The first option now replaces it: such a holder owes the copy, and when its drop or fence is committed it stays as a holder without slots.
+Another peer takes the copy first if it can. `TestUploadBesideStagedHolderGetsTargetCopies` covers the staged holder.

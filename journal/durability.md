@@ -128,3 +128,8 @@ Its usable uplink fell from 92 to 82%. A survival estimate that knows each peer'
 
 A separate script removes half of 600 peers within an hour on day 358, and allows the 12,500 lost files of 8 independent copies. b2fc85d lost 18,500 and 29,700 on seeds 101 and 103.
 Seeds 101, 103, 11 and 12 now lose 8,900, 4,806, 8,010 and 3,738. Carbonite, with 10 copies, loses 1,246, 3,916, 1,958 and 1,068.
+
+## A raised target
+
+The durability rule compared every volume with the current `target`, so a raise copied the whole archive, night by night. A shard now records each target with the volume counter at which it began, which needs no byte in a volume's record
+and also covers the volumes of earlier releases. Repair maintains that target, or `floor` if it is higher, so that raising `floor` still adds copies to stored files. `TestRaisedTargetAppliesOnlyToLaterUploads` covers both volumes.

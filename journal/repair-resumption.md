@@ -22,10 +22,14 @@ The control has peers of `b2fc85d`, which lack the method; each of its repairs c
 | Interruption | Control | With resumption |
 | --- | --- | --- |
 | The sources stop until the transfer has failed | 12.8 | 0.2 |
-| The same after two staged photos | 12.8 | 0.2 |
 | The destination is paused until it is offline | 15.9 | 0.2 |
 | The leader is killed | 12.9 | 0.3 |
 | The copying gateway is killed | 12.8 | 0.2 |
+
+A row for two staged photos was removed: a large file gets its own volume, so that case staged none. `TestLaterPlacementResumesWrite` covers it on the peer.
+
+The change was withdrawn once, untested, and restored after these runs on four saturated cores: the tests of the packs and the gateway and `TestLargeRepairResumes` with the race detector,
+and seeds 100 to 103 of `holdfast-lab check --media --uplink 100Mbit/s` with kills, pauses, partitions, stalled links, full peers and write errors (285,019 requests, no violation).
 
 **Mistake.** The attempts during the wait raised the volume's backoff to 32 s, which then delayed the next destination too. `TestInterruptedRepairLeavesDestinationWithoutProgress` showed that. The backoff now stays at 2 s.
 

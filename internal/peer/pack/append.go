@@ -344,6 +344,9 @@ func (p *pack) allocateExtents(writes ...*write) error {
 	if err := p.withFile(p.checkFileSize); err != nil {
 		return err
 	}
+	if err := p.store.resizeReserve(); IsDiskFull(err) {
+		return err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, w := range writes {

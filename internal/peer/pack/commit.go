@@ -134,6 +134,11 @@ func (p *pack) applyRecords(records []record) (err error) {
 		if ok {
 			p.noteRecord(r)
 		}
+		if r.kind == kindDrop {
+			p.updateCopyCount(0)
+		} else if ok && r.kind != kindVerified {
+			p.updateCopyCount(p.copyCount - countExtents(previous) + countExtents(r))
+		}
 		switch {
 		case !ok && (r.kind == kindCopy || r.kind == kindVerified):
 			p.noteGarbage()

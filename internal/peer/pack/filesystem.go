@@ -32,6 +32,7 @@ type File interface {
 	// ReadCached fills buffer if that needs no wait for the disk or the file system, and reports whether it did.
 	ReadCached(buffer []byte, offset int64) bool
 	Sync() error
+	Truncate(size int64) error
 	GetSize() (int64, error)
 	// CheckLinked returns an error that wraps fs.ErrNotExist if the file's path no longer leads to this file.
 	CheckLinked() error
@@ -94,6 +95,10 @@ func (f readOnlyFile) Sync() error {
 		}
 		return f.File.Sync()
 	})
+}
+
+func (f readOnlyFile) Truncate(size int64) error {
+	return f.withWritableFile(func(file File) error { return file.Truncate(size) })
 }
 
 func (f readOnlyFile) PunchHole(offset, length int64) error {

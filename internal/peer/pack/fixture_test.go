@@ -207,6 +207,12 @@ func (f *fixture) expectInventory(generations ...uint64) {
 	if expected := seqset.Of(generations...); actual != expected {
 		f.t.Fatalf("inventory is %x; expected %x (%v)", actual, expected, generations)
 	}
+	for _, p := range f.listPacks() {
+		p.mu.Lock()
+		actual, expected := p.copyCount, countExtents(p.entries...)
+		p.mu.Unlock()
+		f.expectTrue(actual == expected, "the reserve covers %d copies of volume %d; expected %d", actual, p.volumeID, expected)
+	}
 }
 
 func (f *fixture) expectTrue(condition bool, format string, args ...any) {

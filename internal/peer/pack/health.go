@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -25,10 +24,7 @@ const (
 	// idleTimeout is the time without a request after which probes stop writing, so that the disk can spin down.
 	idleTimeout = 2 * time.Minute
 
-	probeFileName   = "probe"
-	reserveFileName = "reserve"
-	// reserveFileBytes is disk space that is held back for tombstones and the peer's settings.
-	reserveFileBytes = 128 << 10
+	probeFileName    = "probe"
 	minKeptFreeBytes = 1 << 20
 	// A store accepts new volumes while the disk has minAcceptingBytes beyond the space that it keeps free.
 	minAcceptingBytes = 3 << 20
@@ -240,7 +236,7 @@ func (s *Store) findChangedPacks() error {
 		return err
 	}
 	slices.Sort(names)
-	s.hasReserve.Store(slices.Contains(names, reserveFileName))
+	s.reserveFileBytes.Store(0) // WriteWithReserve or another program may have changed it.
 	for _, p := range s.listRegisteredPacks() {
 		if _, found := slices.BinarySearch(names, filepath.Base(p.path)); !found {
 			p.verifyIndex()
@@ -277,46 +273,9 @@ func (p *pack) findReturnedFile() {
 	}
 }
 
-// updateFreeSpace also recreates the reserve file once there is room for it.
+// updateFreeSpace also resizes the reserve file.
 func (s *Store) updateFreeSpace() {
+	isFull := IsDiskFull(s.resizeReserve())
 	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
-	isLow := err == nil && freeBytes < s.keptFreeBytes.Load()+minAcceptingBytes
-	if !isLow && !s.hasReserve.Load() {
-		isLow = IsDiskFull(s.createReserve())
-	}
-	s.isLowOnSpace.Store(isLow)
-}
-
-func (s *Store) createReserve() error {
-	path := filepath.Join(s.directory, reserveFileName)
-	if err := removeIfExists(s.fileSystem, path); err != nil {
-		return err
-	}
-	file, err := s.fileSystem.Create(path)
-	if err != nil {
-		return err
-	}
-	content := make([]byte, reserveFileBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // Zeros would occupy nothing on a compressing file system.
-	if err := errors.Join(writeAt(file, content, 0), file.Close()); err != nil {
-		return errors.Join(err, s.fileSystem.Remove(path))
-	}
-	s.hasReserve.Store(true)
-	return nil
-}
-
-func (s *Store) releaseReserve() {
-	s.hasReserve.Store(false)
-	s.isLowOnSpace.Store(true)
-	_ = s.fileSystem.Remove(filepath.Join(s.directory, reserveFileName))
-}
-
-// WriteWithReserve calls write. If the disk is full, it deletes the reserve file of dataDirectory and calls write again.
-// An open store recreates the file once there is room.
-func WriteWithReserve(dataDirectory string, write func() error) error {
-	err := write()
-	if IsDiskFull(err) && os.Remove(filepath.Join(dataDirectory, packDirectoryName, reserveFileName)) == nil {
-		return write()
-	}
-	return err
+	s.isLowOnSpace.Store(isFull || err == nil && freeBytes < s.keptFreeBytes.Load()+minAcceptingBytes)
 }

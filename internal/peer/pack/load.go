@@ -57,6 +57,7 @@ func (p *pack) load() error {
 func (p *pack) setContent(content *packContent) {
 	p.log, p.index, p.readErrors = content.log.recordLog, content.index, nil
 	p.setSize(content.size)
+	p.updateCopyCount(countExtents(p.entries...))
 	p.discardWrites()
 	p.fileEpoch++
 }

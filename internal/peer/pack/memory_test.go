@@ -261,6 +261,14 @@ func (f *memoryFile) CheckLinked() error {
 	})
 }
 
+func (f *memoryFile) Truncate(size int64) error {
+	return f.execute("truncate", func() error {
+		maps.DeleteFunc(f.inode.sectors, func(index int64, _ []byte) bool { return index*sectorSize >= size })
+		f.inode.size = size
+		return nil
+	})
+}
+
 func (f *memoryFile) PunchHole(offset, length int64) error {
 	return f.execute("punch", func() error {
 		maps.DeleteFunc(f.inode.sectors, func(index int64, _ []byte) bool {

@@ -129,6 +129,11 @@ func (f monitoredFile) CheckLinked() error {
 	return f.File.CheckLinked()
 }
 
+func (f monitoredFile) Truncate(size int64) error {
+	defer f.monitor.writes.release(f.monitor.writes.acquire())
+	return f.File.Truncate(size)
+}
+
 func (f monitoredFile) PunchHole(offset, length int64) error {
 	defer f.monitor.writes.release(f.monitor.writes.acquire())
 	return f.File.PunchHole(offset, length)

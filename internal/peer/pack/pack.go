@@ -40,6 +40,7 @@ type pack struct {
 	mu sync.Mutex
 	index
 	size          int64 // end of the last allocation; 0 while there is no file
+	copyCount     int64 // entries with an extent, as included in the store's tombstoneBytes
 	commitQueue   []*commitRequest
 	writes        map[writeKey]*write
 	finishedParts []finishedPart

@@ -99,9 +99,9 @@ func (p *pack) sortByExtent(tombstones []record) {
 // commitRemoval commits records, with the space of the reserve file if the disk is full.
 func (p *pack) commitRemoval(records ...record) error {
 	err := p.commitRecords(records...)
-	if IsDiskFull(err) {
-		p.store.releaseReserve()
-		err = p.commitRecords(records...)
+	// The last attempt follows a failed release, because a concurrent removal may have freed the last step.
+	for isReleased := true; IsDiskFull(err) && isReleased; err = p.commitRecords(records...) {
+		isReleased = p.store.releaseReserve()
 	}
 	return err
 }

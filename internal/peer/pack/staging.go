@@ -93,6 +93,7 @@ func (p *pack) endStaging() {
 	p.failure, p.index = errStagingEnded, index{}
 	p.discardWrites()
 	p.setSize(0)
+	p.updateCopyCount(0)
 }
 
 // Activate durably adds a placement's staged files to the volume, and returns the volume's inventory.

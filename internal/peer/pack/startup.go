@@ -34,7 +34,6 @@ func (s *Store) findPacks() error {
 			}
 		}
 	}
-	s.hasReserve.Store(slices.Contains(names, reserveFileName))
 	// A killed process may have left a creation or a rename unsynced. Without packs, the directory itself may be new.
 	syncedDirectory := s.directory
 	if len(s.packs) == 0 {

@@ -80,14 +80,19 @@ type Store struct {
 	usedBytes, writeCount atomic.Int64
 	// unwrittenBytes is the part of the unfinished files' extents that occupies no disk space yet.
 	unwrittenBytes atomic.Int64
+	// tombstoneBytes is the sum of computeTombstoneBytes over all packs.
+	tombstoneBytes atomic.Int64
+	// reserveFileMu serializes changes of the reserve file. reserveFileBytes is its size, or 0 if that is unknown.
+	reserveFileMu    sync.Mutex
+	reserveFileBytes atomic.Int64
 	// failedPackCount counts the packs with a new read error since the last successful read. lastFailedPack is the latest.
 	failedPackCount atomic.Int64
 	lastFailedPack  atomic.Pointer[pack]
 	// uncheckedBytes is what may be appended before the free space is checked again.
-	uncheckedBytes                                      atomic.Int64
-	inventoryVersion                                    atomic.Uint64
-	isFailing, hasRecentError, isLowOnSpace, hasReserve atomic.Bool
-	isReadOnly                                          atomic.Bool
+	uncheckedBytes                          atomic.Int64
+	inventoryVersion                        atomic.Uint64
+	isFailing, hasRecentError, isLowOnSpace atomic.Bool
+	isReadOnly                              atomic.Bool
 }
 
 // Open finds the packs in dataDirectory, and starts the reading of their indexes, compaction, scrubbing and disk probes.
