@@ -22,7 +22,7 @@ for os in linux windows darwin; do
 		if [ -f LICENSE ]; then cp LICENSE "$staging/build/"; fi
 		if [ $os = linux ]; then
 			mkdir "$staging/build/deploy"
-			cp -R deploy/*.service deploy/*.toml deploy/prometheus deploy/nginx "$staging/build/deploy/"
+			cp -R deploy/*.service deploy/*.toml deploy/prometheus deploy/nginx deploy/haproxy "$staging/build/deploy/"
 		fi
 		mv "$staging/build" "$staging/$name"
 		if [ $os = windows ]; then

@@ -22,7 +22,7 @@ func (c *s3Cluster) checkNginxFollowsVisitor(t *testing.T, program string) {
 	t.Cleanup(upstream.Close)
 	logPath := filepath.Join(t.TempDir(), "error.log")
 	proxy := c.startNginx(t, program, func(address string) string {
-		return fmt.Sprintf("error_log %q warn;\n", logPath) + strings.NewReplacer("listen 80", "listen "+address, "127.0.0.1:7401", upstream.Listener.Addr().String()).
+		return fmt.Sprintf("error_log %q warn;\n", logPath) + strings.NewReplacer("listen 80", "listen "+address, "127.0.0.1:7480", upstream.Listener.Addr().String()).
 			Replace(string(mustSucceed(fs.ReadFile(repository, "deploy/nginx/gallery.conf"))(t)))
 	})
 	response, err := http.DefaultClient.Do(mustSucceed(http.NewRequestWithContext(t.Context(), http.MethodGet, proxy+"/video", nil))(t))

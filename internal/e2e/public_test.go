@@ -49,7 +49,7 @@ func TestNginxExample(t *testing.T) {
 	c := startGalleryCluster(t)
 	proxy := c.startNginx(t, program, func(address string) string {
 		return strings.NewReplacer("listen 80", "listen "+address,
-			"127.0.0.1:7401", strings.TrimPrefix(c.access.Endpoints[0], "http://")).Replace(string(mustSucceed(fs.ReadFile(repository, "deploy/nginx/gallery.conf"))(t)))
+			"127.0.0.1:7480", strings.TrimPrefix(c.access.Endpoints[0], "http://")).Replace(string(mustSucceed(fs.ReadFile(repository, "deploy/nginx/gallery.conf"))(t)))
 	})
 	c.expectResponse(t, 200, "PUT", c.access.Endpoints[0]+"/gallery/poster", "poster", "Cache-Control: max-age=3600")
 	c.runClient(cliutil.ExitSuccess, "cp", "gallery/photo", "gallery/a b?é+%")
@@ -88,7 +88,6 @@ func TestNginxExample(t *testing.T) {
 	expectResponse("403", "GET", "/")
 	expectResponse("403", "DELETE", "/photo")
 	expectResponse("400", "GET", "/../archive/letter")
-	t.Run("HungGateway", func(t *testing.T) { c.checkNginxWithHungGateway(t, program) })
 	t.Run("SlowVisitor", func(t *testing.T) { c.checkNginxFollowsVisitor(t, program) })
 	c.runClient(cliutil.ExitSuccess, "bucket", "set", "gallery", "--public-read=false")
 	expectResponse("403", "GET", "/photo")

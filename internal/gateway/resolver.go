@@ -45,6 +45,11 @@ func (g *Gateway) IsConfirmed() bool {
 	return resolver != nil && resolver.IsConfirmed()
 }
 
+// CountReachableShards returns the number of shards whose leaders renew this gateway's lease.
+func (g *Gateway) CountReachableShards() int64 {
+	return g.newShardGauge((*locate.Resolver).CountReachableShards)()
+}
+
 // newShardGauge returns a function that applies count to the current resolver.
 func (g *Gateway) newShardGauge(count func(*locate.Resolver) int64) func() int64 {
 	return func() int64 {

@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// A gateway compares itself with at most maxNeighbours others. With one, a delay could be on either side.
-	minNeighbours, maxNeighbours = 2, 6
-
+	// A gateway compares itself with at most maxNeighbours others.
+	maxNeighbours = 6
 	// While it is in use, a gateway exchanges sampleBytes with one neighbour every sampleInterval. The bytes expose packet
 	// loss and fair queues. The delay of these samples decides how often a round runs; see getRoundInterval.
 	sampleInterval = 100 * time.Millisecond
@@ -56,6 +55,7 @@ type loadMonitor struct {
 	wasRoundLate atomic.Bool
 	exclusion    exclusion
 	// The remaining fields belong to MonitorLoad. minRoundTime is 0 before the first round.
+	arePeersLate func(context.Context, time.Duration) bool
 	lastRoundAt  time.Time
 	minRoundTime time.Duration
 	roundCount   int
@@ -77,8 +77,9 @@ func (v *View) GetLoad(activeCallCount int64) *wire.GatewayLoad {
 	return &wire.GatewayLoad{Delayed: v.load.isDelayed(), SlowMs: v.load.exclusion.getRemainingTime().Milliseconds(), ActiveCallCount: activeCallCount}
 }
 
-// MonitorLoad updates IsSlow until ctx ends.
-func (v *View) MonitorLoad(ctx context.Context) {
+// MonitorLoad updates IsSlow until ctx ends. arePeersLate reports whether most of the gateway's peers answer threshold later than at best.
+func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool) {
+	v.load.arePeersLate = arePeersLate
 	for {
 		select {
 		case <-ctx.Done():
@@ -130,7 +131,7 @@ func (m *loadMonitor) sampleWhileActive(ctx context.Context) {
 			return
 		}
 		neighbours := m.listNeighbours()
-		if len(neighbours) < minNeighbours {
+		if len(neighbours) == 0 {
 			m.wasRoundLate.Store(false)
 			m.endExclusion()
 			continue
@@ -206,9 +207,14 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	}
 }
 
-// isRoundLate tries small exchanges first, because on a full link the large ones delay every later call for seconds.
-// The first large exchange only sets minRoundTime.
+// isRoundLate also asks the peers if there is one neighbour, because that neighbour's link could cause the delay.
 func (m *loadMonitor) isRoundLate(ctx context.Context, neighbours []*gateway) bool {
+	return m.areNeighboursLate(ctx, neighbours) && (len(neighbours) > 1 || m.arePeersLate(ctx, lateThreshold))
+}
+
+// areNeighboursLate tries small exchanges first, because on a full link the large ones delay every later call for seconds.
+// The first large exchange only sets minRoundTime.
+func (m *loadMonitor) areNeighboursLate(ctx context.Context, neighbours []*gateway) bool {
 	if isLate, _ := exchangeBytes(ctx, neighbours, smallExchangeBytes, 0); isLate {
 		return true
 	}

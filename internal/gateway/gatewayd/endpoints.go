@@ -27,12 +27,15 @@ type endpoint struct {
 	shutdown func(context.Context) error
 }
 
-// newEndpoint serves handler to clients and to other gateways. isProxied is an argument of readproxy.Proxy.Wrap, and
-// isFileRead of readmeter.Meter.Wrap.
-func (d *daemon) newEndpoint(name readproxy.Endpoint, handler http.Handler, isProxied, isFileRead func(*http.Request) bool, tlsConfig *tls.Config, listener net.Listener) endpoint {
+// wrapReads serves handler to other gateways, and returns the handler for clients. isProxied is an argument of
+// readproxy.Proxy.Wrap, and isFileRead of readmeter.Meter.Wrap.
+func (d *daemon) wrapReads(name readproxy.Endpoint, handler http.Handler, isProxied, isFileRead func(*http.Request) bool) http.Handler {
 	d.proxiedReads.Handle(name, handler)
-	metered := d.files.GetReadMeter().Wrap(d.proxy.Wrap(name, handler, isProxied), isFileRead)
-	server := httpserver.New(httpserver.Config{Handler: metered, TLS: tlsConfig, Logger: d.config.Logger})
+	return d.files.GetReadMeter().Wrap(d.proxy.Wrap(name, handler, isProxied), isFileRead)
+}
+
+func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listener net.Listener) endpoint {
+	server := httpserver.New(httpserver.Config{Handler: d.drain.wrapHandler(handler), TLS: tlsConfig, Logger: d.config.Logger})
 	return endpoint{shutdown: server.Shutdown, serve: func() error {
 		if err := server.Serve(listener); err != nil {
 			return fmt.Errorf("serve HTTP address: %w", err)
@@ -45,7 +48,7 @@ func (d *daemon) newEndpoint(name readproxy.Endpoint, handler http.Handler, isPr
 func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Registry) http.Handler {
 	d.peers.RegisterMetrics(metrics)
 	return d.dashboard.Wrap(httpapi.NewHandler(httpapi.Config{
-		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: d.isServing, Metrics: metrics,
+		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: func() bool { return d.checkHealth() == nil }, Metrics: metrics,
 		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
 		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress),
@@ -54,7 +57,7 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 
 func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *dashboard.Dashboard {
 	getState := func() *wire.GatewayStatus {
-		return &wire.GatewayStatus{IsReady: d.isServing(), IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
+		return &wire.GatewayStatus{IsReady: d.checkHealth() == nil, IsSlow: d.peers.IsSlow(), CertificateExpiryMs: getCertificateExpiryMs(tlsConfig)}
 	}
 	return dashboard.New(dashboard.Config{
 		Cluster: d.cluster, GetGateway: d.getGateway, GetCoordinator: func(address string) link.Caller { return d.pool.Get(address) },

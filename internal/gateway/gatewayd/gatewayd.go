@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +33,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/hub"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/gateway/reachability"
 	"github.com/selwyn-commons/holdfast/internal/gateway/readproxy"
 	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
 	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
@@ -53,8 +53,6 @@ const (
 	spoolDirectoryName = "spool"
 	// Names are cached in a further one part in nameCacheShare of Config.CacheBytes.
 	nameCacheShare = 16
-	// drainTimeout is how long running requests may continue after a shutdown begins.
-	drainTimeout = 10 * time.Second
 )
 
 // Config configures a gateway.
@@ -108,13 +106,15 @@ type daemon struct {
 	registrar    *registrar
 	proxy        *readproxy.Proxy
 	proxiedReads *readproxy.Server
+	reachability *reachability.Monitor
+	drain        drainState
 	instanceID   uint64
 	isReady      atomic.Bool
 	// isAddressVerified is set once this gateway has answered at its advertised address.
 	isAddressVerified atomic.Bool
 }
 
-// Run serves until ctx ends, then lets running requests finish and returns nil. It needs no coordinator to start.
+// Run serves until ctx ends, then drains its requests and returns nil. It needs no coordinator to start.
 func Run(ctx context.Context, config Config) error {
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.LinkAddress)
 	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes)
@@ -170,7 +170,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.peers = hub.New(hub.Config{
 		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.registrar.isConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
-		ServerProtocols: map[string]func(net.Conn){readproxy.ServerName: d.proxiedReads.AddConnection},
+		ServerProtocols: map[string]func(net.Conn){readproxy.ServerName: d.proxiedReads.AddConnection}, IsHealthy: func() bool { return d.checkHealth() == nil },
 	})
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
@@ -195,6 +195,8 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	defer files.Close()
 	d.files = files
 	files.RegisterHandlers(mux)
+	d.reachability = d.newReachabilityMonitor()
+	wire.GetReachability.Handle(mux, d.reachability.ServeRequest)
 	d.registrar.start(func(directory *wire.Directory, registration locate.Registration) {
 		files.SetRegistration(registration)
 		d.keyring.SetDirectory(directory)
@@ -213,8 +215,11 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.dashboard = d.newDashboard(files, tlsConfig)
 	wire.GetGatewayStatus.Handle(mux, d.dashboard.GetGatewayStatus)
 	metrics.MustRegister(d.dashboard, newCertificateGauge(tlsConfig))
+	api := d.newHTTPHandler(files, metrics)
+	acceptAll := func(*http.Request) bool { return true }
+	apiHandler := d.wrapReads(readproxy.EndpointAPI, api, httpapi.IsArchivePath, httpapi.IsFileRead)
 	endpoints := []endpoint{
-		d.newEndpoint(readproxy.EndpointAPI, d.newHTTPHandler(files, metrics), httpapi.IsArchivePath, httpapi.IsFileRead, tlsConfig, httpListener),
+		d.newEndpoint(d.routeHealthChecks(apiHandler, api, acceptAll, false), tlsConfig, httpListener),
 		{serve: d.proxiedReads.Serve, shutdown: d.proxiedReads.Shutdown},
 	}
 	if config.S3Address != "" {
@@ -224,7 +229,8 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		}
 		defer s3Listener.Close()
 		handler := d.newS3Handler(files, metrics, tlsConfig)
-		endpoints = append(endpoints, d.newEndpoint(readproxy.EndpointS3, handler, func(*http.Request) bool { return true }, handler.IsFileRead, tlsConfig, s3Listener))
+		s3Handler := d.wrapReads(readproxy.EndpointS3, handler, acceptAll, handler.IsFileRead)
+		endpoints = append(endpoints, d.newEndpoint(d.routeHealthChecks(s3Handler, api, handler.IsAnonymousListing, true), tlsConfig, s3Listener))
 	}
 	config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "s3_address", config.S3Address, "link_address", config.AdvertiseAddress)
 	return d.serve(ctx, endpoints, linkListener)
@@ -258,23 +264,10 @@ func (d *daemon) serve(ctx context.Context, endpoints []endpoint, linkListener n
 	}
 	group.Go(func() error { return d.claimAdvertisedAddress(ctx) })
 	group.Go(func() error { d.dashboard.Run(ctx); return nil })
+	group.Go(func() error { d.reachability.Run(ctx); return nil })
 	group.Go(func() error { d.detectReadiness(ctx); return nil })
 	<-ctx.Done()
-	drainContext, cancel := context.WithTimeout(hubContext, drainTimeout)
-	defer cancel()
-	var draining sync.WaitGroup
-	for _, current := range endpoints {
-		draining.Go(func() {
-			if current.shutdown(drainContext) != nil {
-				d.config.Logger.Warn("closed connections with unfinished requests", "drain_timeout", drainTimeout)
-			}
-		})
-	}
-	draining.Wait()
-	// At an address that is another gateway's, the record would end the wait for that one.
-	if d.registrar.stop(); d.isAddressVerified.Load() {
-		d.registrar.recordStop(hubContext, d.cluster.GetLeader(wire.RootGroup))
-	}
+	d.stopServing(hubContext, endpoints)
 	stopHub()
 	return group.Wait()
 }

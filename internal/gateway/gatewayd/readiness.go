@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstatus"
 )
 
 const (
@@ -13,16 +14,20 @@ const (
 	maxReadinessHeartbeats = 3
 	// tombstoneLoadTimeout bounds the wait for tombstones, so that a shard without a leader does not keep clients from the others.
 	tombstoneLoadTimeout = 10 * time.Second
+	// logStoreStallTimeout keeps a log store that no leader can fill from taking its gateway out of service.
+	logStoreStallTimeout = 10 * time.Second
 )
 
 // detectReadiness sets isReady once the number of online peers has stopped rising, the directory is confirmed and the
-// tombstones are loaded. Until then, a restarted gateway would fail reads that another gateway can serve.
+// tombstones are loaded. Until then, a restarted gateway would fail reads that another gateway can serve. It also waits for
+// its own peers and its log store, without which the stop of the next gateway would fail requests.
 func (d *daemon) detectReadiness(ctx context.Context) {
 	directory, err := d.cluster.WaitForDirectory(ctx)
 	if err != nil {
 		return
 	}
-	deadline := time.Now().Add(maxReadinessHeartbeats * directory.GetSettings().GetHeartbeatInterval())
+	startTime := time.Now()
+	deadline := startTime.Add(maxReadinessHeartbeats * directory.GetSettings().GetHeartbeatInterval())
 	for previousCount := 0; time.Now().Before(deadline); {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return
@@ -47,8 +52,32 @@ func (d *daemon) detectReadiness(ctx context.Context) {
 			return
 		}
 	}
+	d.peers.WaitForReturningPeers(ctx, startTime)
+	if d.waitForLogStore(ctx); ctx.Err() != nil {
+		return
+	}
 	d.isReady.Store(true)
 	d.config.Logger.Info("gateway ready")
 }
 
-func (d *daemon) isServing() bool { return d.isReady.Load() && d.registrar.isConfirmed() }
+// waitForLogStore returns once every leader that uses this gateway's log store can count on it, or the store makes no progress.
+func (d *daemon) waitForLogStore(ctx context.Context) {
+	var previous logstatus.StoreProgress
+	for deadline := time.Now().Add(logStoreStallTimeout); ; {
+		views := logstatus.CollectViews(ctx, d.getGateway, d.cluster.GetDirectory().GetCoordinatorAddresses())
+		progress := views.GetStoreProgress(d.config.AdvertiseAddress)
+		if progress.LaggingCount == 0 {
+			return
+		}
+		if progress.IsFilling || progress.SyncedIndexSum > previous.SyncedIndexSum {
+			deadline = time.Now().Add(logStoreStallTimeout)
+		}
+		if d.logStore.GetFault() != nil || time.Now().After(deadline) {
+			d.config.Logger.Warn("the log store is not catching up; stop no other gateway until `holdfast status` shows a healthy catalog", "groups", progress.LaggingCount)
+			return
+		}
+		if previous = progress; !syncutil.Sleep(ctx, readinessInterval) {
+			return
+		}
+	}
+}

@@ -109,10 +109,14 @@ func (p *peerHandler) Call(ctx context.Context, request link.Request) (link.Resp
 }
 
 func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request) (link.Response, error) {
-	isAllowed := request.Method == wire.Enroll.ID || isAdmissionMethod(request.Method) && p.principal.Role == identity.RolePeer
+	isAllowed := request.Method == wire.Enroll.ID ||
+		(isAdmissionMethod(request.Method) || request.Method == wire.GetReachability.ID) && p.principal.Role == identity.RolePeer
 	if !isAllowed || request.Target != 0 {
 		return link.Response{}, link.Errorf(link.CodeDenied,
 			"method %d with target %016x is not allowed on this connection", request.Method, request.Target)
+	}
+	if request.Method == wire.GetReachability.ID {
+		return p.hub.config.ServerMux.Call(ctx, request)
 	}
 	// A connection makes one or two of these calls, so its mux is not kept.
 	mux := link.NewMux()

@@ -37,6 +37,8 @@ type Config struct {
 	PeerSendDelay time.Duration
 	// IsDirectoryConfirmed reports whether the directory is known not to come from an old disk. nil means that it is.
 	IsDirectoryConfirmed func() bool
+	// IsHealthy, which may be nil, reports whether this gateway could take the requests of a slow one.
+	IsHealthy func() bool
 	// ServerProtocols has, by TLS server name, the functions that take over the servers' connections of other protocols.
 	ServerProtocols map[string]func(net.Conn)
 	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.
@@ -57,6 +59,8 @@ type Hub struct {
 	metrics   metrics
 	// pendingCount is the number of connections that wait for a Hello.
 	pendingCount atomic.Int64
+	// segmentReadCount is the number of running calls of wire.ReadSegment.
+	segmentReadCount atomic.Int64
 
 	settings atomic.Pointer[settings]
 	// settingsMutex serializes SetDirectory.
@@ -161,7 +165,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	h.dataLinks.setContext(ctx)
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
-	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx) })
+	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate) })
 
 	err := link.Serve(ctx, noKeepaliveListener{listener}, h.config.Authority.NewServerTLS(), h.acceptConnection)
 

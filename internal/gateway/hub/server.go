@@ -25,10 +25,15 @@ func (s *serverHandler) Call(ctx context.Context, request link.Request) (link.Re
 	case request.Method == wire.Probe.ID:
 		return link.Response{}, nil
 	case request.Method == wire.GetLoad.ID:
-		header, err := proto.Marshal(h.view.GetLoad(s.activeCallCount.Load()))
+		load := h.view.GetLoad(s.activeCallCount.Load())
+		load.Delayed = load.Delayed || h.config.IsHealthy != nil && !h.config.IsHealthy()
+		header, err := proto.Marshal(load)
 		return link.Response{Header: header, Payload: request.Payload}, err
 	case request.Method == wire.WatchPresence.ID, request.Method == wire.GetLastSeen.ID:
 		return h.serverMux.Call(ctx, request)
+	case request.Method == wire.ReadSegment.ID:
+		h.segmentReadCount.Add(1)
+		defer h.segmentReadCount.Add(-1)
 	}
 	s.activeCallCount.Add(1)
 	defer s.activeCallCount.Add(-1)

@@ -40,6 +40,8 @@ type session struct {
 	isClaiming atomic.Bool
 	// pingTickCount is 0 between pings. During one, it is 1 plus the number of supervisor ticks since it was sent.
 	pingTickCount atomic.Int32
+	// minRoundTrip is the duration of the shortest ping, or 0 before the first.
+	minRoundTrip atomic.Int64
 }
 
 func newSession(
@@ -138,12 +140,14 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, max(pingTimeoutIntervals*current.heartbeatInterval, minPingTimeout))
 		s.pingTickCount.Store(1)
+		sentAt := time.Now()
 		health, err := wire.Ping.Call(pingCtx, s.conn, request)
 		s.pingTickCount.Store(0)
 		hasTimedOut := pingCtx.Err() != nil
 		cancel()
 		if err == nil {
 			sent = current
+			s.recordRoundTrip(time.Since(sentAt))
 			h.updateHealth(s, health)
 		} else if hasTimedOut {
 			h.closeSession(s, "ping timed out")

@@ -140,6 +140,11 @@ func (r *Resolver) GetRegistration() Registration { return r.registration }
 // CountLeases returns the number of shards with a valid lease.
 func (r *Resolver) CountLeases() int64 { return r.countShards((*shard).hasLease) }
 
+// CountReachableShards returns the number of shards with a valid lease whose latest renewal succeeded.
+func (r *Resolver) CountReachableShards() int64 {
+	return r.countShards(func(s *shard) bool { return s.hasLease() && !s.hasRenewalFailed.Load() })
+}
+
 // CountConfirmedShards returns the number of shards for which Resolve answers.
 func (r *Resolver) CountConfirmedShards() int64 { return r.countShards((*shard).isConfirmed) }
 

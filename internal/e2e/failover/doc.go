@@ -1,0 +1,2 @@
+// Package failover tests, on real processes, that requests succeed while servers stop, hang or fail.
+package failover

@@ -1,0 +1,113 @@
+//go:build unix
+
+package failover
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+)
+
+func configureThreeOfEach(options *localcluster.Options) {
+	options.CoordinatorCount, options.GatewayCount, options.GatewayCacheBytes = 3, 3, 0
+}
+
+func checkHealth(c *clustertest.Cluster, name string) error {
+	address := cmp.Or(c.GetNodeFlag(name, "--http-address"), c.GetNodeFlag(name, "--metrics-address"))
+	_, err := sendRequest(c.T.Context(), http.DefaultClient, "GET", "http://"+address+"/healthz", "", nil)
+	return err
+}
+
+func waitForExit(c *clustertest.Cluster, name string) {
+	c.WaitUntil(func() error {
+		if c.IsNodeRunning(name) {
+			return fmt.Errorf("%s is still running", name)
+		}
+		return nil
+	})
+}
+
+func TestRollingRestartBehindHAProxyFailsNoRequest(t *testing.T) {
+	c := clustertest.Start(t, configureThreeOfEach)
+	b, token := startBalancer(c, c.Manifest().Gateways, c.Manifest().S3.Endpoints), c.Manifest().Token
+	c.RequireStatus(http.StatusCreated, "PUT", "/v1/buckets/gallery", nil)
+	var contents [][]byte
+	for index := range 16 {
+		contents = append(contents, clustertest.MakeContent(100_000))
+		c.RequireStatus(http.StatusOK, "PUT", fmt.Sprint("/v1/buckets/gallery/objects/", index), contents[index])
+	}
+	c.RequireCommand(cliutil.ExitSuccess, "bucket", "set", "gallery", "--public-read")
+	checkBody := func(url, token string, expected []byte) error {
+		body, err := sendRequest(t.Context(), b.client, "GET", url, token, nil)
+		if err == nil && !bytes.Equal(body, expected) {
+			return fmt.Errorf("%s has %d wrong bytes", url, len(body))
+		}
+		return err
+	}
+	checkHash := func(content []byte) error {
+		return checkBody(fmt.Sprintf("%s/v1/files/%x", b.apiURL, sha256.Sum256(content)), token, content)
+	}
+	// Each new file is read once, so no cache has it.
+	uploadAndRead := func(path string) error {
+		content := clustertest.MakeContent(20_000)
+		if _, err := sendRequest(t.Context(), b.client, "PUT", b.apiURL+path, token, content); err != nil {
+			return err
+		}
+		return checkHash(content)
+	}
+	stopLoad := startLoad(c,
+		func(index int) error { return checkHash(contents[index%len(contents)]) },
+		func(index int) error {
+			return checkBody(fmt.Sprint(b.apiURL, "/v1/buckets/gallery/objects/", index%len(contents)), token, contents[index%len(contents)])
+		},
+		func(index int) error {
+			return checkBody(fmt.Sprint(b.s3URL, "/gallery/", index%len(contents)), "", contents[index%len(contents)])
+		},
+		func(int) error { return uploadAndRead("/v1/files") },
+		func(index int) error { return uploadAndRead(fmt.Sprint("/v1/buckets/gallery/objects/new/", index)) },
+	)
+	for _, name := range c.ListServers() {
+		c.Require(syscall.Kill(c.GetNode(name).PID, syscall.SIGTERM))
+		waitForExit(c, name)
+		c.Require(c.StartNode(name))
+		c.WaitUntil(func() error { return checkHealth(c, name) })
+		t.Log("restarted", name)
+	}
+	t.Logf("%d operations", stopLoad())
+}
+
+func TestStoppingGatewayFinishesDownload(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(4) })
+	// The socket buffers hold less.
+	file := c.Upload(clustertest.MakeContent(24 << 20))
+	request, err := http.NewRequestWithContext(t.Context(), "GET", c.Manifest().Gateways[0]+"/v1/files/"+file.Hash, nil)
+	c.Require(err)
+	request.Header.Set("Authorization", "Bearer "+c.Manifest().Token)
+	response, err := http.DefaultClient.Do(request)
+	c.Require(err)
+	defer response.Body.Close()
+
+	c.Require(syscall.Kill(c.GetNode("gateway-0").PID, syscall.SIGTERM))
+	for _, url := range slices.Concat(c.Manifest().Gateways, c.Manifest().S3.Endpoints) {
+		c.WaitUntil(func() error {
+			if body, err := sendRequest(t.Context(), http.DefaultClient, "GET", url+"/healthz", "", nil); err == nil || !bytes.Contains(body, []byte(`"unavailable"`)) {
+				return fmt.Errorf("/healthz answers %q; expected 503", body)
+			}
+			return nil
+		})
+	}
+	if body, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(body, file.Content) {
+		t.Errorf("the download has %d bytes, with error %v; expected the file's %d", len(body), err, len(file.Content))
+	}
+	waitForExit(c, "gateway-0")
+}

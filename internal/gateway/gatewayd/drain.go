@@ -1,0 +1,83 @@
+package gatewayd
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// requestTimeout is how long running requests may continue once no balancer sends new ones.
+	requestTimeout = 2 * time.Minute
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// drainState is what a stop waits for before it closes the listeners. A balancer may end a gateway's running requests once
+// that refuses connections.
+type drainState struct {
+	isStopping, isOutOfPool atomic.Bool
+	probes                  probeTracker
+	// earlierRequestCount is the number of running requests that began before isOutOfPool was set.
+	earlierRequestCount atomic.Int64
+}
+
+// wrapHandler ends each connection after its next response once the gateway stops. net/http sends GOAWAY for that header in
+// HTTP/2. Idle connections stay open meanwhile, because a request may already be on its way.
+func (s *drainState) wrapHandler(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if s.isStopping.Load() {
+			writer.Header().Set("Connection", "close")
+		}
+		if !s.isOutOfPool.Load() {
+			s.earlierRequestCount.Add(1)
+			defer s.earlierRequestCount.Add(-1)
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// leavePool fails /healthz, and returns when every balancer has noticed that.
+func (s *drainState) leavePool(ctx context.Context) {
+	s.isStopping.Store(true)
+	waitWhile(ctx, s.probes.hasRoutingBalancer)
+	s.isOutOfPool.Store(true)
+}
+
+func waitWhile(ctx context.Context, isPending func() bool) {
+	for isPending() {
+		if !syncutil.Sleep(ctx, drainPollInterval) {
+			return
+		}
+	}
+}
+
+// stopServing ends the gateway's work in an order that fails no request. The hub must still be running.
+func (d *daemon) stopServing(ctx context.Context, endpoints []endpoint) {
+	d.config.Logger.Info("gateway stopping; a second signal ends it at once")
+	d.drain.leavePool(ctx)
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	waitWhile(requestContext, func() bool { return d.drain.earlierRequestCount.Load() > 0 })
+	var tasks sync.WaitGroup
+	tasks.Go(func() { d.peers.WaitForMovingPeers(ctx) })
+	for _, current := range endpoints {
+		tasks.Go(func() {
+			if current.shutdown(requestContext) != nil {
+				d.config.Logger.Warn("closed connections with unfinished requests", "timeout", requestTimeout)
+			}
+		})
+	}
+	tasks.Wait()
+	// From here on, other gateways fetch this one's blocks themselves.
+	d.registrar.stop()
+	d.peers.WaitForSegmentReads(ctx)
+	// At an address that is another gateway's, the record would end the wait for that one.
+	if d.isAddressVerified.Load() {
+		d.registrar.recordStop(ctx, d.cluster.GetLeader(wire.RootGroup))
+	}
+}
