@@ -8,6 +8,7 @@ The output is one JSON object for each measurement. The exit code is 1 if any ha
 import argparse
 import contextlib
 import filecmp
+import functools
 import http.server
 import json
 import os
@@ -188,8 +189,23 @@ video.src = url;
 </script>"""
 
 
-def play_with_chromium(cluster, url, positions, player_flags):
-    """Like play_with_mpv. A host name other than localhost makes Chromium omit Sec-Fetch-Dest, as over any plain HTTP."""
+def prepare_chromium(profile_directory):
+    return [
+        "chromium", "--headless", "--no-sandbox", "--disable-background-networking", "--user-data-dir=" + profile_directory,
+        "--host-resolver-rules=MAP holdfast.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    ]
+
+
+def prepare_firefox(profile_directory):
+    Path(profile_directory, "user.js").write_text('user_pref("network.dns.forceResolve", "127.0.0.1");\n')
+    return ["firefox-esr", "--headless", "--profile", profile_directory]
+
+
+BROWSERS = {"chromium": prepare_chromium, "firefox": prepare_firefox}
+
+
+def play_with_browser(browser, cluster, url, positions, player_flags):
+    """Like play_with_mpv. A host name other than localhost makes a browser omit Sec-Fetch-Dest, as over any plain HTTP."""
     results = queue.Queue()
 
     class PageHandler(http.server.BaseHTTPRequestHandler):
@@ -202,10 +218,7 @@ def play_with_chromium(cluster, url, positions, player_flags):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), PageHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        command = [
-            "chromium", "--headless", "--no-sandbox", "--disable-background-networking", "--user-data-dir=" + tempfile.mkdtemp(dir=cluster.directory),
-            "--host-resolver-rules=MAP holdfast.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", *player_flags, f"http://127.0.0.1:{server.server_port}",
-        ]
+        command = [*BROWSERS[browser](tempfile.mkdtemp(dir=cluster.directory)), *player_flags, f"http://127.0.0.1:{server.server_port}"]
         try:
             with start_process(command, env=cluster.environment):
                 return results.get(timeout=90)
@@ -218,14 +231,14 @@ def measure_player(cluster, arguments):
     cluster.run_command(*"""ffmpeg -v error -f lavfi -i testsrc2=duration=4:size=640x360:rate=25,noise=alls=20:allf=t
         -c:v libx264 -preset ultrafast -g 50 -b:v 4M -maxrate 4M -bufsize 500k -x264-params filler=1 clip.mp4""".split())
     cluster.run_command(*f"ffmpeg -v error -stream_loop -1 -i clip.mp4 -t {duration} -c copy video.mp4".split())
-    play_video = play_with_mpv if arguments.scenario == "mpv" else play_with_chromium
+    play_video = play_with_mpv if arguments.scenario == "mpv" else functools.partial(play_with_browser, arguments.scenario)
     cluster.run_command(cluster.binary, "put", "video.mp4", "media/video.mp4")
     # An empty "free" box makes a second file, so that both routes start with a cold cache.
     with open(cluster.directory / "video.mp4", "ab") as file:
         file.write(b"\0\0\0\x08free")
     sha256 = json.loads(cluster.run_command(cluster.binary, "put", "--json", "video.mp4").splitlines()[-1])["sha256"]
     cluster.set_uplinks("10Mbit/s")
-    gateway, endpoint = (url.replace("127.0.0.1", "holdfast.test") if arguments.scenario == "chromium" else url
+    gateway, endpoint = (url.replace("127.0.0.1", "holdfast.test") if arguments.scenario in BROWSERS else url
                          for url in (cluster.manifest["gateways"][0], cluster.manifest["s3"]["endpoints"][0]))
     urls = {
         "link": cluster.run_command(cluster.binary, "link", "--player", "--s3-endpoint", endpoint, "media/video.mp4").split()[0],
@@ -242,12 +255,12 @@ def measure_player(cluster, arguments):
 
 
 def main():
-    scenarios = dict.fromkeys(DOWNLOAD_COMMANDS, measure_download) | {"second-key": measure_second_key, "mpv": measure_player, "chromium": measure_player}
+    scenarios = dict.fromkeys(DOWNLOAD_COMMANDS, measure_download) | {"second-key": measure_second_key} | dict.fromkeys(["mpv", *BROWSERS], measure_player)
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `holdfast cluster up`.", allow_abbrev=False)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--binary", default="bin/holdfast", type=os.path.abspath)
     parser.add_argument("--file-bytes", default=500_000_000, type=int, help="size of the downloaded file or the video")
-    parser.add_argument("--player-flag", default=[], action="append", help="an argument for mpv or Chromium; may be repeated")
+    parser.add_argument("--player-flag", default=[], action="append", help="an argument for the player; may be repeated")
     arguments, cluster_flags = parser.parse_known_args()
     is_passed = True
     with start_cluster(arguments.binary, cluster_flags) as cluster:

@@ -13,7 +13,7 @@ import (
 
 func newLinkCommand() *cobra.Command {
 	options := client.LinkOptions{Lifetime: client.DefaultLinkLifetime}
-	var isForPlayer bool
+	var isForPlayer, hasDownloadPage bool
 	command := newClientCommand(&cobra.Command{
 		Use:   "link BUCKET/KEY",
 		Short: "Print a presigned URL for a browser",
@@ -34,10 +34,14 @@ func newLinkCommand() *cobra.Command {
 		if isForPlayer {
 			link.URL += "&" + httpheader.PlayerParameter + "=true"
 		}
+		if hasDownloadPage {
+			link.URL += "&" + httpheader.DownloadPageParameter + "=true"
+		}
 		return cliutil.PrintResult(command, link, link.URL+"\n")
 	}, completeName)
 	command.Flags().Var((*cliutil.Duration)(&options.Lifetime), "lifetime", "time until the link expires, at most 7d")
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "public URL of the S3 endpoint (default: the gateway's host and S3 port)")
 	command.Flags().BoolVar(&isForPlayer, "player", false, "make a link for a media player, which starts and seeks quickly")
+	command.Flags().BoolVar(&hasDownloadPage, "download-page", false, "make a link that shows a browser the progress of a large file, and then downloads it")
 	return command
 }

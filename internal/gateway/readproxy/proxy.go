@@ -90,6 +90,9 @@ func (p *Proxy) Close() { p.transport.CloseIdleConnections() }
 func (p *Proxy) Wrap(endpoint Endpoint, local http.Handler, isProxied func(*http.Request) bool) http.Handler {
 	targets := &targetFinder{config: p.config, endpoint: endpoint}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if p.tryPreparedGateway(writer, request, targets) {
+			return
+		}
 		if p.config.IsConfirmed() || !isRead(request) || !isProxied(request) || !p.tryTargets(writer, request, targets) {
 			local.ServeHTTP(writer, request)
 		}

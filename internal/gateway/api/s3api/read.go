@@ -96,6 +96,10 @@ func (h *Handler) getObject(e *exchange) error {
 		}
 	}
 	return h.Names.Visit(e.ctx, e.name, func(object *names.Object) error {
+		if e.isDownloadPageRequest() {
+			h.serveDownloadPage(e, object)
+			return nil
+		}
 		selected, err := e.selectBytes(object)
 		if err != nil {
 			return err
@@ -130,6 +134,7 @@ func (e *exchange) setObjectHeaders(object *names.Object, length int64) {
 			header[name] = values[:1]
 		}
 	}
+	e.setAttachment(header)
 	if e.publicBucket != nil {
 		header["Cache-Control"] = e.publicBucket.GetCacheControl(object)
 	}

@@ -1,0 +1,2 @@
+// Package downloads tests how large files reach browsers and players.
+package downloads
