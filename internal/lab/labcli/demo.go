@@ -26,7 +26,7 @@ Where this user cannot emulate links below TCP, each peer limits its own rate an
 	flags.IntVar(&options.MemberCount, "members", options.MemberCount, "number of peers, online or not, which sets the request rates")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the trace, links, files and requests")
 	flags.StringVar(&options.Executable, "executable", "", "the holdfast program (default: beside this program, or on PATH)")
-	flags.StringVar(&options.Directory, "directory", "", "existing directory for the temporary data (default: the system's)")
+	flags.StringArrayVar(&options.Directories, "directory", nil, "existing directory for the temporary data (default: the system's)")
 	checksEmulation := flags.Bool("check-emulation", false, "only check that links can be emulated")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

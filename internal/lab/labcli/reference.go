@@ -21,7 +21,7 @@ func newReferenceCommand() *cobra.Command {
 		Long: `Starts a cluster whose peers are behind emulated home links, preloads photos and videos, and measures each phase.
 The copies take 12 MB of disk for each file. Needs Linux, and root on several hosts.
 
-A phase is evening (churn from 22:00), steady (no churn) or scan (uniform reads), followed by settings that override the
+A phase is evening (churn, and a gateway and a leader killed in each hour), steady (no churn) or scan (uniform reads), followed by settings that override the
 flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 		Example: `  holdfast-lab reference --members 60 --files 500 --gateways 3 --duration 30s --phase evening --phase steady,fault=kill`,
 		Args:    cobra.NoArgs,
@@ -32,13 +32,16 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 	flags.IntVar(&options.MemberCount, "members", options.MemberCount, "number of peers, online or not, which sets the request rates")
 	flags.IntVar(&options.FileCount, "files", options.FileCount, "number of preloaded files")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
-	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
+	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators; seaweedfs has 1")
+	flags.IntVar(&options.GatewayCoreCount, "gateway-cores", options.GatewayCoreCount, "cores that a single host reserves for each gateway; 0 lets all processes share all cores")
+	flags.StringVar(&options.Placement, "placement", options.Placement, "when the files are uploaded: day (every three trace hours) or noon (at once)")
+	flags.Float64Var(&options.CappedShare, "capped", options.CappedShare, "share of members with a monthly cap of 200 GB to 1 TB, whose daily budget is nearly spent")
 	flags.StringVar(&options.Uplinks, "uplinks", options.Uplinks, "population of uplinks: tiered or slow")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the trace, links, files and requests")
 	flags.StringVar(&options.Executable, "executable", "", "the holdfast program (default: beside this program, or on PATH)")
 	flags.DurationVar(&options.PreloadDelay, "preload-delay", options.PreloadDelay, "idle time before the preload, in which peers measure their uplinks")
 	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "extra argument of every peer; may be repeated")
-	flags.StringVar(&options.Directory, "directory", "", "existing directory for the temporary data (default: the system's)")
+	flags.StringArrayVar(&options.Directories, "directory", nil, "existing directory for the temporary data (default: the system's); if repeated, the peers use them in turn")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "directory that keeps the nodes' logs")
 	reportPath := flags.String("report-file", "", "file that also receives the JSON report")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "hosts of the coordinators, the gateways, the load and the peers, in that order (default: only this one)")
@@ -56,6 +59,9 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 			}
 			options.Phases = append(options.Phases, phase)
 		}
+		if !flags.Changed("coordinators") {
+			options.CoordinatorCount = options.GetDefaultCoordinatorCount()
+		}
 		options.Settings.ReplicaCount = wire.ChooseReplicaCount(options.CoordinatorCount)
 		if err := cmp.Or(settingsFlags.Apply(options.Settings), options.Validate()); err != nil {
 			return cliutil.WithExitCode(cliutil.ExitUsage, err)
@@ -72,7 +78,7 @@ func runReference(command *cobra.Command, options reference.Options, reportPath 
 			return err
 		}
 	}
-	if options.IsSingleHost() {
+	if options.IsSingleHost() && options.GatewayCoreCount == 0 {
 		if err := configureRuntime(); err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ const loopbackHost = "127.0.0.1"
 func NewDemoOptions() Options {
 	options, phase := NewDefaultOptions(), NewDefaultPhase()
 	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay = 60, 100, 2, 10*time.Second
+	// A laptop has no cores to reserve, and one upload time keeps the preload short.
+	options.CoordinatorCount, options.GatewayCoreCount, options.Placement, phase.HasKills = 1, 0, placementNoon, false
 	options.Settings.MaxVolumeBytes, options.Settings.ReplicaCount = 2<<20, wire.ChooseReplicaCount(options.CoordinatorCount)
 	phase.Name, phase.Kind, phase.Warmup, phase.Duration, phase.Drain = kindEvening, kindEvening, 20*time.Second, time.Minute, 10*time.Second
 	// Reads of 100 files are less concentrated than those of 10,000, so a similar hit rate needs a larger share.
@@ -43,7 +45,7 @@ func CheckEmulation() error {
 
 // selectPortOffset finds free ports for the servers, below the ephemeral range.
 func (o *Options) selectPortOffset() (err error) {
-	const maxPortOffset, attemptCount = 18_000, 100
+	const maxPortOffset, attemptCount = 17_000, 100
 	for range attemptCount {
 		o.portOffset = rand.IntN(maxPortOffset)
 		if err = o.checkPorts(); err == nil {
@@ -55,7 +57,7 @@ func (o *Options) selectPortOffset() (err error) {
 
 func (o *Options) checkPorts() error {
 	for index := range max(o.CoordinatorCount, o.GatewayCount) {
-		for _, basePort := range []int{coordinatorPort, linkPort, httpPort, s3Port} {
+		for _, basePort := range []int{coordinatorPort, linkPort, httpPort, s3Port, metricsPort} {
 			listener, err := net.Listen("tcp", o.getAddress(0, basePort+index))
 			if err != nil {
 				return err

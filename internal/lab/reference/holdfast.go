@@ -16,24 +16,27 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
 	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // holdfastSystem runs any release of holdfast through its role commands.
 type holdfastSystem struct {
 	*holdfastStore
-	population      *population
-	authority       *identity.Authority
-	clusterFile     identity.ClusterFile
-	clusterFilePath string
-	memberIndexes   map[string]int
-	transport       http.Transport
-	checksDiskSize  bool
+	population                *population
+	authority                 *identity.Authority
+	clusterFile               identity.ClusterFile
+	clusterFilePath           string
+	memberIndexes             map[string]int
+	transport                 http.Transport
+	certificatePath           string
+	checksDiskSize, hasBucket bool
 	// servers is set by initialize.
 	servers *remote.Servers
 }
@@ -51,11 +54,11 @@ func newHoldfastSystem(ctx context.Context, h *host) (_ system, err error) {
 	}
 	s := &holdfastSystem{
 		population: h.population, authority: identity.NewAuthority(key), memberIndexes: map[string]int{},
-		transport:   http.Transport{MaxIdleConnsPerHost: queryConcurrency},
+		transport: http.Transport{MaxIdleConnsPerHost: queryConcurrency, TLSClientConfig: h.certificate.clientConfig.Clone()}, certificatePath: h.certificate.path,
 		clusterFile: identity.ClusterFile{Key: key}, clusterFilePath: filepath.Join(h.directory, "cluster-file.json"),
 	}
 	s.checksDiskSize = acceptsFlag(h.options.Executable, rolePeer, "--ignore-disk-size")
-	s.holdfastStore = &holdfastStore{options: h.options}
+	s.holdfastStore = &holdfastStore{options: h.options, idleClients: map[bool][]*client.Client{}}
 	for index := range h.options.CoordinatorCount {
 		s.clusterFile.CoordinatorAddresses = append(s.clusterFile.CoordinatorAddresses, h.options.getCoordinatorAddress(index))
 	}
@@ -73,7 +76,7 @@ func acceptsFlag(executable string, r role, flag string) bool {
 func (s *holdfastSystem) buildCoordinatorCommand(index int, dataDirectory string) []string {
 	return []string{
 		s.options.Executable, "coordinator", "--data-directory=" + dataDirectory, "--cluster-file=" + s.clusterFilePath,
-		"--link-address=" + s.options.getCoordinatorAddress(index),
+		"--link-address=" + s.options.getCoordinatorAddress(index), "--metrics-address=" + s.options.getAddress(index, metricsPort+index),
 	}
 }
 
@@ -83,6 +86,9 @@ func (s *holdfastSystem) buildGatewayCommand(index int, dataDirectory string, ph
 		executable, "gateway", "--data-directory=" + dataDirectory, "--cluster-file=" + s.clusterFilePath,
 		"--link-address=" + s.options.getGatewayAddress(index, linkPort), "--http-address=" + s.options.getGatewayAddress(index, httpPort),
 		"--s3-address=" + s.options.getGatewayAddress(index, s3Port),
+	}
+	if phase.Protocol == protocolHTTP2 {
+		command = append(command, "--tls-certificate-file="+s.certificatePath, "--tls-key-file="+s.certificatePath)
 	}
 	if acceptsFlag(executable, roleGateway, "--disk-cache-bytes=0") {
 		diskBytes := cacheBytes * 9 / 10
@@ -101,6 +107,9 @@ func (s *holdfastSystem) buildPeerCommand(index int, dataDirectory string) []str
 	command := []string{s.options.Executable, "peer", "--data-directory=" + dataDirectory, "--invitation=" + invitation}
 	if s.checksDiskSize {
 		command = append(command, "--ignore-disk-size")
+	}
+	if monthlyBytes := s.population.members[index].monthlyTrafficBytes; monthlyBytes > 0 {
+		command = append(command, fmt.Sprintf("--monthly-traffic=%dB", monthlyBytes))
 	}
 	return append(command, localcluster.BuildSpecFlags(spec)...)
 }
@@ -161,7 +170,11 @@ func (s *holdfastSystem) setClock(ctx context.Context, traceTime time.Duration, 
 }
 
 func (s *holdfastSystem) prepareUploads(ctx context.Context) error {
+	if s.hasBucket {
+		return nil
+	}
 	_, err := s.callGateway(ctx, 0, http.MethodPut, "/v1/buckets/"+bucketName)
+	s.hasBucket = err == nil
 	return err
 }
 
@@ -197,6 +210,16 @@ func (s *holdfastSystem) fetchCounters(ctx context.Context, gatewayIndex int) (m
 		}
 	}
 	return counters, err
+}
+
+func (s *holdfastSystem) countLedShards(ctx context.Context, coordinatorIndex int) (count int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	metrics, err := httpfetch.FetchBody(ctx, "http://"+s.options.getAddress(coordinatorIndex, metricsPort+coordinatorIndex)+"/metrics")
+	for shard := range s.options.Settings.ShardCount {
+		count += bytes.Count(metrics, fmt.Appendf(nil, "holdfast_raft_is_leader{group=\"%d\"} 1", wire.GetShardGroup(shard)))
+	}
+	return count, err
 }
 
 func (s *holdfastSystem) fetchJSON(ctx context.Context, gatewayIndex int, path string, value any) error {

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,8 +26,8 @@ type holdfastStore struct {
 	token, accessKey, secretKey string
 
 	mutex sync.Mutex
-	// idleClients gives each concurrent download its own client, as separate users have.
-	idleClients []*client.Client
+	// idleClients gives each concurrent download its own client, as separate users have. Its key is Options.usesHTTPS.
+	idleClients map[bool][]*client.Client
 }
 
 func getObjectName(file workload.File) client.Name {
@@ -39,7 +39,7 @@ func getObjectPath(file workload.File) string {
 }
 
 func (s *holdfastStore) newRequest(ctx context.Context, gatewayIndex int, method, path string) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+s.options.getGatewayAddress(gatewayIndex, httpPort)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, s.options.getGatewayURL(gatewayIndex, httpPort).String()+path, nil)
 	if err == nil {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
@@ -50,22 +50,21 @@ func (s *holdfastStore) NewHealthRequest(ctx context.Context, gatewayIndex int) 
 	return s.newRequest(ctx, gatewayIndex, http.MethodGet, "/healthz")
 }
 
-func (s *holdfastStore) NewReadRequest(ctx context.Context, gatewayIndex int, read workload.Request) (*http.Request, error) {
-	path := "/v1/files/" + read.File.SHA256
+func (s *holdfastStore) NewReadRequest(ctx context.Context, gatewayIndex int, read workload.Request) (request *http.Request, err error) {
 	switch read.Addressing {
 	case workload.ByLink:
-		endpoint := &url.URL{Scheme: "http", Host: s.options.getGatewayAddress(gatewayIndex, s3Port)}
 		name, credential := names.Name{Bucket: bucketName, Key: getObjectName(read.File).Key}, &auth.Credential{AccessKey: s.accessKey, SecretKey: s.secretKey}
-		return http.NewRequestWithContext(ctx, http.MethodGet, s3api.PresignRead(endpoint, name, credential, time.Now(), time.Hour), nil)
+		link := s3api.PresignRead(s.options.getGatewayURL(gatewayIndex, s3Port), name, credential, time.Now(), time.Hour)
+		request, err = http.NewRequestWithContext(ctx, http.MethodGet, link, nil)
 	case workload.ByName:
-		path = getObjectPath(read.File)
-	case workload.ByHash:
-		// The first release refuses this parameter on a name. Every player also sends a browser's header.
-		if read.IsPlayer {
-			path += "?player=true"
-		}
+		request, err = s.newRequest(ctx, gatewayIndex, http.MethodGet, getObjectPath(read.File))
+	default:
+		request, err = s.newRequest(ctx, gatewayIndex, http.MethodGet, "/v1/files/"+read.File.SHA256)
 	}
-	return s.newRequest(ctx, gatewayIndex, http.MethodGet, path)
+	if err == nil && read.IsPlayer {
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&player=true", "&")
+	}
+	return request, err
 }
 
 func (s *holdfastStore) NewUploadRequest(ctx context.Context, gatewayIndex int, file workload.File) (*http.Request, error) {
@@ -80,14 +79,13 @@ func (s *holdfastStore) IsAcknowledgementCorrect(body []byte, file workload.File
 func (s *holdfastStore) acquireClient(httpClient *http.Client) (*client.Client, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if last := len(s.idleClients) - 1; last >= 0 {
-		idle := s.idleClients[last]
-		s.idleClients = s.idleClients[:last]
-		return idle, nil
+	if idle := s.idleClients[s.options.usesHTTPS]; len(idle) > 0 {
+		s.idleClients[s.options.usesHTTPS] = idle[:len(idle)-1]
+		return idle[len(idle)-1], nil
 	}
 	options := client.Options{Token: s.token, HTTPClient: httpClient}
 	for index := range s.options.GatewayCount {
-		options.Gateways = append(options.Gateways, "http://"+s.options.getGatewayAddress(index, httpPort))
+		options.Gateways = append(options.Gateways, s.options.getGatewayURL(index, httpPort).String())
 	}
 	return client.New(options)
 }
@@ -103,7 +101,7 @@ func (s *holdfastStore) DownloadWithLibrary(ctx context.Context, httpClient *htt
 		err = library.Download(ctx, client.File{SHA256: read.File.SHA256, Size: read.File.Size}, nil, destination)
 	}
 	s.mutex.Lock()
-	s.idleClients = append(s.idleClients, library)
+	s.idleClients[s.options.usesHTTPS] = append(s.idleClients[s.options.usesHTTPS], library)
 	s.mutex.Unlock()
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		return &workload.StatusError{Code: refusal.StatusCode, Body: refusal.Message}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -28,17 +29,21 @@ const (
 
 // host is this machine's part of a run.
 type host struct {
-	options    *Options
-	directory  string
-	population *population
-	files      []workload.File
-	group      *hostgroup.Group
-	system     system
+	options *Options
+	// directory is the first of directories.
+	directory   string
+	directories []string
+	certificate *certificate
+	cores       coreAssignment
+	population  *population
+	files       []workload.File
+	group       *hostgroup.Group
+	system      system
 	// fail ends the run on every host.
 	fail func(error)
 
-	nodes, gateways []*node
-	peers           peerSet
+	nodes, coordinators, gateways []*node
+	peers                         peerSet
 	// network, firewall and client are nil on a host that has no peer, no gateway and no load, respectively.
 	network  *homelink.Network
 	firewall *firewall
@@ -121,7 +126,10 @@ func (h *host) releaseResources() {
 	if h.firewall != nil {
 		err = errors.Join(err, h.firewall.close())
 	}
-	if err = errors.Join(err, os.RemoveAll(h.directory)); err != nil {
+	for _, directory := range h.directories {
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	if err = errors.Join(err, h.releaseCores()); err != nil {
 		h.options.Logger.Warn("cannot clean up", "error", err)
 	}
 }
@@ -138,11 +146,26 @@ func (h *host) runOnFirst(ctx context.Context, step func(context.Context) error)
 	return h.group.WaitForAll(ctx)
 }
 
+func (h *host) createDirectories() error {
+	parents := h.options.Directories
+	if len(parents) == 0 {
+		parents = []string{os.TempDir()}
+	}
+	for _, parent := range parents {
+		directory, err := os.MkdirTemp(parent, "holdfast-reference-")
+		if err != nil {
+			return err
+		}
+		h.directory, h.directories = cmp.Or(h.directory, directory), append(h.directories, directory)
+	}
+	return os.MkdirAll(cmp.Or(h.options.LogDirectory, h.directory), 0o700)
+}
+
 func (h *host) startSystem(ctx context.Context) (err error) {
-	if h.directory, err = os.MkdirTemp(h.options.Directory, "holdfast-reference-"); err != nil {
+	if err := cmp.Or(h.reserveCores(), h.createDirectories()); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(cmp.Or(h.options.LogDirectory, h.directory), 0o700); err != nil {
+	if h.certificate, err = h.shareCertificate(ctx); err != nil {
 		return err
 	}
 	if h.population, err = generatePopulation(h.options); err != nil {
@@ -163,7 +186,8 @@ func (h *host) startSystem(ctx context.Context) (err error) {
 			return fmt.Errorf("add nftables rules: %w", err)
 		}
 	}
-	for _, n := range h.addNodes(roleCoordinator, h.options.CoordinatorCount) {
+	h.coordinators = h.addNodes(roleCoordinator, h.options.CoordinatorCount)
+	for _, n := range h.coordinators {
 		n.command = h.system.buildCoordinatorCommand(n.index, n.dataDirectory)
 		if err := n.startProcess(); err != nil {
 			return err
@@ -209,23 +233,17 @@ func (h *host) sumFileSizes() (total int64) {
 	return total
 }
 
-// resetNodes starts new gateways with empty disks, sets the links, and waits until exactly the given members are online.
+// resetNodes restarts the gateways with empty caches, sets the links, and waits until exactly the given members are online.
 func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool, adjustLink func(homelink.Link) homelink.Link) error {
-	for _, n := range h.nodes {
-		// After many departures the rival's master counts no free slots, and would refuse every upload.
-		if n.role == roleCoordinator && h.options.isRival() {
-			if err := errors.Join(n.killProcess(), n.startProcess()); err != nil {
-				return err
-			}
-		}
-	}
+	h.options.usesHTTPS = phase.Protocol == protocolHTTP2
 	for _, n := range h.gateways {
-		if err := errors.Join(n.killProcess(), os.RemoveAll(n.dataDirectory)); err != nil {
+		if err := errors.Join(n.killProcess(), os.RemoveAll(filepath.Join(n.dataDirectory, "cache"))); err != nil {
 			return err
 		}
 		cacheBytes := int64(phase.CacheShare * float64(h.sumFileSizes()) / float64(h.options.GatewayCount))
 		command := h.system.buildGatewayCommand(n.index, n.dataDirectory, phase, cacheBytes)
 		n.command, n.environment = append(command, phase.GatewayFlags...), phase.GatewayEnvironment
+		n.cores = h.cores.getGatewayCores(n.index, phase)
 		if err := n.startProcess(); err != nil {
 			return err
 		}
@@ -235,13 +253,28 @@ func (h *host) resetNodes(ctx context.Context, phase *Phase, online map[int]bool
 			return err
 		}
 	}
+	for _, n := range h.peers {
+		n.link = adjustLink(h.population.members[n.index].link)
+	}
+	return h.setOnlinePeers(ctx, online)
+}
+
+// setOnlinePeers applies each peer's link, and waits until exactly the given members are online.
+func (h *host) setOnlinePeers(ctx context.Context, online map[int]bool) error {
+	for _, n := range h.coordinators {
+		// After many departures the rival's master counts no free slots, and would refuse every upload.
+		if h.options.isRival() {
+			if err := errors.Join(n.killProcess(), n.startProcess()); err != nil {
+				return err
+			}
+		}
+	}
 	if err := h.group.WaitForAll(ctx); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, n := range h.peers {
-		n.link = adjustLink(h.population.members[n.index].link)
 		setState := n.killProcess
 		if online[n.index] {
 			setState = n.startProcess

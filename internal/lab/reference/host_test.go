@@ -41,7 +41,8 @@ func runShortPhase(t *testing.T, options Options) *PhaseReport {
 	phase, err := ParsePhase("scan,online=1,cache=1,warmup=0s,duration=3s,drain=5s,reads=0.3", NewDefaultPhase())
 	testutil.RequireNoError(t, err)
 	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay, options.Phases = 30, 10, 2, 0, []Phase{phase}
-	options.Directory, options.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
+	options.CoordinatorCount, options.GatewayCoreCount, options.Placement = 1, 0, placementNoon
+	options.Directories, options.Logger = []string{t.TempDir()}, slog.New(slog.DiscardHandler)
 	report, err := Run(t.Context(), options)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, report.Err())
@@ -67,9 +68,10 @@ func TestRunMeasuresEveryPhaseOfASmallCluster(t *testing.T) {
 	skipWithoutKernelSupport(t)
 	options := NewDefaultOptions()
 	options.MemberCount, options.FileCount, options.GatewayCount, options.PreloadDelay = 20, 10, 3, 0
-	options.Settings.ReplicaCount, options.Settings.Target, options.Settings.Floor = 1, 3, 3
-	options.Directory, options.Executable, options.Logger = t.TempDir(), buildExecutable(t), slog.New(slog.DiscardHandler)
-	for _, text := range []string{"evening,hours=1,cache=0", "scan,fault=kill,client=owner,online=1"} {
+	options.Settings.ReplicaCount, options.Settings.Target, options.Settings.Floor = 3, 3, 3
+	options.GatewayCoreCount, options.CappedShare = 0, 0.1
+	options.Directories, options.Executable, options.Logger = []string{t.TempDir(), t.TempDir()}, buildExecutable(t), slog.New(slog.DiscardHandler)
+	for _, text := range []string{"evening,hours=1,cache=0", "scan,fault=kill,client=owner,online=1,protocol=http"} {
 		phase, err := ParsePhase(text+",warmup=0s,duration=3s,drain=0s,reads=0.3", NewDefaultPhase())
 		testutil.RequireNoError(t, err)
 		options.Phases = append(options.Phases, phase)
@@ -85,7 +87,12 @@ func TestRunMeasuresEveryPhaseOfASmallCluster(t *testing.T) {
 	if evening, scan := report.Phases[0], report.Phases[1]; evening.Churn.DepartureCount == 0 || scan.Roofline.ReachableCount < int(scan.ReadCount) {
 		t.Errorf("churn is %+v and roofline is %+v; expected departures, and %d reachable reads", evening.Churn, scan.Roofline, scan.ReadCount)
 	}
-	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
-		t.Errorf("the run left %v", entries)
+	if evening := report.Phases[0]; evening.KilledShardCount == 0 {
+		t.Errorf("phase is %+v; expected the kill of a coordinator that leads shards", evening)
+	}
+	for _, directory := range options.Directories {
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			t.Errorf("the run left %v", entries)
+		}
 	}
 }

@@ -103,18 +103,6 @@ func (f *firewall) close() error {
 	return connection.Flush()
 }
 
-// readProcessorSeconds returns the time since boot that the host's processors were not idle, and their total time.
-func readProcessorSeconds() (busy, total float64, err error) {
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0, err
-	}
-	stat, err := fileSystem.Stat()
-	cpu := stat.CPUTotal
-	busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	return busy, busy + cpu.Idle + cpu.Iowait, err
-}
-
 // addPIDNamespace makes the kernel end the descendants of command when it ends.
 func addPIDNamespace(command *exec.Cmd) { command.SysProcAttr.Cloneflags |= unix.CLONE_NEWPID }
 

@@ -15,7 +15,10 @@ func (*firewall) limitOutput(int, bool, uint64) error   { return errors.ErrUnsup
 func (*firewall) removeLimits() error                   { return errors.ErrUnsupported }
 func (*firewall) close() error                          { return errors.ErrUnsupported }
 
-func readProcessorSeconds() (busy, total float64, err error) { return 0, 0, errors.ErrUnsupported }
+func listAllowedCores() ([]int, error)     { return nil, errors.ErrUnsupported }
+func setProcessCores([]int) error          { return errors.ErrUnsupported }
+func runOnCores([]int, func() error) error { return errors.ErrUnsupported }
+func readCoreTimes() (coreTimes, error)    { return nil, errors.ErrUnsupported }
 
 func addPIDNamespace(*exec.Cmd)      {}
 func setGroupPaused(int, bool) error { return errors.ErrUnsupported }

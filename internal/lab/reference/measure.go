@@ -28,9 +28,13 @@ type measurement struct {
 	Churn *replay.Report
 	// Statuses are the first host's samples.
 	Statuses []client.Status
-	// Usage covers the servers, and BusyShare all of the host's processors.
-	Usage             usage.Report
-	BusyShare         float64
+	// Usage covers the servers. BusyShare covers the host's cores apart from those reserved for gateways.
+	Usage     usage.Report
+	BusyShare float64
+	// GatewayBusyShares is by index, for gateways with cores or a host of their own.
+	GatewayBusyShares map[int]float64
+	// KilledShardCount sums the shards that the killed coordinators led.
+	KilledShardCount  int
 	InterGatewayBytes int64
 	Counters          map[string]float64
 	// UplinkBytes covers all homes. Homes and PooledUplinks cover those whose peer ran throughout.
@@ -81,12 +85,20 @@ func (h *host) advanceClock(ctx context.Context, phase *Phase) error {
 	for phase.Kind == kindEvening && next < current {
 		next += day
 	}
-	h.clockTime, h.clockSetAt, h.clockScale = max(current, next), time.Now(), phase.getTimeScale()
-	return h.system.setClock(ctx, h.clockTime, h.clockScale)
+	return h.setClock(ctx, max(current, next), phase.getTimeScale())
+}
+
+func (h *host) setClock(ctx context.Context, traceTime time.Duration, scale float64) error {
+	h.clockTime, h.clockSetAt, h.clockScale = traceTime, time.Now(), scale
+	return h.system.setClock(ctx, traceTime, scale)
+}
+
+func newMeasurement() *measurement {
+	return &measurement{Counters: map[string]float64{}, Homes: map[int]homeMeasurement{}, GatewayBusyShares: map[int]float64{}}
 }
 
 func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload.Plan) (*measurement, error) {
-	m, now := &measurement{Counters: map[string]float64{}, Homes: map[int]homeMeasurement{}}, time.Now()
+	m, now := newMeasurement(), time.Now()
 	origin := now.Add(plan.Warmup)
 	group, ctx := errgroup.WithContext(parent)
 	if h.client != nil {
@@ -96,20 +108,14 @@ func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload
 		})
 	}
 	if slice, hasPeers := h.options.getSlice(h.options.HostIndex, rolePeer); hasPeers && phase.Kind == kindEvening {
-		window := replay.Window{Start: phase.getTraceStart(), End: eveningTime + time.Duration(phase.HourCount)*time.Hour, RealStart: now, TimeScale: phase.getTimeScale()}
+		window := replay.Window{Start: phase.getTraceStart(), End: phase.getEveningStart() + time.Duration(phase.HourCount)*time.Hour, RealStart: now, TimeScale: phase.getTimeScale()}
 		group.Go(func() error {
 			churn, err := h.population.schedule.ReplayWindow(ctx, window, slice, h.peers)
 			m.Churn = &churn
 			return err
 		})
 	}
-	for _, n := range h.gateways {
-		if phase.isFaulty(n.index, h.options.GatewayCount) {
-			group.Go(func() error {
-				return h.injectFault(ctx, n, phase.Fault, origin.Add(plan.EventStart), origin.Add(plan.EventEnd))
-			})
-		}
-	}
+	group.Go(func() error { return h.injectOutages(ctx, phase, plan, origin, m) })
 	// Each meter measures from its call until its context ends, and sets its own fields of m.
 	window, cancel := context.WithDeadline(ctx, origin.Add(plan.Duration))
 	defer cancel()
@@ -121,7 +127,7 @@ func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload
 }
 
 func (h *host) measureProcessors(ctx context.Context, m *measurement) error {
-	busyBefore, totalBefore, errBefore := readProcessorSeconds()
+	before, errBefore := readCoreTimes()
 	if errors.Is(errBefore, errors.ErrUnsupported) {
 		return nil
 	}
@@ -136,8 +142,13 @@ func (h *host) measureProcessors(ctx context.Context, m *measurement) error {
 		}
 		return processes
 	})
-	busy, total, err := readProcessorSeconds()
-	m.BusyShare = stats.DivideOrZero(busy-busyBefore, total-totalBefore)
+	after, err := readCoreTimes()
+	m.BusyShare = after.computeBusyShare(before, h.cores.shared)
+	for _, n := range h.gateways {
+		if n.cores != nil || !h.options.IsSingleHost() {
+			m.GatewayBusyShares[n.index] = after.computeBusyShare(before, n.cores)
+		}
+	}
 	return errors.Join(errBefore, err)
 }
 

@@ -29,7 +29,9 @@ func (m *measurement) add(other *measurement) error {
 	m.InterGatewayBytes += other.InterGatewayBytes
 	m.UplinkBytes += other.UplinkBytes
 	m.PooledUplinks.Add(&other.PooledUplinks)
+	m.KilledShardCount += other.KilledShardCount
 	maps.Copy(m.Homes, other.Homes)
+	maps.Copy(m.GatewayBusyShares, other.GatewayBusyShares)
 	for name, value := range other.Counters {
 		m.Counters[name] += value
 	}
@@ -41,8 +43,8 @@ func (m *measurement) add(other *measurement) error {
 }
 
 func (h *host) buildPhaseReport(ctx context.Context, phase *Phase, plan *workload.Plan, measurements []*measurement) (*PhaseReport, error) {
-	total := &measurement{Load: workload.NewResult(plan), Counters: map[string]float64{}, Homes: map[int]homeMeasurement{}}
-	busyShares := map[role]float64{}
+	total, busyShares := newMeasurement(), map[role]float64{}
+	total.Load = workload.NewResult(plan)
 	for hostIndex, m := range measurements {
 		if err := total.add(m); err != nil {
 			return nil, err
@@ -56,6 +58,7 @@ func (h *host) buildPhaseReport(ctx context.Context, phase *Phase, plan *workloa
 	load := total.Load
 	report := &PhaseReport{
 		Name: phase.Name, Causes: load.Causes, Latencies: map[string]Latency{}, ViolationExamples: load.Violations,
+		Attribution: load.Attribution, Unfinished: load.Unfinished, KilledShardCount: total.KilledShardCount, GatewayBusyShares: total.GatewayBusyShares,
 		StalledShare:             stats.DivideOrZero(load.StalledTime.Seconds(), (load.StalledTime + load.PlayedTime).Seconds()),
 		ReadBytes:                load.ReceivedBytes,
 		ByteHitRate:              max(0, stats.DivideOrZero(float64(load.ReceivedBytes)-total.Counters[fetchedBytesCounter], float64(load.ReceivedBytes))),
@@ -168,7 +171,7 @@ func (h *host) describeMisses(ctx context.Context, phase *Phase, m *measurement)
 		if phase.Kind != kindEvening {
 			return h.population.findOnlineAtStart(phase)
 		}
-		return h.population.findOnline(eveningTime + time.Duration(seconds*phase.getTimeScale()*float64(time.Second)))
+		return h.population.findOnline(phase.getEveningStart() + time.Duration(seconds*phase.getTimeScale()*float64(time.Second)))
 	}
 	misses := m.Load.Misses
 	rand.Shuffle(len(misses), func(i, j int) { misses[i], misses[j] = misses[j], misses[i] })
@@ -189,6 +192,9 @@ func (h *host) describeMisses(ctx context.Context, phase *Phase, m *measurement)
 			}
 			text := fmt.Sprintf("%s: %s, %.1f Mbit/s, %d ms, %g%% loss", holder.Spec.Name, state,
 				float64(holder.link.UplinkBytesPerSecond)*8/1e6, holder.link.RoundTrip.Milliseconds(), 100*holder.link.LossRate)
+			if holder.monthlyTrafficBytes > 0 {
+				text += ", capped"
+			}
 			if home, isMeasured := m.Homes[index]; isMeasured {
 				text += fmt.Sprintf(", %.0f%% used", 100*home.Utilization)
 			}
@@ -204,8 +210,10 @@ func (h *host) computeScanRoofline(ctx context.Context, phase *Phase, plan *work
 	var files []workload.File
 	for index := range h.options.LoadHostCount {
 		for read := range plan.ListReads(h.files, partition.Slice{Index: index, Count: h.options.LoadHostCount}) {
-			if plan.IsMeasured(read) {
-				files = append(files, read.File)
+			for _, part := range read.SplitReads() {
+				if plan.IsMeasured(part) {
+					files = append(files, part.File)
+				}
 			}
 		}
 	}

@@ -21,6 +21,8 @@ type node struct {
 	command, environment   []string
 	onCrash                func(error)
 	process                atomic.Pointer[childprocess.Process]
+	// cores is nil if the process inherits this one's.
+	cores []int
 	// hasChildren is set if the process starts others. They are killed, paused and measured with it.
 	hasChildren bool
 	// home and link are set for a peer. On loopback it has no home.
@@ -31,8 +33,12 @@ type node struct {
 func (h *host) addNodes(r role, totalCount int) (nodes []*node) {
 	for _, index := range h.options.listLocalIndexes(r, totalCount) {
 		name := fmt.Sprintf("%s-%d", r, index)
+		directory := h.directory
+		if r == rolePeer {
+			directory = h.directories[len(nodes)%len(h.directories)]
+		}
 		nodes = append(nodes, &node{
-			role: r, index: index, dataDirectory: filepath.Join(h.directory, name), onCrash: h.fail, hasChildren: h.options.isRival(),
+			role: r, index: index, dataDirectory: filepath.Join(directory, name), onCrash: h.fail, hasChildren: h.options.isRival(),
 			logPath: filepath.Join(cmp.Or(h.options.LogDirectory, h.directory), name+".log"),
 		})
 	}
@@ -63,6 +69,9 @@ func (n *node) startProcess() error {
 	command, run := exec.Command(n.command[0], n.command[1:]...), func(start func() error) error { return start() }
 	if command.Env = append(os.Environ(), n.environment...); n.home != nil {
 		run = n.home.Run
+	} else if n.cores != nil {
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", len(n.cores)))
+		run = func(start func() error) error { return runOnCores(n.cores, start) }
 	}
 	startWithin := func(start func() error) error {
 		if n.hasChildren {

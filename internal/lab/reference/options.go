@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -22,9 +23,9 @@ import (
 
 const (
 	// A server's ports are these plus its index. Peers and other gateways connect to a gateway's link port.
-	coordinatorPort, linkPort, httpPort, s3Port = 9000, 10000, 11000, 12000
-	maxServerCount                              = 1000
-	hostGroupPort                               = coordinatorPort - 1
+	coordinatorPort, linkPort, httpPort, s3Port, metricsPort = 9000, 10000, 11000, 12000, 13000
+	maxServerCount                                           = 1000
+	hostGroupPort                                            = coordinatorPort - 1
 
 	systemHoldfast, systemSeaweedFS = "holdfast", "seaweedfs"
 )
@@ -37,6 +38,12 @@ type Options struct {
 	FileCount        int    `json:"files"`
 	GatewayCount     int    `json:"gateways"`
 	CoordinatorCount int    `json:"coordinators"`
+	// GatewayCoreCount is the number of cores that a single host reserves for each gateway. With 0, all processes share all.
+	GatewayCoreCount int `json:"gateway_cores"`
+	// Placement is placementDay or placementNoon.
+	Placement string `json:"placement"`
+	// CappedShare of the members have a monthly traffic cap.
+	CappedShare float64 `json:"capped"`
 	// Uplinks is trace.UplinksTiered or trace.UplinksSlow.
 	Uplinks  string         `json:"uplinks"`
 	Seed     uint64         `json:"seed"`
@@ -53,11 +60,14 @@ type Options struct {
 	// UsesLoopback replaces the emulated links by limits inside the peers, which need no privileges. It is for the demo.
 	UsesLoopback bool `json:"loopback,omitempty"`
 	portOffset   int
+	// usesHTTPS describes the running gateways.
+	usesHTTPS bool
 
 	HostIndex  int    `json:"-"`
 	Executable string `json:"-"`
-	// Directory receives a temporary directory for the data, and for the logs unless LogDirectory is set.
-	Directory    string       `json:"-"`
+	// Each of Directories, or the system's default, receives a temporary directory. The peers use them in turn. The first
+	// has the servers' data, and the logs unless LogDirectory is set.
+	Directories  []string     `json:"-"`
 	LogDirectory string       `json:"-"`
 	Logger       *slog.Logger `json:"-"`
 }
@@ -68,8 +78,8 @@ func NewDefaultOptions() Options {
 	// With the default size, 10,000 files would have only 60 sets of holders.
 	settings.MaxVolumeBytes = 16 << 20
 	return Options{
-		MemberCount: 300, FileCount: 10_000, GatewayCount: 8, CoordinatorCount: 1, LoadHostCount: 1, Uplinks: trace.UplinksTiered, Seed: 1, Settings: settings,
-		System: systemHoldfast, PreloadDelay: 15 * time.Second,
+		MemberCount: 300, FileCount: 10_000, GatewayCount: 8, CoordinatorCount: 3, LoadHostCount: 1, Uplinks: trace.UplinksTiered, Seed: 1, Settings: settings,
+		System: systemHoldfast, PreloadDelay: 15 * time.Second, GatewayCoreCount: 1, Placement: placementDay,
 	}
 }
 
@@ -82,6 +92,14 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("coordinators is %d and members is %d; system %s needs 1 and at most %d", o.CoordinatorCount, o.MemberCount, o.System, maxVolumeServerCount)
 	case o.isRival() && slices.ContainsFunc(o.Phases, func(p Phase) bool { return p.Client != clientPlain || p.GatewayExecutable != "" }):
 		return fmt.Errorf("a phase sets client or gateway-executable; system %s supports neither", o.System)
+	case o.isRival() && o.CappedShare > 0:
+		return fmt.Errorf("capped is %v; system %s has no traffic caps", o.CappedShare, o.System)
+	case !(o.CappedShare >= 0 && o.CappedShare <= 1):
+		return fmt.Errorf("capped is %v; expected 0 to 1", o.CappedShare)
+	case o.Placement != placementDay && o.Placement != placementNoon:
+		return fmt.Errorf("placement is %q; expected %q or %q", o.Placement, placementDay, placementNoon)
+	case o.GatewayCoreCount < 0 || o.GatewayCoreCount > maxServerCount:
+		return fmt.Errorf("gateway-cores is %d; expected 0 to %d", o.GatewayCoreCount, maxServerCount)
 	case o.MemberCount < 1:
 		return fmt.Errorf("members is %d; expected at least 1", o.MemberCount)
 	case o.FileCount < 1:
@@ -107,6 +125,14 @@ func (o *Options) Validate() error {
 // IsSingleHost reports whether this host has every role.
 func (o *Options) IsSingleHost() bool { return len(o.Hosts) == 0 }
 
+// GetDefaultCoordinatorCount returns the number of coordinators for the selected system. The rival has one master.
+func (o *Options) GetDefaultCoordinatorCount() int {
+	if o.isRival() {
+		return 1
+	}
+	return NewDefaultOptions().CoordinatorCount
+}
+
 func (o *Options) isRival() bool { return o.System == systemSeaweedFS }
 
 func (o *Options) countHosts() int { return max(len(o.Hosts), 1) }
@@ -131,6 +157,15 @@ func (o *Options) getCoordinatorAddress(index int) string {
 
 func (o *Options) getGatewayAddress(index, basePort int) string {
 	return o.getAddress(o.CoordinatorCount+index, basePort+index)
+}
+
+// getGatewayURL returns the scheme and the address of a running gateway's httpPort or s3Port.
+func (o *Options) getGatewayURL(index, basePort int) *url.URL {
+	scheme := "http"
+	if o.usesHTTPS {
+		scheme = "https"
+	}
+	return &url.URL{Scheme: scheme, Host: o.getGatewayAddress(index, basePort)}
 }
 
 // role is what a host or a process does.

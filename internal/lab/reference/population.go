@@ -25,11 +25,13 @@ type population struct {
 type member struct {
 	replay.Member
 	link homelink.Link
+	// monthlyTrafficBytes is 0 without a cap.
+	monthlyTrafficBytes int64
 }
 
 func generatePopulation(options *Options) (*population, error) {
 	replayOptions := replay.NewDefaultOptions()
-	replayOptions.PeerCount, replayOptions.WarmupDays = options.MemberCount, float64(preloadTime)/float64(day)
+	replayOptions.PeerCount, replayOptions.WarmupDays = options.MemberCount, float64(options.listUploadTimes()[0])/float64(day)
 	replayOptions.Settings, replayOptions.Seed, replayOptions.Logger = options.Settings, options.Seed, options.Logger
 	source, err := replay.GenerateTrace(&replayOptions)
 	if err != nil {
@@ -50,8 +52,9 @@ func generatePopulation(options *Options) (*population, error) {
 		}
 		// The link enforces the rate, and the volunteer sets no limit.
 		m.Spec.UplinkBytesPerSecond = 0
-		p.members = append(p.members, member{m, link})
+		p.members = append(p.members, member{Member: m, link: link})
 	}
+	p.assignCaps(options.CappedShare, options.Seed)
 	return p, nil
 }
 

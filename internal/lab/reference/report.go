@@ -14,7 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 )
 
-const reportVersion = 1
+const reportVersion = 2
 
 // Report is the result of a run. docs/reference-workload.md defines its fields.
 type Report struct {
@@ -36,27 +36,39 @@ type Period struct {
 	Photo                 Latency `json:"photo_latency"`
 }
 
-// Latency summarizes a distribution.
+// Latency summarizes a distribution, in which a failed read counts as workload.InfiniteLatency.
 type Latency struct {
 	P50 float64 `json:"p50_ms"`
 	P99 float64 `json:"p99_ms"`
 	Max float64 `json:"max_ms"`
 }
 
-func (l Latency) String() string { return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms", l.P50, l.P99) }
+func (l Latency) String() string {
+	return "p50 " + formatLatency(l.P50) + ", p99 " + formatLatency(l.P99)
+}
+
+func formatLatency(milliseconds float64) string {
+	if milliseconds >= float64(workload.InfiniteLatency.Milliseconds()) {
+		return "infinite"
+	}
+	return fmt.Sprintf("%.0f ms", milliseconds)
+}
 
 // PhaseReport is the result of a phase on all hosts.
 type PhaseReport struct {
 	Name string `json:"name"`
 	Period
-	Periods         []Period           `json:"periods"`
-	WorstPeriod     Period             `json:"worst_period"`
-	Causes          map[string]int64   `json:"causes"`
-	Latencies       map[string]Latency `json:"latencies"`
-	StalledShare    float64            `json:"stalled_share"`
-	RecoverySeconds *int               `json:"recovery_s,omitempty"`
-	SettlingSeconds *int               `json:"settling_s,omitempty"`
-	Roofline        *Roofline          `json:"roofline,omitempty"`
+	Periods          []Period           `json:"periods"`
+	WorstPeriod      Period             `json:"worst_period"`
+	Causes           map[string]int64   `json:"causes"`
+	Attribution      map[string]int64   `json:"attribution"`
+	Unfinished       map[string]int64   `json:"unfinished_by_kind"`
+	KilledShardCount int                `json:"shards_of_killed_leaders"`
+	Latencies        map[string]Latency `json:"latencies"`
+	StalledShare     float64            `json:"stalled_share"`
+	RecoverySeconds  *int               `json:"recovery_s,omitempty"`
+	SettlingSeconds  *int               `json:"settling_s,omitempty"`
+	Roofline         *Roofline          `json:"roofline,omitempty"`
 
 	ReadBytes                int64   `json:"read_bytes"`
 	ByteHitRate              float64 `json:"byte_hit_rate"`
@@ -65,12 +77,13 @@ type PhaseReport struct {
 	InterGatewayBytesPerByte float64 `json:"inter_gateway_bytes_per_byte_read"`
 	GatewaySecondsPerGB      float64 `json:"gateway_cpu_s_per_gb"`
 
-	Households Households         `json:"households"`
-	Storage    Storage            `json:"storage"`
-	Churn      *replay.Report     `json:"churn,omitempty"`
-	Usage      usage.Report       `json:"usage"`
-	BusyShares map[role]float64   `json:"busiest_host_cpu_share"`
-	Counters   map[string]float64 `json:"gateway_counters"`
+	Households        Households         `json:"households"`
+	Storage           Storage            `json:"storage"`
+	Churn             *replay.Report     `json:"churn,omitempty"`
+	Usage             usage.Report       `json:"usage"`
+	BusyShares        map[role]float64   `json:"busiest_host_cpu_share"`
+	GatewayBusyShares map[int]float64    `json:"gateway_busy_share"`
+	Counters          map[string]float64 `json:"gateway_counters"`
 
 	MissExamples      []MissExample `json:"miss_examples"`
 	ViolationExamples []string      `json:"violation_examples"`
@@ -119,8 +132,8 @@ func (r *Report) Err() error {
 // WriteSummary writes the report as text.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	var table summary.Table
-	table.AddRow("Reference workload", "%d members with %s uplinks, %d gateways; %d files, %.1f GB, preloaded in %.0f s",
-		r.Options.MemberCount, r.Options.Uplinks, r.Options.GatewayCount, r.Options.FileCount, float64(r.StoredBytes)/1e9, r.PreloadSeconds)
+	table.AddRow("Reference workload", "%d members with %s uplinks, %.0f%% capped, %d gateways; %d files, %.1f GB, placed by %s in %.0f s",
+		r.Options.MemberCount, r.Options.Uplinks, 100*r.Options.CappedShare, r.Options.GatewayCount, r.Options.FileCount, float64(r.StoredBytes)/1e9, r.Options.Placement, r.PreloadSeconds)
 	if r.Options.isRival() {
 		table.AddRow("System", "SeaweedFS with %d replicas behind nginx", seaweedReplicaCount)
 	}
@@ -129,7 +142,7 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	} else {
 		table.AddRow("Links", "emulated below TCP: rate limits, round trips of %v to %v, loss and a modem queue", minRoundTrip, maxRoundTrip)
 	}
-	table.AddRow("Miss", "a read that fails, or takes over 1 s plus 2 s per MB; wrong bytes are also a violation")
+	table.AddRow("Miss", "a read that fails, or takes over 1 s plus 2 s per MB of its file or page; wrong bytes are also a violation")
 	for index, phase := range r.Phases {
 		phase.addRows(&table, r.Options.Phases[index].Kind, !r.Options.UsesLoopback)
 	}
@@ -148,6 +161,13 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 			period.Photo, period.RefusedCount, period.UploadCount)
 	}
 	table.AddRow("  Causes", "%s; %d reads unfinished, %d without a byte for 60 s; %d violations", formatMap("%s: %d", p.Causes), p.UnfinishedCount, p.SilentCount, p.ViolationCount)
+	for _, class := range slices.Sorted(maps.Keys(p.Attribution)) {
+		table.AddRow("", "%d: %s", p.Attribution[class], class)
+	}
+	if p.KilledShardCount > 0 {
+		table.AddRow("  Failures", "the killed coordinators led %d shards; %d misses involved the killed gateway", p.KilledShardCount, p.FaultyMissCount)
+	}
+	table.AddRow("  Photos", "single %v; in galleries %v", p.Latencies[workload.LatencySinglePhoto], p.Latencies[workload.LatencyGalleryPhoto])
 	if p.RecoverySeconds != nil {
 		table.AddRow("  Event", "misses ended %d s after its start and %d s after its end; %d of %d involved a faulty gateway",
 			*p.SettlingSeconds, *p.RecoverySeconds, p.FaultyMissCount, p.MissCount)
@@ -155,7 +175,8 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 	if r := p.Roofline; r != nil {
 		table.AddRow("  Roofline", "%d reads in time of at most %.0f (%.1f%%); %d of %d photos missed", p.InTimeCount, r.ReadCount, 100*r.AchievedShare, p.PhotoMissCount, p.PhotoCount)
 	}
-	table.AddRow("  Players", "first byte %v; seek %v; %.2f%% stalled", p.Latencies[workload.LatencyPlayerFirstByte], p.Latencies[workload.LatencyPlayerSeek], 100*p.StalledShare)
+	table.AddRow("  Players", "first byte %v; seek %v; both in Safari %v; %.2f%% stalled",
+		p.Latencies[workload.LatencyPlayerFirstByte], p.Latencies[workload.LatencyPlayerSeek], p.Latencies[workload.LatencySafariFirstByte], 100*p.StalledShare)
 	table.AddRow("  Video downloads", "first byte %v", p.Latencies[workload.LatencyVideoFirstByte])
 	h, s := p.Households, p.Storage
 	if hasEmulatedLinks {
@@ -169,11 +190,14 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 	// Usage is measured only on Linux.
 	if len(p.Usage) > 0 {
 		table.AddRow("  Gateways", "%.2f CPU seconds per GB; at most %.0f MB of memory", p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
+		if len(p.GatewayBusyShares) > 0 {
+			table.AddRow("", "busy share of their own cores: %s", formatMap("%d: %.2f", p.GatewayBusyShares))
+		}
 		table.AddRow("  Test bed", "schedule lag %v; busiest hosts' CPU share: %s", p.Latencies[workload.LatencyScheduleLag], formatMap("%s %.2f", p.BusyShares))
 	}
 }
 
-func formatMap[Key ~string, Value any](entryFormat string, values map[Key]Value) string {
+func formatMap[Key cmp.Ordered, Value any](entryFormat string, values map[Key]Value) string {
 	var entries []string
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		entries = append(entries, fmt.Sprintf(entryFormat, key, values[key]))

@@ -1,9 +1,11 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -39,9 +41,9 @@ var nginxTemplate = template.Must(template.New("nginx").Parse(nginxTemplateText)
 // nginx cache with a filer, and a peer is a volume server.
 type seaweedSystem struct {
 	seaweedStore
-	population                 *population
-	replication, redisPassword string
-	transport                  http.Transport
+	population                                  *population
+	replication, redisPassword, certificatePath string
+	transport                                   http.Transport
 	// gatewayDirectories is written only between phases.
 	gatewayDirectories map[int]string
 
@@ -57,11 +59,12 @@ func newSeaweedSystem(ctx context.Context, h *host) (_ system, err error) {
 		}
 	}
 	s := &seaweedSystem{
-		seaweedStore: seaweedStore{h.options}, population: h.population, transport: http.Transport{MaxIdleConnsPerHost: queryConcurrency},
+		seaweedStore: seaweedStore{h.options}, population: h.population, certificatePath: h.certificate.path,
+		transport:          http.Transport{MaxIdleConnsPerHost: queryConcurrency, TLSClientConfig: h.certificate.clientConfig.Clone()},
 		gatewayDirectories: map[int]string{}, volumes: map[int]*seaweedVolume{},
 	}
 	serverCounts := map[string]int{}
-	for index := range h.population.findOnline(preloadTime) {
+	for index := range h.population.findOnline(noonTime) {
 		serverCounts[getDataCenter(h.population.members[index])]++
 	}
 	if s.replication, err = chooseReplication(serverCounts); err != nil {
@@ -118,7 +121,7 @@ func (s *seaweedSystem) buildCoordinatorCommand(index int, dataDirectory string)
 		buildWeedCommand("master", address, "-mdir=.", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=1024", "-defaultReplication="+s.replication))
 }
 
-func (s *seaweedSystem) buildGatewayCommand(index int, dataDirectory string, _ *Phase, cacheBytes int64) []string {
+func (s *seaweedSystem) buildGatewayCommand(index int, dataDirectory string, phase *Phase, cacheBytes int64) []string {
 	s.gatewayDirectories[index] = dataDirectory
 	// A gateway reaches its own cache on another port than linkPort, whose bytes count as traffic between gateways.
 	localAddress := s.options.getGatewayAddress(index, s3Port)
@@ -130,10 +133,15 @@ func (s *seaweedSystem) buildGatewayCommand(index int, dataDirectory string, _ *
 			cacheAddresses = append(cacheAddresses, s.options.getGatewayAddress(other, linkPort))
 		}
 	}
+	workerCount := cmp.Or(s.options.GatewayCoreCount, runtime.GOMAXPROCS(0))
+	if phase.Kind == kindPreload || !s.options.IsSingleHost() {
+		workerCount = runtime.GOMAXPROCS(0)
+	}
 	var configuration strings.Builder
 	// The template is constant, and a Builder cannot fail.
 	_ = nginxTemplate.Execute(&configuration, map[string]any{
-		"WorkerCount": runtime.GOMAXPROCS(0), "AttemptCount": 4, "CacheBytes": cacheBytes, "CacheAddresses": cacheAddresses, "LocalAddress": localAddress,
+		"WorkerCount": workerCount, "UsesHTTPS": phase.Protocol == protocolHTTP2, "CertificatePath": s.certificatePath,
+		"AttemptCount": 4, "CacheBytes": cacheBytes, "CacheAddresses": cacheAddresses, "LocalAddress": localAddress,
 		"ClientAddress": s.options.getGatewayAddress(index, httpPort), "LinkAddress": s.options.getGatewayAddress(index, linkPort), "FilerAddress": s.getFilerAddress(index),
 	})
 	files := map[string]string{
@@ -174,7 +182,10 @@ func (s *seaweedSystem) fetchCounters(_ context.Context, gatewayIndex int) (map[
 	return counters, err
 }
 
-func (*seaweedSystem) listMeasurementFiles(string) []string                   { return nil }
+func (*seaweedSystem) listMeasurementFiles(string) []string { return nil }
+func (*seaweedSystem) countLedShards(context.Context, int) (int, error) {
+	return 0, errors.ErrUnsupported
+}
 func (*seaweedSystem) setClock(context.Context, time.Duration, float64) error { return nil }
 func (s *seaweedSystem) close()                                               { s.transport.CloseIdleConnections() }
 

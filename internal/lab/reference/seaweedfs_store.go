@@ -22,7 +22,7 @@ func getFilerPath(file workload.File) string {
 }
 
 func (s seaweedStore) getGatewayURL(gatewayIndex int, path string) string {
-	return "http://" + s.options.getGatewayAddress(gatewayIndex, httpPort) + path
+	return s.options.getGatewayURL(gatewayIndex, httpPort).String() + path
 }
 
 func (s seaweedStore) NewHealthRequest(ctx context.Context, gatewayIndex int) (*http.Request, error) {

@@ -67,9 +67,11 @@ func (s *seaweedSystem) getMasterURL(path string) string {
 	return "http://" + s.options.getCoordinatorAddress(0) + path
 }
 
-// prepareUploads creates one volume for each member. By itself the master would write all files to a few sets of holders.
+// prepareUploads creates volumes on the members that are online, one for each member in all. By itself the master
+// would write all files to a few sets of holders.
 func (s *seaweedSystem) prepareUploads(ctx context.Context) error {
-	return s.fetchJSON(ctx, s.getMasterURL(fmt.Sprint("/vol/grow?collection=archive&count=", s.options.MemberCount)), stepTimeout, nil)
+	count := max(1, s.options.MemberCount/len(s.options.listUploadTimes()))
+	return s.fetchJSON(ctx, s.getMasterURL(fmt.Sprint("/vol/grow?collection=archive&count=", count)), stepTimeout, nil)
 }
 
 func (s *seaweedSystem) fetchStatus(ctx context.Context, gatewayIndex int) (client.Status, error) {

@@ -24,6 +24,8 @@ type system interface {
 	listMeasurementFiles(dataDirectory string) []string
 	// fetchCounters returns a gateway's own counters by name.
 	fetchCounters(ctx context.Context, gatewayIndex int) (map[string]float64, error)
+	// countLedShards is called only if there are several coordinators.
+	countLedShards(ctx context.Context, coordinatorIndex int) (int, error)
 	// initialize runs on every host, between the start of the coordinators and that of the gateways.
 	initialize(ctx context.Context, group *hostgroup.Group) error
 	close()

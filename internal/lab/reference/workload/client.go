@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -29,6 +30,7 @@ const (
 	dialTimeout = 2 * time.Second
 	// healthInterval is also the timeout of a health check.
 	healthInterval      = time.Second
+	noGateway           = -1
 	preloadAttemptCount = 60
 	preloadRetryDelay   = 500 * time.Millisecond
 )
@@ -52,47 +54,59 @@ type StatusError struct {
 	Body string
 }
 
-func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %.200s", e.Code, e.Body) }
+func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %.400s", e.Code, e.Body) }
 
 var errWrongAcknowledgement = errors.New("the acknowledgement does not match the upload")
 
+// ClientOptions describes a Client.
+type ClientOptions struct {
+	GatewayCount int
+	Slice        partition.Slice
+	// Seed determines the files' content.
+	Seed uint64
+	// TLS verifies the gateways when the store's URLs are HTTPS.
+	TLS *tls.Config
+	// HasVisitorAddresses gives each visitor its own address in 127.0.0.0/8. It needs Linux, and gateways on this host.
+	HasVisitorAddresses bool
+}
+
 // Client sends one slice of the workload.
 type Client struct {
-	store       Store
-	slice       partition.Slice
-	generator   *content.Generator
-	transport   countingTransport
-	httpClient  *http.Client
-	isUnhealthy []atomic.Bool
+	store     Store
+	options   ClientOptions
+	generator *content.Generator
+	// transport carries health checks, the preload and the library's requests. Visitors have their own.
+	transport           *countingTransport
+	httpClient          *http.Client
+	isUnhealthy         []atomic.Bool
+	hitBytes, missBytes atomic.Int64
 }
 
 // countingTransport sums the lengths of responses by their X-Cache header.
 type countingTransport struct {
 	http.Transport
-	hitBytes, missBytes atomic.Int64
+	client *Client
 }
 
 func (t *countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.Transport.RoundTrip(request)
 	if err == nil && request.Method == http.MethodGet {
 		if result := response.Header.Get("X-Cache"); strings.EqualFold(result, "hit") {
-			t.hitBytes.Add(response.ContentLength)
+			t.client.hitBytes.Add(response.ContentLength)
 		} else if result != "" {
-			t.missBytes.Add(response.ContentLength)
+			t.client.missBytes.Add(response.ContentLength)
 		}
 	}
 	return response, err
 }
 
-// NewClient returns a client of store. The seed determines the files' content.
-func NewClient(store Store, gatewayCount int, slice partition.Slice, seed uint64) *Client {
+// NewClient returns a client of store.
+func NewClient(store Store, options ClientOptions) *Client {
 	var key [16]byte
-	binary.BigEndian.PutUint64(key[:], seed)
-	c := &Client{store: store, slice: slice, generator: content.NewGenerator(key), isUnhealthy: make([]atomic.Bool, gatewayCount)}
-	c.transport.Transport = http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, MaxIdleConnsPerHost: 256, IdleConnTimeout: 20 * time.Second, DisableCompression: true,
-	}
-	c.httpClient = &http.Client{Transport: &c.transport}
+	binary.BigEndian.PutUint64(key[:], options.Seed)
+	c := &Client{store: store, options: options, generator: content.NewGenerator(key), isUnhealthy: make([]atomic.Bool, options.GatewayCount)}
+	c.transport = c.newTransport(&net.Dialer{Timeout: dialTimeout})
+	c.httpClient = &http.Client{Transport: c.transport}
 	return c
 }
 
@@ -103,31 +117,31 @@ func (c *Client) monitorHealth(ctx context.Context, gatewayIndex int) {
 		checkContext, cancel := context.WithTimeout(ctx, healthInterval)
 		request, err := c.store.NewHealthRequest(checkContext, gatewayIndex)
 		if err == nil {
-			err = SendRequest(&c.transport, request, io.Discard)
+			err = SendRequest(c.transport, request, io.Discard)
 		}
 		cancel()
 		c.isUnhealthy[gatewayIndex].Store(err != nil)
 	}
 }
 
-// callAnyGateway calls send with the healthy gateway that draw selects, and after a connection failure with the next one.
-func (c *Client) callAnyGateway(ctx context.Context, draw uint64, send func(gatewayIndex int) error) error {
+// selectGateway returns the gateway that draw selects. It avoids excludedIndex, and then the unhealthy ones, if it can.
+func (c *Client) selectGateway(draw uint64, excludedIndex int) int {
 	var healthy, unhealthy []int
 	for index := range c.isUnhealthy {
-		if c.isUnhealthy[index].Load() {
+		if index == excludedIndex {
+			continue
+		} else if c.isUnhealthy[index].Load() {
 			unhealthy = append(unhealthy, index)
 		} else {
 			healthy = append(healthy, index)
 		}
 	}
-	if len(healthy) == 0 {
-		healthy = unhealthy
+	for _, indexes := range [][]int{healthy, unhealthy} {
+		if len(indexes) > 0 {
+			return indexes[draw%uint64(len(indexes))]
+		}
 	}
-	err := send(healthy[draw%uint64(len(healthy))])
-	if err != nil && ctx.Err() == nil && classifyError(err) == causeConnection {
-		return send(healthy[(draw+1)%uint64(len(healthy))])
-	}
-	return err
+	return excludedIndex
 }
 
 // SendRequest copies the body of a successful response to destination.
@@ -137,6 +151,10 @@ func SendRequest(transport http.RoundTripper, request *http.Request, destination
 		return err
 	}
 	defer response.Body.Close()
+	return copyResponse(response, destination)
+}
+
+func copyResponse(response *http.Response, destination io.Writer) error {
 	if response.StatusCode >= http.StatusMultipleChoices {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // The status is the result.
 		return &StatusError{response.StatusCode, string(body)}
@@ -150,29 +168,28 @@ func (c *Client) computeHash(file File) string {
 	return hex.EncodeToString(digest.Sum(nil))
 }
 
-func (c *Client) uploadFile(ctx context.Context, file File, draw uint64) error {
-	return c.callAnyGateway(ctx, draw, func(gatewayIndex int) error {
-		request, err := c.store.NewUploadRequest(ctx, gatewayIndex, file)
-		if err != nil {
-			return err
-		}
-		request.Body, request.ContentLength = io.NopCloser(c.generator.OpenRange(uint64(file.Index), 0, file.Size)), file.Size
-		var body bytes.Buffer
-		if err = SendRequest(&c.transport, request, &body); err == nil && !c.store.IsAcknowledgementCorrect(body.Bytes(), file) {
-			return errWrongAcknowledgement
-		}
+func (c *Client) uploadFile(ctx context.Context, destination *connection, file File) error {
+	request, err := c.store.NewUploadRequest(ctx, destination.gatewayIndex, file)
+	if err != nil {
 		return err
-	})
+	}
+	request.Body, request.ContentLength = io.NopCloser(c.generator.OpenRange(uint64(file.Index), 0, file.Size)), file.Size
+	var body bytes.Buffer
+	if err = SendRequest(destination.transport, request, &body); err == nil && !c.store.IsAcknowledgementCorrect(body.Bytes(), file) {
+		return errWrongAcknowledgement
+	}
+	return err
 }
 
 // PreloadFiles uploads the slice's part of files, largest first, and returns that part with its hashes.
 func (c *Client) PreloadFiles(ctx context.Context, files []File, concurrency int) ([]File, error) {
 	defer c.transport.CloseIdleConnections()
-	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return !c.slice.Contains(file.Index) })
+	slice := c.options.Slice
+	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return !slice.Contains(file.Index) })
 	slices.SortFunc(files, func(a, b File) int { return cmp.Compare(b.Size, a.Size) })
 	// Photos stay in random order, because files that are uploaded together may share their holders.
 	photos := files[max(0, slices.IndexFunc(files, func(file File) bool { return file.Size < minVideoBytes })):]
-	rand.New(rand.NewPCG(0, uint64(c.slice.Index))).Shuffle(len(photos), func(i, j int) { photos[i], photos[j] = photos[j], photos[i] })
+	rand.New(rand.NewPCG(0, uint64(slice.Index))).Shuffle(len(photos), func(i, j int) { photos[i], photos[j] = photos[j], photos[i] })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index := 0; index < len(files) && ctx.Err() == nil; index++ {
@@ -180,7 +197,8 @@ func (c *Client) PreloadFiles(ctx context.Context, files []File, concurrency int
 			file := &files[index]
 			file.SHA256 = c.computeHash(*file)
 			for attempt := 1; ; attempt++ {
-				err := c.uploadFile(ctx, *file, uint64(index+c.slice.Index*len(c.isUnhealthy)/c.slice.GetCount()+attempt))
+				gatewayIndex := (index + slice.Index*c.options.GatewayCount/slice.GetCount() + attempt) % c.options.GatewayCount
+				err := c.uploadFile(ctx, &connection{gatewayIndex, c.transport}, *file)
 				if err == nil {
 					return nil
 				}

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/content"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
@@ -18,6 +17,7 @@ const (
 	causeLate       = "late"
 	causeTimeout    = "timeout"
 	causeConnection = "connection"
+	causeAborted    = "aborted"
 	causeOverflow   = "overflow"
 	causeViolation  = "violation"
 	// causeUnfinished is no miss: the phase ended before the request's deadline.
@@ -27,6 +27,9 @@ const (
 // The names of the latency histograms.
 const (
 	LatencyPhoto           = "photo"
+	LatencySinglePhoto     = "single_photo"
+	LatencyGalleryPhoto    = "gallery_photo"
+	LatencySafariFirstByte = "safari_first_byte"
 	LatencyVideoFirstByte  = "video_download_first_byte"
 	LatencyPlayerFirstByte = "player_first_byte"
 	LatencyPlayerSeek      = "player_seek"
@@ -38,13 +41,22 @@ const (
 // MaxExampleCount bounds the examples of misses, and those of violations, in a slice's Result.
 const MaxExampleCount = 20
 
-var errTruncatedBody = errors.New("a gateway without a fault ended a body early")
+// InfiniteLatency is recorded for a failed read. It is the largest value of a histogram.
+const InfiniteLatency = time.Hour
+
+var (
+	errTruncatedBody = errors.New("a gateway without a fault ended a body early")
+	// errAbortedStream replaces errTruncatedBody where the store does not promise a whole response.
+	errAbortedStream = errors.New("a gateway without a fault aborted a stream")
+)
 
 func classifyError(err error) string {
 	status, hasStatus := errors.AsType[*StatusError](err)
 	switch {
 	case hasStatus && status.Code != http.StatusNotFound:
 		return fmt.Sprint("status_", status.Code)
+	case errors.Is(err, errAbortedStream):
+		return causeAborted
 	case hasStatus, errors.Is(err, content.ErrWrongBytes), errors.Is(err, content.ErrWrongLength),
 		errors.Is(err, errWrongAcknowledgement), errors.Is(err, errTruncatedBody):
 		return causeViolation
@@ -54,17 +66,19 @@ func classifyError(err error) string {
 
 // outcome is the result of a request. An empty cause means success.
 type outcome struct {
-	cause, detail           string
-	size                    int64
-	latency, firstByte, lag time.Duration
-	spans                   []playback
-	usedFaultyGateway       bool
+	cause, detail                     string
+	size                              int64
+	latency, deadline, firstByte, lag time.Duration
+	// delay is the time from the request's schedule to the start of the span that latency and deadline describe.
+	delay             time.Duration
+	spans             []playback
+	route             Route
+	usedFaultyGateway bool
 }
 
-func (o *outcome) applyDeadline() {
-	if (o.cause == "" || o.cause == causeUnfinished) && o.latency > archive.ComputeReadDeadline(o.size) {
-		o.cause = causeLate
-	}
+// hasFailed reports whether the request ended with an error, as opposed to slowly or with the phase.
+func (o *outcome) hasFailed() bool {
+	return o.cause != "" && o.cause != causeLate && o.cause != causeUnfinished
 }
 
 // Counts describes the requests that were scheduled in an interval. A read is in time, missed or unfinished.
@@ -113,25 +127,15 @@ func (c *Counts) Add(other Counts) {
 // ByteCounts counts the body bytes that arrived during the measurement, and the lengths of responses by X-Cache.
 type ByteCounts struct{ ReceivedBytes, HitBytes, MissBytes int64 }
 
-// Miss describes a missed read.
-type Miss struct {
-	Seconds        float64    `json:"at_s"`
-	Rank           int        `json:"rank"`
-	Size           int64      `json:"size"`
-	Kind           string     `json:"kind"`
-	Addressing     Addressing `json:"by"`
-	Cause          string     `json:"cause"`
-	Detail         string     `json:"detail,omitempty"`
-	LatencySeconds float64    `json:"latency_s"`
-}
-
 // Result is what one or more slices measured.
 type Result struct {
 	ByteCounts
 	// Seconds has the counts of each second of the measurement.
 	Seconds []Counts
 	// Causes counts misses and refusals by "KIND CAUSE".
-	Causes                  map[string]int64
+	Causes map[string]int64
+	// Attribution counts misses by "TIMING KIND ADDRESSING CAUSE STAGE", and Unfinished the unfinished reads by kind.
+	Attribution, Unfinished map[string]int64
 	PlayedTime, StalledTime time.Duration
 	// Histograms has each slice's encoded histogram by name. Those of a period are named by FormatPeriodName.
 	Histograms map[string][]string
@@ -142,7 +146,10 @@ type Result struct {
 
 // NewResult returns an empty result for plan.
 func NewResult(plan *Plan) *Result {
-	return &Result{Seconds: make([]Counts, (plan.Duration+time.Second-1)/time.Second), Causes: map[string]int64{}, Histograms: map[string][]string{}}
+	return &Result{
+		Seconds: make([]Counts, (plan.Duration+time.Second-1)/time.Second), Histograms: map[string][]string{},
+		Causes: map[string]int64{}, Attribution: map[string]int64{}, Unfinished: map[string]int64{},
+	}
 }
 
 // FormatPeriodName returns the name of the histogram of a period's photo latencies.
@@ -161,11 +168,17 @@ func (r *Result) Add(other *Result) {
 	for index, counts := range other.Seconds {
 		r.Seconds[index].Add(counts)
 	}
-	for cause, count := range other.Causes {
-		r.Causes[cause] += count
-	}
+	addCounts(r.Causes, other.Causes)
+	addCounts(r.Attribution, other.Attribution)
+	addCounts(r.Unfinished, other.Unfinished)
 	for name, encodings := range other.Histograms {
 		r.Histograms[name] = append(r.Histograms[name], encodings...)
+	}
+}
+
+func addCounts(total, other map[string]int64) {
+	for key, count := range other {
+		total[key] += count
 	}
 }
 
@@ -209,11 +222,13 @@ func (r *recorder) recordRead(request Request, o outcome) {
 		counts.InTimeCount, counts.InTimeBytes = 1, o.size
 	case causeUnfinished:
 		counts.UnfinishedCount = 1
+		r.result.Unfinished[request.getKind()]++
 	default:
 		counts.MissCount = 1
 		r.recordMiss(request, o)
-		// A quick refusal must not improve the percentiles.
-		o.latency = max(o.latency, archive.ComputeReadDeadline(o.size))
+	}
+	if o.hasFailed() {
+		o.latency = InfiniteLatency
 	}
 	if o.usedFaultyGateway {
 		counts.FaultyCount, counts.FaultyMissCount = 1, counts.MissCount
@@ -224,12 +239,23 @@ func (r *recorder) recordRead(request Request, o outcome) {
 	if request.File.Size < smallFileBytes {
 		counts.PhotoCount, counts.PhotoMissCount = 1, counts.MissCount
 		r.recordLatency(LatencyPhoto, o.latency)
+		if request.pageBytes > 0 {
+			r.recordLatency(LatencyGalleryPhoto, o.latency)
+		} else {
+			r.recordLatency(LatencySinglePhoto, o.latency)
+		}
 		r.recordLatency(FormatPeriodName(int(request.Time*time.Duration(r.plan.PeriodCount)/r.plan.Duration)), o.latency)
 	} else if request.File.IsVideo && !request.IsPlayer {
 		r.recordLatency(LatencyVideoFirstByte, o.firstByte)
 	}
 	name := LatencyPlayerFirstByte
 	for _, span := range o.spans {
+		if span.hasFailed {
+			span.firstByte, span.startedAt = InfiniteLatency, InfiniteLatency
+		}
+		if request.IsSafari {
+			r.recordLatency(LatencySafariFirstByte, span.firstByte)
+		}
 		r.recordLatency(name, span.firstByte)
 		r.recordLatency(LatencyPlayerStart, span.startedAt)
 		r.result.PlayedTime += span.watchTime
@@ -241,14 +267,14 @@ func (r *recorder) recordRead(request Request, o outcome) {
 }
 
 func (r *recorder) recordMiss(request Request, o outcome) {
-	kind := "photo"
-	if request.IsPlayer {
-		kind = "player"
-	} else if request.File.IsVideo {
-		kind = "video"
+	start := request.Time + o.delay
+	miss := Miss{
+		Seconds: start.Seconds(), Timing: r.plan.describeTiming(start, start+min(o.latency, o.deadline)), Rank: request.File.Index, Size: request.File.Size,
+		Kind: request.getKind(), Addressing: request.Addressing, Cause: o.cause, Detail: o.detail, Route: o.route,
+		FirstByteSeconds: o.firstByte.Seconds(), LatencySeconds: o.latency.Seconds(), DeadlineSeconds: o.deadline.Seconds(),
 	}
-	r.result.Causes[kind+" "+o.cause]++
-	miss := Miss{request.Time.Seconds(), request.File.Index, request.File.Size, kind, request.Addressing, o.cause, o.detail, o.latency.Seconds()}
+	r.result.Causes[miss.Kind+" "+o.cause]++
+	r.result.Attribution[miss.formatClass()]++
 	if r.missCount++; r.missCount <= MaxExampleCount {
 		r.result.Misses = append(r.result.Misses, miss)
 	} else if index := rand.IntN(r.missCount); index < MaxExampleCount {

@@ -101,7 +101,7 @@ func TestEveryKindOfAnswerIsClassified(t *testing.T) {
 			}))
 			defer server.Close()
 			plan := &Plan{ReadRate: 50, Duration: 200 * time.Millisecond, Drain: time.Minute, PeriodCount: 1, Surge: 1}
-			result, err := NewClient(fakeStore{url: server.URL}, 1, partition.Slice{}, 0).RunPlan(t.Context(), plan, []File{{Size: 1000}}, time.Now())
+			result, err := NewClient(fakeStore{url: server.URL}, ClientOptions{GatewayCount: 1}).RunPlan(t.Context(), plan, []File{{Size: 1000}}, time.Now())
 			if err != nil {
 				t.Error(err)
 				return
@@ -127,7 +127,7 @@ func TestTruncatedBodiesAreResumedIfThePlanAllows(t *testing.T) {
 	}))
 	defer server.Close()
 	plan := &Plan{ReadRate: 50, Duration: 200 * time.Millisecond, Drain: time.Minute, PeriodCount: 1, Surge: 1, ResumesBodies: true}
-	result, err := NewClient(fakeStore{url: server.URL}, 1, partition.Slice{}, 0).RunPlan(t.Context(), plan, []File{{Size: size}}, time.Now())
+	result, err := NewClient(fakeStore{url: server.URL}, ClientOptions{GatewayCount: 1}).RunPlan(t.Context(), plan, []File{{Size: size}}, time.Now())
 	if err != nil {
 		t.Fatal(err)
 	}
