@@ -120,7 +120,7 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 		return !slot.isReadable || len(filterSlots(slots, j.isSlotConfirmed)) > j.slotCount
 	}
 	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
-	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slots, others))
+	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slot, slots, others))
 }
 
 // isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
@@ -132,12 +132,17 @@ func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
 // If readable copies in three groups remain, the upload needs an eviction only for an excess.
 // Otherwise three groups must not fit in the copy limit, and the eviction must bring them closer.
-func (j *trimJob) canReplaceCopy(table *roster.Table, slots, others []fileSlot) bool {
+func (j *trimJob) canReplaceCopy(table *roster.Table, evicted fileSlot, slots, others []fileSlot) bool {
 	// A holder that failed the upload but returned its copy has not lost its group.
 	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
 	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
 		return len(filterSlots(slots, j.isSlotConfirmed)) > j.Settings.GetCopyLimit()
+	}
+	// Read errors may pass, but an eviction is final, and the upload may fail. So a file keeps its doubtful copies while
+	// only one group's is readable.
+	if countSlotGroups(table, others, func(slot fileSlot) bool { return slot.isReadable }) < wire.AcknowledgementGroups-1 && !evicted.isReadable && !evicted.peer.Distrusted {
+		return false
 	}
 	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)
 	return groupCount+freeCount < wire.AcknowledgementGroups && countSlotGroups(table, others, isWorking) == groupCount

@@ -80,3 +80,14 @@ func TestUploadEvictsNoCopyWhileVerifiedCopiesSpanThreeGroups(t *testing.T) {
 		s.require(s.commitFile(repeated))
 	})
 }
+
+func TestUploadEvictsNoUnreadableCopyBesideSingleReadableOne(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[:2]...)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:2]}
+		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
+		s.requireDiskCopies(file, holders...)
+	})
+}

@@ -118,7 +118,7 @@ func TestReadErrorOutlastsRepetitions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.markUnreadableCopy()
-		for range 2 * maxBackoffSteps {
+		for range quickRetryCount + 2*maxBackoffSteps {
 			time.Sleep(retryInterval << maxBackoffSteps)
 			f.runBackgroundWork()
 		}

@@ -107,7 +107,9 @@ func (p *pack) maintain(ctx context.Context) (isPending bool) {
 	case failure != nil && isWaiting:
 		return true
 	case failure != nil:
-		err = p.reload()
+		if err = p.reload(); err != nil && p.recordReloadFailure(err) {
+			return true
+		}
 	case p.store.isReadOnly.Load():
 		return true
 	default:
@@ -148,15 +150,23 @@ func (p *pack) reload() error {
 		return err
 	}
 	if err := p.load(); err != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.isSalvaged && len(p.listGenerations()) > 0 {
-			p.pendingWork.reload.recordFailure()
-		}
 		return err
 	}
 	p.store.inventoryVersion.Add(1)
 	return nil
+}
+
+// recordReloadFailure reports whether the next round of maintenance should repeat the reload.
+func (p *pack) recordReloadFailure(err error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if isFileSystemError(err) && p.pendingWork.reload.recordQuickFailure() {
+		return true
+	}
+	if p.isSalvaged && len(p.listGenerations()) > 0 {
+		p.pendingWork.reload.recordFailure()
+	}
+	return false
 }
 
 // saveDamage records which copies are damaged, so that a restart does not return them to the inventory.

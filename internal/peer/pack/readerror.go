@@ -16,13 +16,17 @@ import (
 // unreadable after the longest delay is left to the scrubber.
 const maxBackoffSteps = 7
 
+// A failed read is first repeated quickRetryCount times at maintenanceInterval. Until one succeeds, leaders replace the
+// copies, so a passing error should end with its cause.
+const quickRetryCount = 20
+
 // maxFailedPacks is the number of unreadable packs in a row at which a read-only disk counts as failing.
 const maxFailedPacks = 4
 
 // backoff delays the repetition of failed work.
 type backoff struct {
-	failureCount int
-	retryTime    time.Time
+	failureCount, quickFailureCount int
+	retryTime                       time.Time
 }
 
 func (b *backoff) isWaiting() bool { return time.Now().Before(b.retryTime) }
@@ -30,6 +34,12 @@ func (b *backoff) isWaiting() bool { return time.Now().Before(b.retryTime) }
 func (b *backoff) recordFailure() {
 	b.retryTime = time.Now().Add(retryInterval << min(b.failureCount, maxBackoffSteps))
 	b.failureCount++
+}
+
+// recordQuickFailure reports whether a failed read has a quick repetition left, which needs no retryTime.
+func (b *backoff) recordQuickFailure() bool {
+	b.quickFailureCount++
+	return b.quickFailureCount <= quickRetryCount
 }
 
 // readError is a range of a copy whose read met an I/O error. The pack's mu guards its backoff.
@@ -103,7 +113,10 @@ func (p *pack) retryFailedReads(ctx context.Context) (isPending bool) {
 		}
 		isFinished := p.retryRead(ctx, fileID, failed)
 		p.mu.Lock()
-		if failed.recordFailure(); isFinished {
+		if !failed.recordQuickFailure() {
+			failed.recordFailure()
+		}
+		if isFinished {
 			if delete(p.readErrors, fileID); failed.isAssumed && len(p.readErrors) == 0 {
 				// The inventory at the peer's connection was incomplete, and a recovery waits for the next.
 				p.store.inventoryVersion.Add(1)

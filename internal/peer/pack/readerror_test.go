@@ -1,0 +1,35 @@
+package pack
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+func TestCopyReturnsSoonAfterPassingReadError(t *testing.T) {
+	for name, failReads := range map[string]func(*fixture, testFile){
+		"copy": func(f *fixture, file testFile) {
+			f.setBadSector(f.getDataOffset(file))
+			f.expectCode(f.verifyFile(file), link.CodeUnavailable)
+		},
+		"index": func(f *fixture, _ testFile) {
+			f.setBadSector(0)
+			f.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, file := newRunningFixture(t), makeFile(1, 1, 9000)
+				f.storeFiles(makeFile(2, 2, 9000), file)
+				failReads(f, file)
+				time.Sleep(12*time.Second + maintenanceInterval/2)
+				f.setBadSector(-1)
+				time.Sleep(2 * maintenanceInterval)
+				f.expectInventory(1, 2)
+				f.storeFiles(makeFile(3, 3, 9000))
+			})
+		})
+	}
+}
