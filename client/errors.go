@@ -26,6 +26,8 @@ var (
 	ErrDeletePending = errors.New("delete pending")
 	// ErrConflict means that a name has other content than expected, or that a bucket is not empty.
 	ErrConflict = errors.New("conflict")
+	// ErrTakenDown means that the archive refuses the content until its takedown is lifted.
+	ErrTakenDown = errors.New("content was taken down")
 	// ErrInvalidName means that a bucket name or a key is invalid.
 	ErrInvalidName = errors.New("invalid name")
 	// ErrTooLarge means that the file exceeds the gateway's size limit.
@@ -77,6 +79,8 @@ func (e *Error) Unwrap() error {
 		case "hash_mismatch":
 			return ErrHashMismatch
 		}
+	case http.StatusUnavailableForLegalReasons:
+		return ErrTakenDown
 	case http.StatusRequestEntityTooLarge:
 		return ErrTooLarge
 	case http.StatusRequestTimeout, http.StatusTooManyRequests:

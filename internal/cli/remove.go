@@ -66,18 +66,27 @@ func removeFile(ctx context.Context, run *batchRun, hash string) (err error) {
 }
 
 func planFileRemoval(ctx context.Context, run *batchRun, hash string) error {
-	list, err := run.archive.ListCopies(ctx, hash)
-	if list.NameCount == 0 {
+	if _, err := run.archive.ListCopies(ctx, hash); err != nil {
 		return err
 	}
-	versionCount, err := run.archive.CountFileVersions(ctx, hash)
-	if err != nil {
-		return err
+	nameCount, versionCount := 0, 0
+	for name, err := range run.archive.ListFileNames(ctx, hash) {
+		switch {
+		case err != nil:
+			return err
+		case name.Kind == client.KindVersion:
+			versionCount++
+		default:
+			nameCount++
+			run.command.PrintErrln("has the content:", cliutil.EscapeText(name.String()))
+		}
 	}
-	if list.NameCount > versionCount {
-		return fmt.Errorf("%w: %d names refer to %s; delete them first", client.ErrReferenced, list.NameCount-versionCount, hash)
+	if nameCount > 0 {
+		return fmt.Errorf("%w: %d names refer to %s; delete them first", client.ErrReferenced, nameCount, hash)
 	}
-	run.command.PrintErr(formatPlannedChange(english.Plural(int(versionCount), "retained version", ""), "purged"))
+	if versionCount > 0 {
+		run.command.PrintErr(formatPlannedChange(english.Plural(versionCount, "retained version", ""), "purged"))
+	}
 	return nil
 }
 

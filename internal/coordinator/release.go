@@ -5,22 +5,35 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
-	releaseTimeout     = 3 * time.Second
-	maxReleaseAttempts = 3
+	releaseTimeout = 3 * time.Second
+	// takedownStepTimeout outlasts the lease of an unreachable gateway, and then the wait for its confirmation.
+	takedownStepTimeout = 10 * time.Second
+	maxGatewayAttempts  = 3
 )
 
 // requestRelease has one gateway remove a shard's released references from their files, which are in other shards. If
 // none does, the gateways' periodic sweep removes them.
 func (c *coordinator) requestRelease(ctx context.Context, shard uint32) {
+	callAnyGateway(ctx, c, wire.ReleaseReferences, &wire.ShardRequest{Shard: shard}, releaseTimeout)
+}
+
+// requestTakedownStep has one gateway pass a file's takedown to the other shards, and collect the gateways' confirmations.
+func (c *coordinator) requestTakedownStep(ctx context.Context, fileID []byte) {
+	callAnyGateway(ctx, c, wire.AdvanceTakedown, &wire.AdvanceTakedownRequest{FileId: fileID}, takedownStepTimeout)
+}
+
+// callAnyGateway tries random gateways until one succeeds. timeout bounds each call.
+func callAnyGateway[Request any](ctx context.Context, c *coordinator, method link.Method[Request, wire.Empty], request *Request, timeout time.Duration) {
 	_, root := c.getRoot()
 	addresses := root.Directory.GetGatewayAddresses()
-	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxReleaseAttempts)] {
-		callContext, cancel := context.WithTimeout(ctx, releaseTimeout)
-		_, err := wire.ReleaseReferences.Call(callContext, c.pool.Get(addresses[index]), &wire.ShardRequest{Shard: shard})
+	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxGatewayAttempts)] {
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		_, err := method.Call(callContext, c.pool.Get(addresses[index]), request)
 		if cancel(); err == nil {
 			return
 		}

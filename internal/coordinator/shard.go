@@ -29,6 +29,7 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.GetNames, c.getNames)
 	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
 	handleOnLeader(c, mux, wire.InspectDelete, (*shardleader.Leader).InspectDelete)
+	handleOnLeader(c, mux, wire.SyncTakedown, (*shardleader.Leader).SyncTakedown)
 	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
 }
@@ -108,7 +109,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: c.newShardNetwork(group, monitor),
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
-		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) },
+		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) }, AdvanceTakedown: c.requestTakedownStep,
 	})
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.

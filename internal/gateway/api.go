@@ -46,6 +46,8 @@ var (
 	ErrIncompleteBody = upload.ErrIncompleteBody
 	// ErrStoredByEarlierAttempt means that an upload with the same request key was committed, and its file was deleted since.
 	ErrStoredByEarlierAttempt = upload.ErrStoredByEarlierAttempt
+	// ErrTakenDown means that the content is blocked by a takedown.
+	ErrTakenDown = upload.ErrTakenDown
 	// ErrInvalidRange means that a read's offset lies outside the file.
 	ErrInvalidRange = errors.New("invalid range")
 )

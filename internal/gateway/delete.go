@@ -115,25 +115,40 @@ func (g *Gateway) sendDelete(ctx context.Context, shard *shardclient.Shard, requ
 	return answer, err
 }
 
-// collectConfirmations follows the commit of a delete, and asks every gateway that may be running to confirm it. One that
-// registers later loads the delete itself. It keeps no state, so a repeated delete gets the same guarantee through any gateway.
+// collectConfirmations follows the commit of a delete, and fails unless every gateway that may be running confirms it.
 func (g *Gateway) collectConfirmations(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) error {
-	directory, err := g.readCurrentDirectory(ctx)
-	if err != nil {
+	failures, gatewayCount, err := g.askAwaitedGateways(ctx, id, deleted)
+	if err != nil || len(failures) == 0 {
 		return err
 	}
-	failures := g.requestConfirmations(ctx, directory.ListAwaitedGateways(), &wire.ConfirmDeleteRequest{Epoch: directory.Epoch, FileId: id[:], Tombstones: deleted})
-	if len(failures) == 0 {
-		return nil
+	return describeUnconfirmed(failures, gatewayCount)
+}
+
+// ListUnconfirmedGateways follows the commit of a delete, and returns the sorted addresses of the gateways that may be
+// running and do not confirm it.
+func (g *Gateway) ListUnconfirmedGateways(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) ([]string, error) {
+	failures, _, err := g.askAwaitedGateways(ctx, id, deleted)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	// A gateway may have recorded its stop meanwhile.
-	if current, err := g.readCurrentDirectory(ctx); err == nil {
-		maps.DeleteFunc(failures, func(address string, _ error) bool { return !current.AwaitsGateway(address) })
+	return slices.Sorted(maps.Keys(failures)), nil
+}
+
+// askAwaitedGateways returns the errors of the gateways that may be running and do not confirm a delete, by address. One that
+// registers later loads the delete itself. It keeps no state, so a repeated delete gets the same guarantee through any gateway.
+func (g *Gateway) askAwaitedGateways(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) (failures map[string]error, gatewayCount int, err error) {
+	directory, err := g.readCurrentDirectory(ctx)
+	if err != nil {
+		return nil, 0, err
 	}
-	if len(failures) == 0 {
-		return nil
+	failures = g.requestConfirmations(ctx, directory.ListAwaitedGateways(), &wire.ConfirmDeleteRequest{Epoch: directory.Epoch, FileId: id[:], Tombstones: deleted})
+	if len(failures) > 0 {
+		// A gateway may have recorded its stop meanwhile.
+		if current, err := g.readCurrentDirectory(ctx); err == nil {
+			maps.DeleteFunc(failures, func(address string, _ error) bool { return !current.AwaitsGateway(address) })
+		}
 	}
-	return describeUnconfirmed(failures, len(directory.GatewayAddresses))
+	return failures, len(directory.GatewayAddresses), nil
 }
 
 // describeUnconfirmed names the gateways first by their public IDs, because a response omits the causes that have an address.

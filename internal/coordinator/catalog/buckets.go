@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"bytes"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -57,7 +55,7 @@ func (t *shardTransaction) removeUploads(bucket string, result *wire.NameResult)
 		page := t.scanNames(wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, bucket, ""), maxScanEntries)
 		for _, key := range page.Keys {
 			t.remove(key)
-			t.removeParts(string(key[bytes.LastIndexByte(key, 0)+1:]), result)
+			t.removeParts(key, result)
 		}
 		isTruncated = page.IsTruncated
 	}

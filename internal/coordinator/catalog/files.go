@@ -68,6 +68,9 @@ func (t *shardTransaction) readManifestEntry(volumeID, generation uint64) *wire.
 }
 
 func (t *shardTransaction) beginUpload(command *catalogpb.BeginUpload) Result {
+	if err := t.checkNotBlocked(command.FileId); err != nil {
+		return Result{Err: err}
+	}
 	t.recoverUnconfirmedCopy(command.FileId)
 	file := t.readFile(command.FileId)
 	if HasGeneration(file) {

@@ -91,8 +91,11 @@ func (t *shardTransaction) recordAbsentDelete(command *catalogpb.RemoveReference
 }
 
 // isFoundCopyDeleted reports whether a delete by hash followed the upload of an unrecorded copy. One since the last loss covers
-// every generation, because a peer can list any.
+// every generation, because a peer can list any. So does a takedown until it is lifted.
 func isFoundCopyDeleted(reader pebble.Reader, meta *catalogpb.ShardMeta, fileID []byte, generation uint64) (bool, error) {
+	if record, err := ReadTakedown(reader, fileID); record.GetTakedown().IsBlocking() || err != nil {
+		return err == nil, err
+	}
 	if isDeleted, err := IsDeletedSinceRollback(reader, meta, fileID); isDeleted || err != nil {
 		return isDeleted, err
 	}

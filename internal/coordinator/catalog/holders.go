@@ -88,6 +88,9 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 		return reject(link.CodeConflict, "%v is not allowed for placement %d in version %d of volume %016x",
 			command.Change, command.Placement, volume.Version, volume.ID)
 	}
+	if command.Change == catalogpb.ChangeHolder_CHANGE_FORGET {
+		t.recordForgottenHolder(volume, &holder)
+	}
 	volume = t.editVolume(volume.ID)
 	*volume.FindPlacement(holder.Placement) = holder
 	if isRemoved || isRenumbered {

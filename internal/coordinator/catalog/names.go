@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -69,6 +70,14 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		}
 	case *wire.NameCommand_ExpireVersions:
 		t.expireVersions(command.ExpireVersions.ClockMs, result)
+	case *wire.NameCommand_ExtendNameIndex:
+		t.extendNameIndex()
+	case *wire.NameCommand_SetTakedown:
+		if err := t.setTakedown(command.SetTakedown); err != nil {
+			return Result{Err: err}
+		}
+	case *wire.NameCommand_RemoveBlockedNames:
+		t.removeBlockedNames(command.RemoveBlockedNames, result)
 	default:
 		return reject(link.CodeInvalid, "the name command has an unknown type")
 	}
@@ -119,7 +128,7 @@ func makeUploadKey(change *wire.ChangeName) []byte {
 // isFinal reports whether no later attempt of a change can alter its result.
 func isFinal(result *wire.NameResult) bool {
 	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN &&
-		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE
+		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE && result.Status != wire.NameResult_STATUS_TAKEDOWN_LIFTED
 }
 
 // changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
@@ -218,7 +227,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 	}
 	if hasUpload {
 		t.remove(uploadKey)
-		t.removeParts(change.UploadId, result)
+		t.removeParts(uploadKey, result)
 	}
 	return wire.NameResult_STATUS_OK
 }
@@ -235,6 +244,9 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	}
 	if change.RemovedVersionId != nil {
 		return t.removeVersion(change, current, log, result)
+	}
+	if status := t.checkTakedown(change, result); status != wire.NameResult_STATUS_OK {
+		return status
 	}
 	replaced := current
 	if change.SetsOnlyTags {
@@ -264,7 +276,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 			result.References = append(result.References, &wire.FileReference{FileId: current.FileId, Reference: current.Reference})
 		}
 	}
-	t.replaceObject(key, current, next)
+	t.replaceObject(describeChangedName(change), current, next)
 	return wire.NameResult_STATUS_OK
 }
 
@@ -301,8 +313,10 @@ func (t *shardTransaction) readObject(key []byte) *wire.ObjectRecord {
 	return nil
 }
 
-// replaceObject changes the value of key from current to next. Either may be nil.
-func (t *shardTransaction) replaceObject(key []byte, current, next *wire.ObjectRecord) {
+// replaceObject changes an object or a part from current to next. Either may be nil.
+func (t *shardTransaction) replaceObject(name *wire.FileName, current, next *wire.ObjectRecord) {
+	key := name.MakeRecordKey()
+	t.updateNameIndex(name, current, next)
 	if next != nil {
 		t.write(key, next)
 		t.write(makeIDKey(prefixNamed, next.Reference), &wire.Empty{})
@@ -319,14 +333,26 @@ func (t *shardTransaction) releaseReference(object *wire.ObjectRecord, result *w
 	}
 }
 
-func (t *shardTransaction) removeParts(uploadID string, result *wire.NameResult) {
+func (t *shardTransaction) removeParts(uploadKey []byte, result *wire.NameResult) {
+	t.visitParts(uploadKey, func(name *wire.FileName, part *wire.ObjectRecord) {
+		t.releaseReference(part, result)
+		t.replaceObject(name, part, nil)
+	})
+}
+
+// visitParts calls visit, which may remove the part, for each part of an upload.
+func (t *shardTransaction) visitParts(uploadKey []byte, visit func(*wire.FileName, *wire.ObjectRecord)) {
+	upload := wire.ParseRecordKey(uploadKey)
+	request := &wire.ScanNamesRequest{Prefix: wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, upload.UploadId), Limit: maxScanEntries}
 	for isTruncated := true; isTruncated && t.err == nil; {
-		page := t.scanNames(wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, uploadID), maxScanEntries)
+		page, err := ScanNames(t.batch, request)
+		t.fail(err)
 		for index, key := range page.Keys {
-			part := &wire.ObjectRecord{}
+			name, part := proto.CloneOf(upload), &wire.ObjectRecord{}
+			name.PartNumber = uint32(binary.BigEndian.Uint16(key[len(key)-2:]))
 			t.fail(proto.Unmarshal(page.Values[index], part))
-			t.releaseReference(part, result)
-			t.remove(key)
+			visit(name, part)
+			request.Start = append(key, 0)
 		}
 		isTruncated = page.IsTruncated
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -16,9 +15,6 @@ const (
 	maxScanEntries = 1024
 	maxScanBytes   = 1 << 20
 )
-
-// maxSearchedNames keeps FindNames to about a second.
-const maxSearchedNames = 1_000_000
 
 func checkNameKey(key []byte) error {
 	if len(key) == 0 || key[0] == 0 || wire.NameTable_name[int32(key[0])] == "" {
@@ -75,32 +71,4 @@ func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.Scan
 		byteCount += len(key) + len(value)
 	}
 	return page, iterator.Close()
-}
-
-// FindNames searches the shard's first maxSearchedNames objects, because the catalog has no index from files to names.
-func FindNames(reader pebble.Reader, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
-	indexes := map[string]uint32{}
-	for index, fileID := range request.FileIds {
-		indexes[string(fileID)] = uint32(index)
-	}
-	prefix := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS)
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: wire.ComputePrefixEnd(prefix)})
-	if err != nil {
-		return nil, err
-	}
-	response, object, searchedCount := &wire.FindNamesResponse{Names: map[uint32][]byte{}}, &wire.ObjectFileID{}, 0
-	for isValid := iterator.First(); isValid && len(indexes) > 0; isValid = iterator.Next() {
-		if searchedCount++; searchedCount > maxSearchedNames {
-			response.IsTruncated = true
-			break
-		}
-		if err = (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(iterator.Value(), object); err != nil {
-			break
-		}
-		if index, ok := indexes[string(object.FileId)]; ok {
-			response.Names[index] = bytes.Replace(iterator.Key()[len(prefix):], []byte{0}, []byte{'/'}, 1)
-			delete(indexes, string(object.FileId))
-		}
-	}
-	return response, errors.Join(err, iterator.Close())
 }

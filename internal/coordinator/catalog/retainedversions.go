@@ -97,6 +97,7 @@ func (t *shardTransaction) retainVersion(change *wire.ChangeName, version *wire.
 	t.write(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId), version)
 	t.write(makeExpiryKey(version), name)
 	t.write(makeFileVersionKey(version), name)
+	t.updateNameIndex(name.MakeFileName(), nil, version)
 	if version.Retention.IsDeleted {
 		t.write(makeDeletedKey(name.Bucket, name.Key), version)
 	}
@@ -153,6 +154,7 @@ func (t *shardTransaction) dropVersion(name *wire.VersionName, version *wire.Obj
 	t.remove(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	t.remove(makeExpiryKey(version))
 	t.remove(makeFileVersionKey(version))
+	t.updateNameIndex(name.MakeFileName(), version, nil)
 	if deleted := t.readObject(deletedKey); deleted != nil && deleted.VersionId == version.VersionId {
 		t.remove(deletedKey)
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// ReleaseReferences, if not nil, has the shard's released references removed from their files. It may fail silently.
 	ReleaseReferences func(ctx context.Context)
+	// AdvanceTakedown, if not nil, has a gateway take the next steps of a file's takedown. It may fail silently.
+	AdvanceTakedown func(ctx context.Context, fileID []byte)
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.
@@ -68,6 +70,7 @@ type Leader struct {
 	*deleteService
 	*uploadService
 	*checkService
+	*takedownService
 	term        *leaderTerm
 	history     *historyMonitor
 	maintenance *maintenance
@@ -81,10 +84,11 @@ func New(config Config) *Leader {
 	parts := newSharedParts(access, term)
 	term.termID = max(access.random.Uint64(), 1)
 	names := &nameService{shardAccess: access, term: term, names: newNameLeases(term.leaseID), retentionClock: newRetentionClock(config.Shard)}
+	deletes := &deleteService{shardAccess: access, term: term, leases: newLeaseTable(leaseDuration)}
 	return &Leader{
 		shardAccess: access, term: term, history: parts.history, maintenance: newMaintenance(access, parts), nameService: names,
-		deleteService: &deleteService{shardAccess: access, term: term, leases: newLeaseTable(leaseDuration)},
-		checkService:  &checkService{shardAccess: access, peerClient: parts.peerClient, copier: parts.copier, history: parts.history},
+		deleteService: deletes, takedownService: newTakedownService(names, deletes),
+		checkService: &checkService{shardAccess: access, peerClient: parts.peerClient, copier: parts.copier, history: parts.history},
 		uploadService: &uploadService{
 			shardAccess: access, term: term, slots: parts.slots, placer: parts.placer, trimmer: parts.trimmer, nameService: names,
 			growSemaphore: make(chan struct{}, 1),
@@ -99,6 +103,8 @@ func (l *Leader) Run(ctx context.Context) {
 	close(l.term.hasStarted)
 	l.maintenance.runner.tasks.Go(func() { l.history.run(ctx) })
 	l.maintenance.runner.tasks.Go(func() { l.expireVersions(ctx) })
+	l.maintenance.runner.tasks.Go(func() { l.completeNameIndex(ctx); l.removeBlockedNames(ctx) })
+	l.maintenance.runner.tasks.Go(func() { l.resumeTakedowns(ctx) })
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.term.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.

@@ -121,6 +121,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		return nil, fmt.Errorf("%w: %v", ErrNoObject, name)
 	case wire.NameResult_STATUS_NO_VERSION:
 		return nil, fmt.Errorf("%w: %v", ErrNoVersion, name)
+	case wire.NameResult_STATUS_TAKEN_DOWN:
+		return nil, gateway.ErrTakenDown
 	case wire.NameResult_STATUS_NO_UPLOAD:
 		return nil, newNoUploadError(name, change.UploadId)
 	case wire.NameResult_STATUS_CONDITION_FAILED:
@@ -188,6 +190,11 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 		}
 		switch result.GetStatus() {
 		case wire.NameResult_STATUS_OVERTAKEN:
+		case wire.NameResult_STATUS_TAKEDOWN_LIFTED:
+			if err := s.checkReferenceAfterLift(ctx, object); err != nil {
+				return nil, err
+			}
+			change.LiftedTakedown = result.LiftedTakedown
 		case wire.NameResult_STATUS_BUCKET_INACTIVE:
 			if err := s.activateBucket(ctx, shard, change.Bucket); err != nil {
 				return nil, err

@@ -195,6 +195,9 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	if err == nil {
 		object, _, err = s.writeObject(ctx, write)
 	}
+	if errors.Is(err, gateway.ErrTakenDown) {
+		_ = s.AbortUpload(ctx, name, uploadID) // The parts together are the content. After a failure, they expire.
+	}
 	if errors.Is(err, gateway.ErrNotFound) {
 		if _, err = s.StatUpload(ctx, name, uploadID); err == nil {
 			err = fmt.Errorf("%w: a part was replaced during the completion", ErrInvalidPart)

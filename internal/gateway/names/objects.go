@@ -68,6 +68,9 @@ func (s *Store) VisitVersion(ctx context.Context, name Name, versionID *uint64, 
 			return err
 		}
 		if bytes.Equal(object.Reference, previous.GetReference()) {
+			if err := s.checkNotTakenDown(ctx, object); err != nil {
+				return err
+			}
 			s.config.Logger.Error("a name refers to a file that the catalog lacks", "name", name, "file_id", fmt.Sprintf("%x", object.FileId))
 			return fmt.Errorf("%w: the catalog lacks the file of %v", gateway.ErrUnavailable, name)
 		}

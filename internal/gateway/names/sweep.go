@@ -55,8 +55,9 @@ func (s *Store) releaseOnDemand(shard *shard) {
 	}
 }
 
-// RegisterHandlers lets a shard's leader have the references of its expired versions released.
+// RegisterHandlers lets a shard's leader have the references of its expired versions released, and its takedowns finished.
 func (s *Store) RegisterHandlers(mux *link.Mux) {
+	wire.AdvanceTakedown.Handle(mux, s.serveTakedownStep)
 	wire.ReleaseReferences.Handle(mux, func(ctx context.Context, request *wire.ShardRequest) (*wire.Empty, error) {
 		shards, err := s.listShards(ctx)
 		if err != nil {

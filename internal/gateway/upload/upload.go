@@ -36,6 +36,17 @@ var errGenerationChanged = link.Errorf(link.CodeAborted, "the upload's generatio
 // ErrStoredByEarlierAttempt means that an upload with the same request key was committed, and its file was deleted since.
 var ErrStoredByEarlierAttempt = errors.New("an earlier attempt of the request stored the file")
 
+// ErrTakenDown means that the catalog refuses the content until its takedown is lifted.
+var ErrTakenDown = errors.New("the content was taken down, and is refused until that is lifted")
+
+// convertIntentError takes the error of an intent, whose only CodeDenied is that of a takedown.
+func convertIntentError(err error) error {
+	if link.GetCode(err) == link.CodeDenied {
+		return ErrTakenDown
+	}
+	return err
+}
+
 // Store writes an upload to peers and commits it with a reference, which is empty for an upload by hash.
 // created is false if the content was already stored.
 func (u *Uploader) Store(ctx context.Context, upload *Upload, reference []byte) (created bool, err error) {
@@ -67,7 +78,7 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 			probedAt = session.probedAt
 		}
 	}
-	if errors.Is(err, auth.ErrInvalidCredential) || len(reference) > 0 && errors.Is(err, ErrStoredByEarlierAttempt) {
+	if errors.Is(err, auth.ErrInvalidCredential) || errors.Is(err, ErrTakenDown) || len(reference) > 0 && errors.Is(err, ErrStoredByEarlierAttempt) {
 		return false, err
 	}
 	if err != nil && !errors.Is(err, ErrStoredByEarlierAttempt) {
@@ -249,7 +260,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 	})
 	switch {
 	case err != nil || s.sharedAppend != nil:
-		return err
+		return convertIntentError(err)
 	case result.CommitUpload.GetIsRepeated():
 		return ErrStoredByEarlierAttempt
 	case result.BeginUpload == nil:
@@ -262,7 +273,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 func (s *uploadSession) requestTargets(ctx context.Context) error {
 	answer, err := shardclient.Call(ctx, s.shard, wire.BeginUpload, s.newIntentRequest(ctx))
 	if err != nil {
-		return err
+		return convertIntentError(err)
 	}
 	return s.startNewTargets(answer)
 }

@@ -199,7 +199,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/locate/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
 	{"UnconfirmedDeleteIsFinal", RuleDeleteVisible, smallCluster, readAfterDeleteAtCutOffGateway, []SourceEdit{
-		{"internal/gateway/delete.go", "return describeUnconfirmed(failures, len(directory.GatewayAddresses))", "return nil"},
+		{"internal/gateway/delete.go", "return describeUnconfirmed(failures, gatewayCount)", "return nil"},
 	}},
 	{"UnconfirmedGatewayAcceptsTokens", RuleCredential, smallCluster, restoreGatewayDisk, trustedGatewayDiskEdits},
 	{"UnconfirmedGatewayServesFiles", RuleDeleteVisible, smallCluster, readDeletedFileAtOldGateway, trustedGatewayDiskEdits},

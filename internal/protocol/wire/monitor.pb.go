@@ -635,7 +635,7 @@ func (x *FileAtRisk) GetPeerIds() []uint64 {
 	return nil
 }
 
-// FindNamesRequest searches a bounded number of a shard's objects for those of some files.
+// FindNamesRequest finds a shard's objects of some files.
 type FindNamesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -688,56 +688,11 @@ func (x *FindNamesRequest) GetFileIds() [][]byte {
 	return nil
 }
 
-// ObjectFileID decodes one field of an ObjectRecord.
-type ObjectFileID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileId        []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ObjectFileID) Reset() {
-	*x = ObjectFileID{}
-	mi := &file_wire_monitor_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ObjectFileID) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ObjectFileID) ProtoMessage() {}
-
-func (x *ObjectFileID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ObjectFileID.ProtoReflect.Descriptor instead.
-func (*ObjectFileID) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ObjectFileID) GetFileId() []byte {
-	if x != nil {
-		return x.FileId
-	}
-	return nil
-}
-
 type FindNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each file's first name as BUCKET/KEY, by index in file_ids.
 	Names map[uint32][]byte `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// True when the search ended before the shard's last object.
+	// True while the shard's index does not cover all its objects.
 	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,7 +700,7 @@ type FindNamesResponse struct {
 
 func (x *FindNamesResponse) Reset() {
 	*x = FindNamesResponse{}
-	mi := &file_wire_monitor_proto_msgTypes[11]
+	mi := &file_wire_monitor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +712,7 @@ func (x *FindNamesResponse) String() string {
 func (*FindNamesResponse) ProtoMessage() {}
 
 func (x *FindNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[11]
+	mi := &file_wire_monitor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +725,7 @@ func (x *FindNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNamesResponse.ProtoReflect.Descriptor instead.
 func (*FindNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindNamesResponse) GetNames() map[uint32][]byte {
@@ -799,7 +754,7 @@ type PeerReads struct {
 
 func (x *PeerReads) Reset() {
 	*x = PeerReads{}
-	mi := &file_wire_monitor_proto_msgTypes[12]
+	mi := &file_wire_monitor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +766,7 @@ func (x *PeerReads) String() string {
 func (*PeerReads) ProtoMessage() {}
 
 func (x *PeerReads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[12]
+	mi := &file_wire_monitor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +779,7 @@ func (x *PeerReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReads.ProtoReflect.Descriptor instead.
 func (*PeerReads) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerReads) GetPeerIds() []uint64 {
@@ -866,7 +821,7 @@ type ReadTotals struct {
 
 func (x *ReadTotals) Reset() {
 	*x = ReadTotals{}
-	mi := &file_wire_monitor_proto_msgTypes[13]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +833,7 @@ func (x *ReadTotals) String() string {
 func (*ReadTotals) ProtoMessage() {}
 
 func (x *ReadTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[13]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +846,7 @@ func (x *ReadTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTotals.ProtoReflect.Descriptor instead.
 func (*ReadTotals) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadTotals) GetLatencyCounts() []int64 {
@@ -955,7 +910,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_wire_monitor_proto_msgTypes[14]
+	mi := &file_wire_monitor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +922,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[14]
+	mi := &file_wire_monitor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +935,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{14}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GatewayStatus) GetRecent() *ReadTotals {
@@ -1099,9 +1054,7 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x02 \x03(\x06R\apeerIds\"C\n" +
 	"\x10FindNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
-	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"'\n" +
-	"\fObjectFileID\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\fR\x06fileId\"\xb3\x01\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"\xb3\x01\n" +
 	"\x11FindNamesResponse\x12A\n" +
 	"\x05names\x18\x01 \x03(\v2+.holdfast.wire.FindNamesResponse.NamesEntryR\x05names\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x1a8\n" +
@@ -1145,7 +1098,7 @@ func file_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_wire_monitor_proto_rawDescData
 }
 
-var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_monitor_proto_goTypes = []any{
 	(*RosterPageRequest)(nil),  // 0: holdfast.wire.RosterPageRequest
 	(*RosterPage)(nil),         // 1: holdfast.wire.RosterPage
@@ -1157,29 +1110,28 @@ var file_wire_monitor_proto_goTypes = []any{
 	(*VolumeAtRisk)(nil),       // 7: holdfast.wire.VolumeAtRisk
 	(*FileAtRisk)(nil),         // 8: holdfast.wire.FileAtRisk
 	(*FindNamesRequest)(nil),   // 9: holdfast.wire.FindNamesRequest
-	(*ObjectFileID)(nil),       // 10: holdfast.wire.ObjectFileID
-	(*FindNamesResponse)(nil),  // 11: holdfast.wire.FindNamesResponse
-	(*PeerReads)(nil),          // 12: holdfast.wire.PeerReads
-	(*ReadTotals)(nil),         // 13: holdfast.wire.ReadTotals
-	(*GatewayStatus)(nil),      // 14: holdfast.wire.GatewayStatus
-	nil,                        // 15: holdfast.wire.ShardUsage.StoredBytesEntry
-	nil,                        // 16: holdfast.wire.ShardUsage.FilesAtRiskEntry
-	nil,                        // 17: holdfast.wire.ShardUsage.UnreachableFilesEntry
-	nil,                        // 18: holdfast.wire.FindNamesResponse.NamesEntry
-	(*PeerSpec)(nil),           // 19: holdfast.wire.PeerSpec
-	(*ShardStatus)(nil),        // 20: holdfast.wire.ShardStatus
+	(*FindNamesResponse)(nil),  // 10: holdfast.wire.FindNamesResponse
+	(*PeerReads)(nil),          // 11: holdfast.wire.PeerReads
+	(*ReadTotals)(nil),         // 12: holdfast.wire.ReadTotals
+	(*GatewayStatus)(nil),      // 13: holdfast.wire.GatewayStatus
+	nil,                        // 14: holdfast.wire.ShardUsage.StoredBytesEntry
+	nil,                        // 15: holdfast.wire.ShardUsage.FilesAtRiskEntry
+	nil,                        // 16: holdfast.wire.ShardUsage.UnreachableFilesEntry
+	nil,                        // 17: holdfast.wire.FindNamesResponse.NamesEntry
+	(*PeerSpec)(nil),           // 18: holdfast.wire.PeerSpec
+	(*ShardStatus)(nil),        // 19: holdfast.wire.ShardStatus
 }
 var file_wire_monitor_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.RosterPage.rows:type_name -> holdfast.wire.RosterRow
-	19, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
-	20, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
-	15, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
+	18, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
+	19, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
+	14, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
 	7,  // 4: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk
-	16, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
-	17, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
+	15, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
+	16, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
 	8,  // 7: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
-	18, // 8: holdfast.wire.FindNamesResponse.names:type_name -> holdfast.wire.FindNamesResponse.NamesEntry
-	13, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
+	17, // 8: holdfast.wire.FindNamesResponse.names:type_name -> holdfast.wire.FindNamesResponse.NamesEntry
+	12, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1200,7 +1152,7 @@ func file_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_monitor_proto_rawDesc), len(file_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,14 +28,20 @@ type NameTable int32
 
 const (
 	NameTable_NAME_TABLE_UNSPECIFIED NameTable = 0
+	// File ID, bucket, NUL, key, NUL and, for a part, its key in NAME_TABLE_PARTS -> FileName, for every object and part.
+	NameTable_NAME_TABLE_FILE_NAMES NameTable = 65
 	// Bucket -> BucketRecord.
 	NameTable_NAME_TABLE_BUCKETS NameTable = 66
 	// Bucket, NUL, key -> ObjectRecord. The retained version of each key whose latest change was that version's delete.
 	NameTable_NAME_TABLE_DELETED NameTable = 68
 	// File ID, reference -> VersionName, for every retained version.
 	NameTable_NAME_TABLE_FILE_VERSIONS NameTable = 70
+	// File ID -> TakedownRecord.
+	NameTable_NAME_TABLE_TAKEDOWNS NameTable = 71
 	// Bucket, NUL, key, NUL, complement of the version ID in 8 bytes -> ObjectRecord. A key's latest version is its first.
 	NameTable_NAME_TABLE_VERSIONS NameTable = 72
+	// File ID, takedown number in 4 bytes, bucket, NUL, key, NUL, the removed record's reference -> FileName.
+	NameTable_NAME_TABLE_REMOVED_NAMES NameTable = 73
 	// The table's byte alone -> ChangeLog.
 	NameTable_NAME_TABLE_CHANGE_LOG NameTable = 76
 	// Bucket, NUL, key -> ObjectRecord.
@@ -44,39 +50,53 @@ const (
 	NameTable_NAME_TABLE_PARTS NameTable = 80
 	// Reference -> FileReference. No name uses these references, and their files' shards may still have them.
 	NameTable_NAME_TABLE_RELEASED NameTable = 82
+	// Bucket -> BucketUsage, unless all its fields are zero.
+	NameTable_NAME_TABLE_USAGE NameTable = 83
 	// Bucket, NUL, key, NUL, upload ID -> MultipartRecord.
 	NameTable_NAME_TABLE_UPLOADS NameTable = 85
 	// Reference -> FileReference. These references to this shard's files are not yet known to have a name.
 	NameTable_NAME_TABLE_UNCONFIRMED NameTable = 86
+	// The table's byte alone -> NameIndexState.
+	NameTable_NAME_TABLE_INDEX_STATE NameTable = 90
 )
 
 // Enum value maps for NameTable.
 var (
 	NameTable_name = map[int32]string{
 		0:  "NAME_TABLE_UNSPECIFIED",
+		65: "NAME_TABLE_FILE_NAMES",
 		66: "NAME_TABLE_BUCKETS",
 		68: "NAME_TABLE_DELETED",
 		70: "NAME_TABLE_FILE_VERSIONS",
+		71: "NAME_TABLE_TAKEDOWNS",
 		72: "NAME_TABLE_VERSIONS",
+		73: "NAME_TABLE_REMOVED_NAMES",
 		76: "NAME_TABLE_CHANGE_LOG",
 		79: "NAME_TABLE_OBJECTS",
 		80: "NAME_TABLE_PARTS",
 		82: "NAME_TABLE_RELEASED",
+		83: "NAME_TABLE_USAGE",
 		85: "NAME_TABLE_UPLOADS",
 		86: "NAME_TABLE_UNCONFIRMED",
+		90: "NAME_TABLE_INDEX_STATE",
 	}
 	NameTable_value = map[string]int32{
 		"NAME_TABLE_UNSPECIFIED":   0,
+		"NAME_TABLE_FILE_NAMES":    65,
 		"NAME_TABLE_BUCKETS":       66,
 		"NAME_TABLE_DELETED":       68,
 		"NAME_TABLE_FILE_VERSIONS": 70,
+		"NAME_TABLE_TAKEDOWNS":     71,
 		"NAME_TABLE_VERSIONS":      72,
+		"NAME_TABLE_REMOVED_NAMES": 73,
 		"NAME_TABLE_CHANGE_LOG":    76,
 		"NAME_TABLE_OBJECTS":       79,
 		"NAME_TABLE_PARTS":         80,
 		"NAME_TABLE_RELEASED":      82,
+		"NAME_TABLE_USAGE":         83,
 		"NAME_TABLE_UPLOADS":       85,
 		"NAME_TABLE_UNCONFIRMED":   86,
+		"NAME_TABLE_INDEX_STATE":   90,
 	}
 )
 
@@ -235,22 +255,27 @@ const (
 	// Another change of the key began after silent_since_ms. The gateway may probe its client and send the next attempt.
 	NameResult_STATUS_CHANGED_IN_SILENCE NameResult_Status = 9
 	NameResult_STATUS_NO_VERSION         NameResult_Status = 10
+	NameResult_STATUS_TAKEN_DOWN         NameResult_Status = 240
+	// The object's reference may precede a takedown that was lifted since. The gateway may check it, and send the next attempt.
+	NameResult_STATUS_TAKEDOWN_LIFTED NameResult_Status = 241
 )
 
 // Enum value maps for NameResult_Status.
 var (
 	NameResult_Status_name = map[int32]string{
-		0:  "STATUS_OK",
-		1:  "STATUS_BUCKET_INACTIVE",
-		2:  "STATUS_BUCKET_NOT_EMPTY",
-		3:  "STATUS_NO_OBJECT",
-		4:  "STATUS_NO_UPLOAD",
-		5:  "STATUS_NO_FILE",
-		6:  "STATUS_CONDITION_FAILED",
-		7:  "STATUS_EXPIRED",
-		8:  "STATUS_OVERTAKEN",
-		9:  "STATUS_CHANGED_IN_SILENCE",
-		10: "STATUS_NO_VERSION",
+		0:   "STATUS_OK",
+		1:   "STATUS_BUCKET_INACTIVE",
+		2:   "STATUS_BUCKET_NOT_EMPTY",
+		3:   "STATUS_NO_OBJECT",
+		4:   "STATUS_NO_UPLOAD",
+		5:   "STATUS_NO_FILE",
+		6:   "STATUS_CONDITION_FAILED",
+		7:   "STATUS_EXPIRED",
+		8:   "STATUS_OVERTAKEN",
+		9:   "STATUS_CHANGED_IN_SILENCE",
+		10:  "STATUS_NO_VERSION",
+		240: "STATUS_TAKEN_DOWN",
+		241: "STATUS_TAKEDOWN_LIFTED",
 	}
 	NameResult_Status_value = map[string]int32{
 		"STATUS_OK":                 0,
@@ -264,6 +289,8 @@ var (
 		"STATUS_OVERTAKEN":          8,
 		"STATUS_CHANGED_IN_SILENCE": 9,
 		"STATUS_NO_VERSION":         10,
+		"STATUS_TAKEN_DOWN":         240,
+		"STATUS_TAKEDOWN_LIFTED":    241,
 	}
 )
 
@@ -1074,6 +1101,9 @@ type NameCommand struct {
 	//	*NameCommand_CancelChange
 	//	*NameCommand_PurgeVersions
 	//	*NameCommand_ExpireVersions
+	//	*NameCommand_ExtendNameIndex
+	//	*NameCommand_SetTakedown
+	//	*NameCommand_RemoveBlockedNames
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1188,6 +1218,33 @@ func (x *NameCommand) GetExpireVersions() *ExpireVersions {
 	return nil
 }
 
+func (x *NameCommand) GetExtendNameIndex() *ExtendNameIndex {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_ExtendNameIndex); ok {
+			return x.ExtendNameIndex
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetSetTakedown() *SetTakedown {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_SetTakedown); ok {
+			return x.SetTakedown
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetRemoveBlockedNames() *RemoveBlockedNames {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_RemoveBlockedNames); ok {
+			return x.RemoveBlockedNames
+		}
+	}
+	return nil
+}
+
 type isNameCommand_Command interface {
 	isNameCommand_Command()
 }
@@ -1227,6 +1284,18 @@ type NameCommand_ExpireVersions struct {
 	ExpireVersions *ExpireVersions `protobuf:"bytes,151,opt,name=expire_versions,json=expireVersions,proto3,oneof"`
 }
 
+type NameCommand_ExtendNameIndex struct {
+	ExtendNameIndex *ExtendNameIndex `protobuf:"bytes,240,opt,name=extend_name_index,json=extendNameIndex,proto3,oneof"`
+}
+
+type NameCommand_SetTakedown struct {
+	SetTakedown *SetTakedown `protobuf:"bytes,241,opt,name=set_takedown,json=setTakedown,proto3,oneof"`
+}
+
+type NameCommand_RemoveBlockedNames struct {
+	RemoveBlockedNames *RemoveBlockedNames `protobuf:"bytes,242,opt,name=remove_blocked_names,json=removeBlockedNames,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -1242,6 +1311,12 @@ func (*NameCommand_CancelChange) isNameCommand_Command() {}
 func (*NameCommand_PurgeVersions) isNameCommand_Command() {}
 
 func (*NameCommand_ExpireVersions) isNameCommand_Command() {}
+
+func (*NameCommand_ExtendNameIndex) isNameCommand_Command() {}
+
+func (*NameCommand_SetTakedown) isNameCommand_Command() {}
+
+func (*NameCommand_RemoveBlockedNames) isNameCommand_Command() {}
 
 // SetBucket replaces an older version. Only an active version is accepted while the shard has names in the bucket.
 type SetBucket struct {
@@ -1358,8 +1433,10 @@ type ChangeName struct {
 	// For a delete: removes only the object, retained version or delete marker with this ID, for good. If the key then has no
 	// object, its latest retained version becomes the object, unless a delete marker follows that.
 	RemovedVersionId *uint64 `protobuf:"fixed64,262,opt,name=removed_version_id,json=removedVersionId,proto3,oneof" json:"removed_version_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of the file's lifted takedown, once the gateway has seen that object.reference has outlasted that.
+	LiftedTakedown uint32 `protobuf:"varint,240,opt,name=lifted_takedown,json=liftedTakedown,proto3" json:"lifted_takedown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeName) Reset() {
@@ -1549,6 +1626,13 @@ func (x *ChangeName) GetSetsOnlyTags() bool {
 func (x *ChangeName) GetRemovedVersionId() uint64 {
 	if x != nil && x.RemovedVersionId != nil {
 		return *x.RemovedVersionId
+	}
+	return 0
+}
+
+func (x *ChangeName) GetLiftedTakedown() uint32 {
+	if x != nil {
+		return x.LiftedTakedown
 	}
 	return 0
 }
@@ -1966,9 +2050,11 @@ type NameResult struct {
 	// Set if a purge has left versions, because one command removes a bounded number. Their IDs are at most this.
 	UnpurgedVersionId *uint64 `protobuf:"fixed64,150,opt,name=unpurged_version_id,json=unpurgedVersionId,proto3,oneof" json:"unpurged_version_id,omitempty"`
 	// That of the object that a put has committed, or of the delete marker that a delete has added or removed.
-	VersionId     uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionId uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// With STATUS_TAKEDOWN_LIFTED, the value for ChangeName.lifted_takedown.
+	LiftedTakedown uint32 `protobuf:"varint,240,opt,name=lifted_takedown,json=liftedTakedown,proto3" json:"lifted_takedown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
@@ -2088,6 +2174,13 @@ func (x *NameResult) GetUnpurgedVersionId() uint64 {
 func (x *NameResult) GetVersionId() uint64 {
 	if x != nil {
 		return x.VersionId
+	}
+	return 0
+}
+
+func (x *NameResult) GetLiftedTakedown() uint32 {
+	if x != nil {
+		return x.LiftedTakedown
 	}
 	return 0
 }
@@ -2672,7 +2765,7 @@ var File_wire_names_proto protoreflect.FileDescriptor
 
 const file_wire_names_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/names.proto\x12\rholdfast.wire\x1a\x13wire/versions.proto\"\xcf\x02\n" +
+	"\x10wire/names.proto\x12\rholdfast.wire\x1a\x14wire/nameindex.proto\x1a\x13wire/takedown.proto\x1a\x13wire/versions.proto\"\xcf\x02\n" +
 	"\fBucketRecord\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.holdfast.wire.BucketRecord.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2751,7 +2844,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xcb\x04\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xb4\x06\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -2762,14 +2855,17 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11settle_references\x18\x05 \x01(\v2\x1f.holdfast.wire.SettleReferencesH\x00R\x10settleReferences\x12C\n" +
 	"\rcancel_change\x18\x06 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\fcancelChange\x12F\n" +
 	"\x0epurge_versions\x18\x96\x01 \x01(\v2\x1c.holdfast.wire.PurgeVersionsH\x00R\rpurgeVersions\x12I\n" +
-	"\x0fexpire_versions\x18\x97\x01 \x01(\v2\x1d.holdfast.wire.ExpireVersionsH\x00R\x0eexpireVersionsB\t\n" +
+	"\x0fexpire_versions\x18\x97\x01 \x01(\v2\x1d.holdfast.wire.ExpireVersionsH\x00R\x0eexpireVersions\x12M\n" +
+	"\x11extend_name_index\x18\xf0\x01 \x01(\v2\x1e.holdfast.wire.ExtendNameIndexH\x00R\x0fextendNameIndex\x12@\n" +
+	"\fset_takedown\x18\xf1\x01 \x01(\v2\x1a.holdfast.wire.SetTakedownH\x00R\vsetTakedown\x12V\n" +
+	"\x14remove_blocked_names\x18\xf2\x01 \x01(\v2!.holdfast.wire.RemoveBlockedNamesH\x00R\x12removeBlockedNamesB\t\n" +
 	"\acommand\"\xb0\x01\n" +
 	"\tSetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xe0\b\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x8a\t\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2798,7 +2894,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\brestored\x18\x99\x01 \x01(\v2\x1e.holdfast.wire.RestoredVersionR\brestored\x12%\n" +
 	"\x0eis_new_version\x18\x84\x02 \x01(\bR\fisNewVersion\x12%\n" +
 	"\x0esets_only_tags\x18\x85\x02 \x01(\bR\fsetsOnlyTags\x122\n" +
-	"\x12removed_version_id\x18\x86\x02 \x01(\x06H\x02R\x10removedVersionId\x88\x01\x01\"}\n" +
+	"\x12removed_version_id\x18\x86\x02 \x01(\x06H\x02R\x10removedVersionId\x88\x01\x01\x12(\n" +
+	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -2839,7 +2936,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf5\x06\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xd4\a\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2860,7 +2957,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06object\x18\v \x01(\v2\x1b.holdfast.wire.ObjectRecordR\x06object\x124\n" +
 	"\x13unpurged_version_id\x18\x96\x01 \x01(\x06H\x00R\x11unpurgedVersionId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"version_id\x18\x97\x01 \x01(\x06R\tversionId\"\x8d\x02\n" +
+	"version_id\x18\x97\x01 \x01(\x06R\tversionId\x12(\n" +
+	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\"\xc2\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -2873,7 +2971,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10STATUS_OVERTAKEN\x10\b\x12\x1d\n" +
 	"\x19STATUS_CHANGED_IN_SILENCE\x10\t\x12\x15\n" +
 	"\x11STATUS_NO_VERSION\x10\n" +
-	"B\x16\n" +
+	"\x12\x16\n" +
+	"\x11STATUS_TAKEN_DOWN\x10\xf0\x01\x12\x1b\n" +
+	"\x16STATUS_TAKEDOWN_LIFTED\x10\xf1\x01B\x16\n" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"d\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
@@ -2915,19 +3015,24 @@ const file_wire_names_proto_rawDesc = "" +
 	"\blease_ms\x18\x04 \x01(\x03R\aleaseMs\"7\n" +
 	"\vRevokedName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key*\xa4\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key*\xa9\x03\n" +
 	"\tNameTable\x12\x1a\n" +
-	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
 	"\x12NAME_TABLE_BUCKETS\x10B\x12\x16\n" +
 	"\x12NAME_TABLE_DELETED\x10D\x12\x1c\n" +
-	"\x18NAME_TABLE_FILE_VERSIONS\x10F\x12\x17\n" +
-	"\x13NAME_TABLE_VERSIONS\x10H\x12\x19\n" +
+	"\x18NAME_TABLE_FILE_VERSIONS\x10F\x12\x18\n" +
+	"\x14NAME_TABLE_TAKEDOWNS\x10G\x12\x17\n" +
+	"\x13NAME_TABLE_VERSIONS\x10H\x12\x1c\n" +
+	"\x18NAME_TABLE_REMOVED_NAMES\x10I\x12\x19\n" +
 	"\x15NAME_TABLE_CHANGE_LOG\x10L\x12\x16\n" +
 	"\x12NAME_TABLE_OBJECTS\x10O\x12\x14\n" +
 	"\x10NAME_TABLE_PARTS\x10P\x12\x17\n" +
-	"\x13NAME_TABLE_RELEASED\x10R\x12\x16\n" +
+	"\x13NAME_TABLE_RELEASED\x10R\x12\x14\n" +
+	"\x10NAME_TABLE_USAGE\x10S\x12\x16\n" +
 	"\x12NAME_TABLE_UPLOADS\x10U\x12\x1a\n" +
-	"\x16NAME_TABLE_UNCONFIRMED\x10VB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x16NAME_TABLE_UNCONFIRMED\x10V\x12\x1a\n" +
+	"\x16NAME_TABLE_INDEX_STATE\x10ZB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_names_proto_rawDescOnce sync.Once
@@ -2979,7 +3084,10 @@ var file_wire_names_proto_goTypes = []any{
 	(*VersionRetention)(nil),   // 32: holdfast.wire.VersionRetention
 	(*PurgeVersions)(nil),      // 33: holdfast.wire.PurgeVersions
 	(*ExpireVersions)(nil),     // 34: holdfast.wire.ExpireVersions
-	(*RestoredVersion)(nil),    // 35: holdfast.wire.RestoredVersion
+	(*ExtendNameIndex)(nil),    // 35: holdfast.wire.ExtendNameIndex
+	(*SetTakedown)(nil),        // 36: holdfast.wire.SetTakedown
+	(*RemoveBlockedNames)(nil), // 37: holdfast.wire.RemoveBlockedNames
+	(*RestoredVersion)(nil),    // 38: holdfast.wire.RestoredVersion
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3001,33 +3109,36 @@ var file_wire_names_proto_depIdxs = []int32{
 	12, // 16: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
 	33, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
 	34, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	4,  // 19: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	16, // 20: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 21: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 22: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 23: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	19, // 24: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	16, // 25: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	35, // 26: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	12, // 27: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 28: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 29: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 30: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 31: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 32: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 33: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 34: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	13, // 35: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	28, // 36: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	16, // 37: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	28, // 38: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	28, // 39: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	31, // 40: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	35, // 19: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
+	36, // 20: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
+	37, // 21: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
+	4,  // 22: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	16, // 23: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 24: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 25: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 26: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	19, // 27: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	16, // 28: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	38, // 29: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	12, // 30: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 31: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 32: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 33: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 34: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 35: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 36: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 37: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	13, // 38: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	28, // 39: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	16, // 40: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	28, // 41: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
+	28, // 42: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	31, // 43: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -3035,6 +3146,8 @@ func file_wire_names_proto_init() {
 	if File_wire_names_proto != nil {
 		return
 	}
+	file_wire_nameindex_proto_init()
+	file_wire_takedown_proto_init()
 	file_wire_versions_proto_init()
 	file_wire_names_proto_msgTypes[2].OneofWrappers = []any{}
 	file_wire_names_proto_msgTypes[9].OneofWrappers = []any{
@@ -3046,6 +3159,9 @@ func file_wire_names_proto_init() {
 		(*NameCommand_CancelChange)(nil),
 		(*NameCommand_PurgeVersions)(nil),
 		(*NameCommand_ExpireVersions)(nil),
+		(*NameCommand_ExtendNameIndex)(nil),
+		(*NameCommand_SetTakedown)(nil),
+		(*NameCommand_RemoveBlockedNames)(nil),
 	}
 	file_wire_names_proto_msgTypes[11].OneofWrappers = []any{}
 	file_wire_names_proto_msgTypes[18].OneofWrappers = []any{}

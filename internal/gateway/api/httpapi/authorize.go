@@ -24,6 +24,7 @@ const (
 	permissionRead
 	permissionWrite
 	permissionDelete
+	permissionPurge
 )
 
 // scope decides whether a credential that is limited to buckets may use an operation. By default it may not.
@@ -56,6 +57,8 @@ func (h *Handler) authorizeRequest(current *exchange, found *operation) (err err
 		return h.authorizeByName(current, found.scope, err)
 	case err != nil:
 		return err
+	case found.permission == permissionPurge:
+		err = current.credential.CheckPurge()
 	case found.permission == permissionDelete:
 		err = current.credential.CheckDelete()
 	case found.permission == permissionWrite:

@@ -30,6 +30,8 @@ var errorStatuses = []struct {
 	{gateway.ErrNotFound, http.StatusNotFound, "not_found"},
 	{names.ErrNoObject, http.StatusNotFound, "not_found"},
 	{names.ErrNoVersion, http.StatusNotFound, "not_found"},
+	{names.ErrNoTakedown, http.StatusNotFound, "not_found"},
+	{gateway.ErrTakenDown, http.StatusUnavailableForLegalReasons, "taken_down"},
 	{names.ErrNoBucket, http.StatusNotFound, "bucket_not_found"},
 	{names.ErrBucketNotEmpty, http.StatusConflict, "conflict"},
 	{names.ErrConditionFailed, http.StatusConflict, "conflict"},

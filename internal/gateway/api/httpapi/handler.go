@@ -147,6 +147,7 @@ func NewHandler(config Config) *Handler {
 		addSubresource("checked-copies", define("check_copies", permissionRead, h.serveCheckedCopies))
 		addSubresource("versions", define("count_versions", permissionRead, h.serveFileVersions))
 		h.addNameRoutes(metrics, filePermission)
+		h.addTakedownRoutes(metrics)
 	}
 	h.unroutedMetrics = metrics.bindOperation("unrouted")
 	h.metricsHandler = newMetricsHandler(config)

@@ -62,6 +62,8 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 		current.writer.Header().Set("Retry-After", retryAfterSeconds)
 		message := h.redactor.RedactError(h.config.Logger, current.requestID, err, true)
 		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%s", message)), nil
+	case errors.Is(err, gateway.ErrReferenced) && h.config.Names != nil:
+		return 0, h.addReferringNames(current, err)
 	case err != nil && !errors.Is(err, gateway.ErrNotFound):
 		return 0, err
 	}

@@ -69,6 +69,7 @@ var errorCodes = []struct {
 	{httpheader.ErrLengthRequired, codeMissingContentLength},
 	{auth.ErrInvalidCredential, errorCode{"InvalidAccessKeyId", http.StatusForbidden}},
 	{auth.ErrForbidden, codeAccessDenied},
+	{gateway.ErrTakenDown, codeAccessDenied},
 	{auth.ErrNotReady, codeUnavailable},
 	{gateway.ErrTooLarge, codeEntityTooLarge},
 	{gateway.ErrOverloaded, errorCode{"SlowDown", http.StatusServiceUnavailable}},

@@ -1,0 +1,195 @@
+package catalog
+
+// Takedowns. The command that blocks a file in its own shard also deletes it, and that shard then issues no generation of it.
+// Any shard that has the block accepts no name of the file, so the names that it has yet to remove only become fewer.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const prefixUnfinishedTakedown = 'Y' // file ID -> wire.TakedownRecord, while it has has_names or needs_gateway
+
+// MaxRemovedNames bounds the objects and parts, and separately the versions, that one RemoveBlockedNames removes.
+const MaxRemovedNames = 256
+
+func makeTakedownKey(fileID []byte) []byte {
+	return wire.MakeFileKey(wire.NameTable_NAME_TABLE_TAKEDOWNS, fileID)
+}
+
+// ReadTakedown returns nil for a file that has never had a takedown.
+func ReadTakedown(reader pebble.Reader, fileID []byte) (*wire.TakedownRecord, error) {
+	record := &wire.TakedownRecord{}
+	if isFound, err := readRecord(reader, makeTakedownKey(fileID), record); !isFound {
+		return nil, err
+	}
+	return record, nil
+}
+
+// FindUnfinishedTakedown returns the first record with HasNames or NeedsGateway whose file ID is above afterFileID, or nil.
+func FindUnfinishedTakedown(reader pebble.Reader, afterFileID []byte) (record *wire.TakedownRecord, err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: append(makeIDKey(prefixUnfinishedTakedown, afterFileID), 0), UpperBound: makeKey(prefixUnfinishedTakedown + 1),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if iterator.First() {
+		record = &wire.TakedownRecord{}
+		err = proto.Unmarshal(iterator.Value(), record)
+	}
+	return record, errors.Join(err, iterator.Close())
+}
+
+func (t *shardTransaction) readTakedown(fileID []byte) *wire.TakedownRecord {
+	record, err := ReadTakedown(t.batch, fileID)
+	t.fail(err)
+	return record
+}
+
+func (t *shardTransaction) writeTakedown(record *wire.TakedownRecord) {
+	t.write(makeTakedownKey(record.Takedown.FileId), record)
+	if key := makeIDKey(prefixUnfinishedTakedown, record.Takedown.FileId); record.HasNames || record.NeedsGateway {
+		t.write(key, record)
+	} else {
+		t.remove(key)
+	}
+}
+
+func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
+	next := command.Takedown
+	if _, err := crypt.ParseFileID(next.GetFileId()); err != nil || next.Number == 0 || next.Stage == wire.Takedown_STAGE_UNSPECIFIED {
+		return link.Errorf(link.CodeInvalid, "the takedown needs a file_id, a number and a stage")
+	}
+	record := cmp.Or(t.readTakedown(next.FileId), &wire.TakedownRecord{})
+	previous, isFileShard := record.Takedown, next.FileShard == t.meta.Shard
+	if previous.Follows(next) {
+		return nil
+	}
+	if next.Follows(previous) {
+		record.Takedown, record.NeedsGateway, record.HasNames = next, isFileShard, next.IsBlocking() && t.mayHaveNames(next.FileId)
+		if isFileShard && next.IsBlocking() && next.Number != previous.GetNumber() {
+			t.deleteBlockedFile(record)
+		}
+	}
+	record.NeedsGateway = record.NeedsGateway && !command.IsReplicated
+	t.writeTakedown(record)
+	return nil
+}
+
+// deleteBlockedFile is a delete by hash that ignores the file's names, and also aborts its pending upload.
+func (t *shardTransaction) deleteBlockedFile(record *wire.TakedownRecord) {
+	fileID := record.Takedown.FileId
+	file := t.readFile(fileID)
+	if file.Generation != 0 {
+		record.VolumeId, record.Generation = file.VolumeId, file.Generation
+	}
+	switch file.State {
+	case catalogpb.FileRecord_STATE_PENDING:
+		t.abortUpload(&catalogpb.AbortUpload{VolumeId: file.VolumeId, Generation: file.Generation})
+	case catalogpb.FileRecord_STATE_COMMITTED:
+		prefix := makeReferenceKey(fileID, nil)
+		t.fail(t.batch.DeleteRange(prefix, wire.ComputePrefixEnd(prefix), nil))
+		file.NameReferenceCount = 0
+		t.write(makeFileKey(fileID), file)
+	default:
+	}
+	t.removeReference(&catalogpb.RemoveReference{FileId: fileID})
+}
+
+// checkNotBlocked refuses an upload of a blocked file.
+func (t *shardTransaction) checkNotBlocked(fileID []byte) error {
+	if t.readTakedown(fileID).GetTakedown().IsBlocking() {
+		return link.Errorf(link.CodeDenied, "the file was taken down")
+	}
+	return nil
+}
+
+// checkTakedown refuses a name of a blocked file, and one whose reference a takedown may have removed.
+func (t *shardTransaction) checkTakedown(change *wire.ChangeName, result *wire.NameResult) wire.NameResult_Status {
+	if change.Object == nil {
+		return wire.NameResult_STATUS_OK
+	}
+	switch takedown := t.readTakedown(change.Object.FileId).GetTakedown(); {
+	case takedown.IsBlocking():
+		return wire.NameResult_STATUS_TAKEN_DOWN
+	case takedown.GetNumber() != change.LiftedTakedown:
+		result.LiftedTakedown = takedown.GetNumber()
+		return wire.NameResult_STATUS_TAKEDOWN_LIFTED
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+func (t *shardTransaction) mayHaveNames(fileID []byte) bool {
+	hasEntry := func(table wire.NameTable) bool { return len(t.scanNames(wire.MakeFileKey(table, fileID), 1).Keys) > 0 }
+	return !t.readNameIndexState().IsComplete || hasEntry(wire.NameTable_NAME_TABLE_FILE_NAMES) || hasEntry(wire.NameTable_NAME_TABLE_FILE_VERSIONS)
+}
+
+func (t *shardTransaction) removeBlockedNames(command *wire.RemoveBlockedNames, result *wire.NameResult) {
+	fileID, record := command.FileId, t.readTakedown(command.FileId)
+	if !record.GetHasNames() {
+		return
+	}
+	names, err := ListFileNames(t.batch, fileID, MaxRemovedNames)
+	t.fail(err)
+	// A gateway may still have cached an object that the leader has not revoked.
+	names = slices.DeleteFunc(names, func(name *wire.FileName) bool {
+		return name.Kind == wire.FileName_KIND_OBJECT &&
+			!slices.ContainsFunc(command.Objects, func(revoked *wire.VersionName) bool { return revoked.Bucket == name.Bucket && revoked.Key == name.Key })
+	})
+	for _, value := range t.scanNames(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, fileID), MaxRemovedNames).Values {
+		version := &wire.VersionName{}
+		t.fail(proto.Unmarshal(value, version))
+		names = append(names, version.MakeFileName())
+	}
+	number := binary.BigEndian.AppendUint32(nil, record.Takedown.Number)
+	for _, name := range names {
+		reference := t.removeName(name, result)
+		name.RemovedMs = command.TimeMs
+		t.write(wire.MakeFileKey(wire.NameTable_NAME_TABLE_REMOVED_NAMES, fileID, number, encodeName(name), reference), name)
+	}
+	record.RemovedNameCount += int64(len(names))
+	record.HasNames = t.mayHaveNames(fileID)
+	t.writeTakedown(record)
+}
+
+// removeName removes an existing record without retaining it, and returns its reference.
+func (t *shardTransaction) removeName(name *wire.FileName, result *wire.NameResult) []byte {
+	key := name.MakeRecordKey()
+	removed := t.readObject(key)
+	if name.Kind == wire.FileName_KIND_VERSION {
+		t.purgeVersion(&wire.VersionName{Bucket: name.Bucket, Key: name.Key, VersionId: name.VersionId}, result)
+		return removed.GetReference()
+	}
+	if name.Kind == wire.FileName_KIND_OBJECT && removed != nil {
+		// The key's next object must be dated after this one.
+		log, change := t.openChangeLog(true), &wire.ChangeName{Bucket: name.Bucket, Key: name.Key, OperationId: removed.Reference}
+		log.recordChange(key, change, result, max(removed.ModifiedMs, removed.EarlierModifiedMs))
+		log.passDateToUploads(change)
+	}
+	t.releaseReference(removed, result)
+	t.replaceObject(name, removed, nil)
+	return removed.GetReference()
+}
+
+// recordForgottenHolder keeps a holder that leaves a volume's record in the receipts of the takedowns that it has not confirmed.
+func (t *shardTransaction) recordForgottenHolder(volume *Volume, holder *Holder) {
+	for generation := range holder.Unremoved.Intersect(volume.ListDead()).All() {
+		entry := &wire.FileEntry{}
+		t.read(makeKey(prefixManifest, volume.ID, generation), entry)
+		if record := t.readTakedown(entry.FileId); record != nil && !slices.Contains(record.ForgottenPeerIds, holder.PeerID) {
+			record.ForgottenPeerIds = append(record.ForgottenPeerIds, holder.PeerID)
+			t.writeTakedown(record)
+		}
+	}
+}

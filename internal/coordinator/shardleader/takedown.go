@@ -1,0 +1,210 @@
+package shardleader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// The interval between the passes over unfinished takedowns doubles within these limits, until the next command.
+const (
+	minTakedownInterval = 2 * time.Second
+	maxTakedownInterval = time.Minute
+)
+
+// takedownService commits takedowns, and finishes them even if their clients and gateways are gone.
+type takedownService struct {
+	*shardAccess
+	nameService *nameService
+	fileLeases  *leaseTable
+
+	// hasNames and needsGateway have an element after a command that has left a record with that field set.
+	hasNames, needsGateway chan struct{}
+}
+
+func newTakedownService(names *nameService, deletes *deleteService) *takedownService {
+	return &takedownService{
+		shardAccess: names.shardAccess, nameService: names, fileLeases: deletes.leases,
+		hasNames: make(chan struct{}, 1), needsGateway: make(chan struct{}, 1),
+	}
+}
+
+// SyncTakedown commits the request's command, if any, and returns the shard's state of the takedown.
+func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTakedownRequest) (*wire.SyncTakedownResponse, error) {
+	if request.Command != nil {
+		if err := s.commitTakedown(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	response, err := readCurrentState(ctx, s.Group, request.BlockedFileId, s.describeTakedown)
+	// The command's first attempt may have been another request's, and its delete still be on its way to the gateways.
+	if err == nil && len(response.Tombstones) > 0 && response.Record.Takedown.Stage == wire.Takedown_STAGE_STARTED {
+		err = s.fileLeases.waitForGateways(ctx, s.Shard.GetMeta().DeleteCount)
+	}
+	return response, err
+}
+
+// commitTakedown also removes the first names, which for most files are all.
+func (s *takedownService) commitTakedown(ctx context.Context, request *wire.SyncTakedownRequest) error {
+	if err := s.nameService.term.checkDeadline(request.Deadline); err != nil {
+		return err
+	}
+	defer syncutil.Notify(s.hasNames)
+	defer syncutil.Notify(s.needsGateway)
+	if _, err := s.proposeName(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: request.Command}}); err != nil {
+		return err
+	}
+	_, err := s.removeNames(ctx, request.BlockedFileId)
+	return err
+}
+
+func (s *takedownService) proposeName(command *wire.NameCommand) (*wire.NameResult, error) {
+	result, err := s.nameService.term.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
+	return result.Name, err
+}
+
+func (s *takedownService) describeTakedown(reader pebble.Reader, fileID []byte) (*wire.SyncTakedownResponse, error) {
+	record, err := catalog.ReadTakedown(reader, fileID)
+	response := &wire.SyncTakedownResponse{Record: record}
+	if !record.GetTakedown().IsBlocking() || record.Takedown.FileShard != s.Shard.GetMeta().Shard {
+		return response, err
+	}
+	if record.Generation != 0 {
+		response.Tombstones = append(response.Tombstones, &wire.Tombstone{FileId: fileID, VolumeId: record.VolumeId, Generation: record.Generation})
+	}
+	bound, err := catalog.ReadDeleteBound(reader, fileID)
+	if bound != nil {
+		response.Tombstones = append(response.Tombstones, &wire.Tombstone{Epoch: wire.DeleteBoundFlag, FileId: fileID, Generation: bound.Generation})
+	}
+	response.PendingCopies = s.listPendingCopies(record)
+	return response, err
+}
+
+// listPendingCopies returns the holders that have not confirmed the removal of a blocked file.
+func (s *takedownService) listPendingCopies(record *wire.TakedownRecord) (copies []*wire.Copy) {
+	s.Roster.Read(func(table *roster.Table) {
+		volume := s.getVolume(record.VolumeId)
+		// The record can be a batch ahead of the volume in memory.
+		isLive := volume.ListFiles().Contains(record.Generation)
+		for _, holder := range volume.Holders {
+			if holder.Unremoved.Contains(record.Generation) || isLive && !holder.Unreserved.Contains(record.Generation) {
+				copies = append(copies, describeCopy(table, &holder))
+			}
+		}
+		for _, peerID := range record.ForgottenPeerIds {
+			if !slices.ContainsFunc(copies, func(listed *wire.Copy) bool { return listed.PeerId == peerID }) {
+				forgotten := describeCopy(table, &catalog.Holder{PeerID: peerID})
+				forgotten.State = "forgotten"
+				copies = append(copies, forgotten)
+			}
+		}
+	})
+	return copies
+}
+
+// removeNames removes one batch of a blocked file's names. isRemoved is false if there was nothing to do, or the name index is incomplete.
+func (s *takedownService) removeNames(ctx context.Context, fileID []byte) (isRemoved bool, err error) {
+	var record *wire.TakedownRecord
+	var index *wire.NameIndexState
+	var names []*wire.FileName
+	err = s.Group.View(func(reader pebble.Reader) (err error) {
+		if record, err = catalog.ReadTakedown(reader, fileID); err != nil {
+			return err
+		}
+		if index, err = catalog.ReadNameIndexState(reader); err != nil {
+			return err
+		}
+		names, err = catalog.ListFileNames(reader, fileID, catalog.MaxRemovedNames)
+		return err
+	})
+	if err != nil || !record.GetHasNames() || !index.IsComplete {
+		return false, err
+	}
+	command := &wire.RemoveBlockedNames{FileId: fileID}
+	var revocations errgroup.Group
+	for _, name := range names {
+		if name.Kind != wire.FileName_KIND_OBJECT {
+			continue
+		}
+		_, _, finish, err := s.nameService.beginObjectChange(&wire.ChangeName{Kind: wire.ChangeName_KIND_DELETE, Bucket: name.Bucket, Key: name.Key})
+		defer finish()
+		revocations.Go(func() error {
+			return cmp.Or(err, s.nameService.names.revokeName(ctx, &wire.RevokedName{Bucket: name.Bucket, Key: name.Key}))
+		})
+		command.Objects = append(command.Objects, &wire.VersionName{Bucket: name.Bucket, Key: name.Key})
+	}
+	if err := revocations.Wait(); err != nil {
+		return false, err
+	}
+	command.TimeMs = time.Now().UnixMilli()
+	_, err = s.proposeName(&wire.NameCommand{Command: &wire.NameCommand_RemoveBlockedNames{RemoveBlockedNames: command}})
+	return err == nil, err
+}
+
+// removeBlockedNames runs for the term, once the name index is complete. The gateways' sweep drops the released
+// references, which the file has lost already.
+func (s *takedownService) removeBlockedNames(ctx context.Context) {
+	s.repeatPasses(ctx, s.hasNames, 0, (*wire.TakedownRecord).GetHasNames, func(ctx context.Context, fileID []byte) {
+		for isRemoved := true; isRemoved; {
+			var err error
+			if isRemoved, err = s.removeNames(ctx, fileID); err != nil && ctx.Err() == nil {
+				s.Logger.Warn("names of a file that was taken down remain; retrying", "error", err)
+			}
+		}
+	})
+}
+
+// resumeTakedowns runs for the term. Its delay lets the gateway that has sent a command take the next steps itself.
+func (s *takedownService) resumeTakedowns(ctx context.Context) {
+	if s.AdvanceTakedown != nil {
+		s.repeatPasses(ctx, s.needsGateway, minTakedownInterval, (*wire.TakedownRecord).GetNeedsGateway, s.AdvanceTakedown)
+	}
+}
+
+// repeatPasses calls advance for the selected unfinished takedowns: delay after the start and after each notification,
+// and again while the last pass has found any.
+func (s *takedownService) repeatPasses(ctx context.Context, notifications <-chan struct{}, delay time.Duration,
+	isSelected func(*wire.TakedownRecord) bool, advance func(ctx context.Context, fileID []byte),
+) {
+	for interval := minTakedownInterval; syncutil.Sleep(ctx, delay); {
+		var retry <-chan time.Time
+		if s.runPass(ctx, isSelected, advance) {
+			retry = time.After(interval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-notifications:
+			interval = minTakedownInterval
+		case <-retry:
+			interval = min(2*interval, maxTakedownInterval)
+		}
+	}
+}
+
+func (s *takedownService) runPass(ctx context.Context, isSelected func(*wire.TakedownRecord) bool, advance func(context.Context, []byte)) (needsRetry bool) {
+	var record *wire.TakedownRecord
+	for ctx.Err() == nil {
+		err := s.Group.View(func(reader pebble.Reader) (err error) {
+			record, err = catalog.FindUnfinishedTakedown(reader, record.GetTakedown().GetFileId())
+			return err
+		})
+		if err != nil || record == nil {
+			return needsRetry || err != nil
+		}
+		if isSelected(record) {
+			advance(ctx, record.Takedown.FileId)
+			needsRetry = true
+		}
+	}
+	return needsRetry
+}

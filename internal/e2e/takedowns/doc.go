@@ -1,0 +1,2 @@
+// Package takedowns tests takedowns on clusters of real processes.
+package takedowns

@@ -1,0 +1,284 @@
+package names
+
+// A takedown is committed in its file's shard, which deletes and blocks the file, and then in every other shard. Each
+// shard's leader removes its own names. advanceTakedown takes whatever steps remain, so any gateway can resume a takedown.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// ErrNoTakedown means that the content has never been taken down.
+var ErrNoTakedown = errors.New("no takedown")
+
+// Receipt is the state of a file's latest takedown.
+type Receipt struct {
+	*wire.Takedown
+	// RemovedNameCount includes the names of the file's earlier takedowns.
+	RemovedNameCount int64
+	// PendingShardCount is the number of shards that are still removing names.
+	PendingShardCount int
+	// PendingGateways are the addresses of the gateways that may still serve the file.
+	PendingGateways []string
+	// PendingCopies are those whose holders have not confirmed their removal. A lifted takedown has none.
+	PendingCopies []*wire.Copy
+}
+
+// takedownRun is one request's view of a file's takedown.
+type takedownRun struct {
+	store     *Store
+	fileID    crypt.FileID
+	shards    []*shard
+	fileShard *shard
+	// states has each shard's last response.
+	states []*wire.SyncTakedownResponse
+}
+
+// readTakedown reads every shard, because after an accepted loss any of them can have the latest state.
+func (s *Store) readTakedown(ctx context.Context, fileID crypt.FileID) (*takedownRun, error) {
+	shards, err := s.listShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &takedownRun{
+		store: s, fileID: fileID, shards: shards, fileShard: s.getFileShard(&wire.FileReference{FileId: fileID[:]}),
+		states: make([]*wire.SyncTakedownResponse, len(shards)),
+	}
+	return r, visitShards(ctx, shards, func(ctx context.Context, shard *shard) error { return r.syncShard(ctx, shard, nil, nil) })
+}
+
+func (r *takedownRun) syncShard(ctx context.Context, shard *shard, command *wire.SetTakedown, deadline *wire.LeaderTime) error {
+	state, err := callShard(ctx, shard, wire.SyncTakedown, &wire.SyncTakedownRequest{Shard: shard.index, BlockedFileId: r.fileID[:], Command: command, Deadline: deadline})
+	if err == nil {
+		r.states[shard.index] = state
+	}
+	return err
+}
+
+func (r *takedownRun) getRecord(shard *shard) *wire.TakedownRecord {
+	return r.states[shard.index].GetRecord()
+}
+
+// getLatest returns nil if no shard has a takedown of the file. Of equal states it returns that of the file's shard.
+func (r *takedownRun) getLatest() *wire.Takedown {
+	latest := r.getRecord(r.fileShard).GetTakedown()
+	for _, shard := range r.shards {
+		if other := r.getRecord(shard).GetTakedown(); other.Follows(latest) {
+			latest = other
+		}
+	}
+	return latest
+}
+
+// replicateState commits takedown in the shards that have an earlier state, first in the file's own.
+func (r *takedownRun) replicateState(ctx context.Context, takedown *wire.Takedown) error {
+	updateShard := func(ctx context.Context, shard *shard) error {
+		if !takedown.Follows(r.getRecord(shard).GetTakedown()) {
+			return nil
+		}
+		return r.syncShard(ctx, shard, &wire.SetTakedown{Takedown: takedown}, nil)
+	}
+	if err := updateShard(ctx, r.fileShard); err != nil {
+		return err
+	}
+	takedown = r.getLatest()
+	return visitShards(ctx, r.shards, updateShard)
+}
+
+func (r *takedownRun) countPendingShards() (count int) {
+	for _, state := range r.states {
+		if state.Record.GetHasNames() {
+			count++
+		}
+	}
+	return count
+}
+
+// advanceTakedown takes the steps that are possible now. It neither starts nor lifts a takedown.
+func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
+	takedown := r.getLatest()
+	if takedown == nil {
+		return nil, fmt.Errorf("%w of this content is on record", ErrNoTakedown)
+	}
+	if err := r.replicateState(ctx, takedown); err != nil {
+		return nil, err
+	}
+	// The gateways must confirm the tombstones of this very state.
+	if takedown = r.getLatest(); slices.ContainsFunc(r.shards, func(shard *shard) bool { return takedown.Follows(r.getRecord(shard).GetTakedown()) }) {
+		return r.advanceTakedown(ctx)
+	}
+	receipt, state := &Receipt{Takedown: takedown, PendingShardCount: r.countPendingShards()}, r.states[r.fileShard.index]
+	for _, state := range r.states {
+		receipt.RemovedNameCount += state.Record.RemovedNameCount
+	}
+	receipt.PendingCopies = state.PendingCopies
+	if takedown.Stage != wire.Takedown_STAGE_STARTED {
+		if !state.Record.NeedsGateway {
+			return receipt, nil
+		}
+		return receipt, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: takedown, IsReplicated: true}, nil)
+	}
+	var err error
+	if receipt.PendingGateways, err = r.store.config.Files.ListUnconfirmedGateways(ctx, r.fileID, state.Tombstones); err != nil {
+		return nil, err
+	}
+	if len(receipt.PendingGateways) > 0 || receipt.PendingShardCount > 0 {
+		return receipt, nil
+	}
+	completed := proto.CloneOf(takedown)
+	completed.Stage, completed.CompletedMs = wire.Takedown_STAGE_COMPLETE, time.Now().UnixMilli()
+	if err := r.replicateState(ctx, completed); err != nil {
+		return nil, err
+	}
+	return r.advanceTakedown(ctx)
+}
+
+// commitRequest commits the state that a client has asked for in the file's shard, with the guards of a delete by hash.
+func (r *takedownRun) commitRequest(ctx context.Context, next *wire.Takedown, action string, subject ...any) error {
+	changeguard.WaitForDisconnect(ctx)
+	if err := changeguard.CheckVersion(ctx, next.Number, next.Stage); err != nil {
+		return err
+	}
+	if !changeguard.NeedsVersion(ctx) {
+		if err := changeguard.ProbeSilentClient(ctx); err != nil {
+			return fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+		}
+	}
+	actor, logger := auth.GetActor(ctx), r.store.config.Logger
+	subject = append([]any{"sha256", fmt.Sprintf("%x", next.Sha256)}, subject...)
+	actor.LogIntent(logger, action, subject...)
+	_, err := r.store.sendFenced(ctx, r.fileShard, func() error { return nil }, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+		return nil, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: next}, deadline)
+	})
+	actor.LogChange(logger, action, err, subject...)
+	return err
+}
+
+func describeTakedownRequest(ctx context.Context, action string, sha256 [32]byte) *wire.TakedownRequest {
+	request := &wire.TakedownRequest{TimeMs: time.Now().UnixMilli(), RequestKey: changeguard.ComputeRequestKey(ctx, action, sha256)}
+	if actor := auth.GetActor(ctx); actor != nil {
+		request.CredentialName, request.AccessKey = actor.Name, actor.AccessKey
+	}
+	return request
+}
+
+// isRepetition reports whether request is another attempt of recorded, which may be nil.
+func isRepetition(request, recorded *wire.TakedownRequest) bool {
+	return len(request.RequestKey) > 0 && bytes.Equal(request.RequestKey, recorded.GetRequestKey())
+}
+
+// TakeDown deletes a file with all its names and retained versions, and refuses it until LiftTakedown. A file that is blocked
+// already keeps its takedown. The steps that the receipt lists as pending need no further call.
+func (s *Store) TakeDown(ctx context.Context, sha256 [32]byte, reason string) (*Receipt, error) {
+	r, err := s.readTakedown(ctx, s.config.Key.ComputeFileID(sha256))
+	if err != nil {
+		return nil, err
+	}
+	if latest, start := r.getLatest(), describeTakedownRequest(ctx, "takedown", sha256); !latest.IsBlocking() && !isRepetition(start, latest.GetStart()) {
+		err = r.commitRequest(ctx, &wire.Takedown{
+			FileId: r.fileID[:], Sha256: sha256[:], FileShard: r.fileShard.index, Number: latest.GetNumber() + 1, Stage: wire.Takedown_STAGE_STARTED,
+			Reason: reason, Start: start, Lift: latest.GetLift(),
+		}, "takedown", "reason", reason)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.advanceTakedown(ctx)
+}
+
+// LiftTakedown lets the content be stored again. It brings nothing back.
+func (s *Store) LiftTakedown(ctx context.Context, sha256 [32]byte) (*Receipt, error) {
+	r, err := s.readTakedown(ctx, s.config.Key.ComputeFileID(sha256))
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := r.advanceTakedown(ctx)
+	lift := describeTakedownRequest(ctx, "lift_takedown", sha256)
+	if err != nil || !receipt.IsBlocking() || isRepetition(lift, receipt.Lift) {
+		return receipt, err
+	}
+	if receipt.PendingShardCount > 0 {
+		return nil, fmt.Errorf("%w: %d shards are still removing the content's names", gateway.ErrUnavailable, receipt.PendingShardCount)
+	}
+	lifted := proto.CloneOf(receipt.Takedown)
+	lifted.Stage, lifted.Lift = wire.Takedown_STAGE_LIFTED, lift
+	if err := r.commitRequest(ctx, lifted, "lift_takedown"); err != nil {
+		return nil, err
+	}
+	return r.advanceTakedown(ctx)
+}
+
+// GetReceipt returns the state of a file's latest takedown, after it has taken any step that is due.
+func (s *Store) GetReceipt(ctx context.Context, sha256 [32]byte) (*Receipt, error) {
+	return s.resumeTakedown(ctx, s.config.Key.ComputeFileID(sha256))
+}
+
+func (s *Store) resumeTakedown(ctx context.Context, fileID crypt.FileID) (*Receipt, error) {
+	r, err := s.readTakedown(ctx, fileID)
+	if err != nil {
+		return nil, err
+	}
+	return r.advanceTakedown(ctx)
+}
+
+func (s *Store) serveTakedownStep(ctx context.Context, request *wire.AdvanceTakedownRequest) (*wire.Empty, error) {
+	fileID, err := crypt.ParseFileID(request.FileId)
+	if err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%v", err)
+	}
+	_, err = s.resumeTakedown(ctx, fileID)
+	return &wire.Empty{}, err
+}
+
+// ListTakedowns returns the latest takedowns of at most limit files, in the order of their IDs above afterFileID. It
+// reads shard 0, which has every takedown that has returned a receipt.
+func (s *Store) ListTakedowns(ctx context.Context, afterFileID []byte, limit int) (takedowns []*wire.Takedown, isTruncated bool, err error) {
+	shards, err := s.listShards(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	const table = wire.NameTable_NAME_TABLE_TAKEDOWNS
+	page, err := shards[0].scanPage(ctx, &wire.ScanNamesRequest{Prefix: wire.MakeNameKey(table), Start: wire.MakeFileKey(table, afterFileID, []byte{0}), Limit: uint32(limit)})
+	for _, value := range page.GetValues() {
+		record := &wire.TakedownRecord{}
+		if err := decodeRecord(value, record); err != nil {
+			return nil, false, err
+		}
+		takedowns = append(takedowns, record.Takedown)
+	}
+	return takedowns, page.GetIsTruncated(), err
+}
+
+// checkNotTakenDown explains why a name that has not been removed yet has no file.
+func (s *Store) checkNotTakenDown(ctx context.Context, object *Object) error {
+	record, key := &wire.TakedownRecord{}, wire.MakeFileKey(wire.NameTable_NAME_TABLE_TAKEDOWNS, object.FileId)
+	_, err := s.getFileShard(&wire.FileReference{FileId: object.FileId}).readRecord(ctx, key, record)
+	if record.Takedown.IsBlocking() {
+		return gateway.ErrTakenDown
+	}
+	return err
+}
+
+// checkReferenceAfterLift fails if a takedown has removed the new reference of object.
+func (s *Store) checkReferenceAfterLift(ctx context.Context, object *Object) error {
+	entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
+	shard := s.getFileShard(entry)
+	response, err := callShard(ctx, shard, wire.CheckReferences, &wire.CheckReferencesRequest{Shard: shard.index, References: []*wire.FileReference{entry}})
+	if len(response.GetMissing()) > 0 {
+		return fmt.Errorf("%w: the content was taken down during the request, and that was lifted; repeat the request", gateway.ErrUnavailable)
+	}
+	return err
+}
