@@ -2,12 +2,17 @@ GO ?= go
 TEST_FLAGS ?=
 OLD_RELEASE ?= b2fc85d
 RACE_SEEDS ?= 15
+VERSION ?= $(shell sh deploy/version.sh)
+# The minisign public keys, separated by commas, whose releases a peer installs. Without one, it never updates itself.
+UPDATE_KEYS ?=
+BUILD_PACKAGE = github.com/selwyn-commons/holdfast/internal/base/buildinfo
+LINK_FLAGS = -X $(BUILD_PACKAGE).version=$(VERSION) -X $(BUILD_PACKAGE).updateKeys=$(UPDATE_KEYS)
 SIMULATION_PACKAGE = internal/coordinator/shardleader
 
 .PHONY: build demo test test-race test-race-packages test-race-simulation test-windows check check-planted-bugs check-upgrade lint vet-platforms generate release clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
 
 demo: build
 	bin/holdfast-lab demo

@@ -37,6 +37,7 @@ func serveFakeCoordinator(t *testing.T, listener net.Listener, authority *identi
 	wire.UpdateDirectory.Handle(mux, func(context.Context, *wire.UpdateDirectoryRequest) (*wire.Directory, error) {
 		return directory.Load(), nil
 	})
+	wire.RecordInvitations.Handle(mux, func(context.Context, *wire.RecordInvitationsRequest) (*wire.Empty, error) { return nil, nil })
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {

@@ -1,77 +1,113 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/cli/operator"
-	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/cluster/invitations"
 )
 
-type inviteFlags struct {
-	clusterFilePath string
-	timeout         time.Duration
-	options         identity.InvitationOptions
-}
+// optionalRecordTimeout bounds the wait for the record of an invitation that needs no coordinator.
+const optionalRecordTimeout = 3 * time.Second
 
 func newInviteCommand() *cobra.Command {
-	f := &inviteFlags{options: identity.InvitationOptions{Lifetime: 30 * 24 * time.Hour}}
-	command := &cobra.Command{
+	options := &invitations.Options{Lifetime: 30 * 24 * time.Hour}
+	command := newOperatorCommand(&cobra.Command{
 		Use:   "invite",
-		Short: "Print an invitation that lets peers join",
-		Long: `Print an invitation. Any number of peers can join with it, unless --name makes it personal:
-then it admits one peer, which keeps its identity when its disk is wiped.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.runInvite(command) },
-	}
+		Short: "Print invitations that let peers join",
+		Long: `Print invitations, one a line. Any number of peers can join with each, unless --max-uses limits that, or --name
+makes it personal: then it admits one peer, which keeps its identity when its disk is wiped.`,
+		Example: "  holdfast invite --cluster-file cluster-file.json --count 500 --max-uses 1 --label newsletter > invitations.txt",
+	}, func(ctx context.Context, run *operatorRun) error { return runInvite(ctx, run, *options) })
 	flags := command.Flags()
-	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote")
-	flags.StringVar(&f.options.PeerName, "name", "", "name of the one peer that the invitation is for")
-	flags.Var((*cliutil.Duration)(&f.options.Lifetime), "lifetime", "how long peers can join with it; 0 means no expiry")
-	flags.StringSliceVar(&f.options.GatewayAddresses, "gateway-addresses", nil, "link host:port of gateways (default: those registered with the coordinators)")
-	flags.DurationVar(&f.timeout, "timeout", 10*time.Second, "how long to wait for a coordinator")
-	cliutil.RequireFlags(command, "cluster-file")
+	flags.StringVar(&options.PeerName, "name", "", "name of the one peer that the invitation is for")
+	flags.Var((*cliutil.Duration)(&options.Lifetime), "lifetime", "how long peers can join with it; 0 means no expiry")
+	flags.IntVar(&options.MaxUses, "max-uses", 0, "most peers that can join with each invitation; 0 means no limit")
+	flags.IntVar(&options.Count, "count", 1, "number of invitations")
+	flags.StringVar(&options.Label, "label", "", "note that 'holdfast invitations list' shows")
+	flags.StringSliceVar(&options.GatewayAddresses, "gateway-addresses", nil, "link host:port of gateways (default: those registered with the coordinators)")
 	return command
 }
 
-func (f *inviteFlags) runInvite(command *cobra.Command) error {
-	if f.options.Lifetime < 0 {
-		return cliutil.UsageErrorf("--lifetime is %v; expected at least 0", f.options.Lifetime)
-	}
-	if err := checkDialAddresses("--gateway-addresses", f.options.GatewayAddresses...); err != nil {
+func runInvite(ctx context.Context, run *operatorRun, options invitations.Options) error {
+	if err := errors.Join(options.Validate(), checkDialAddresses("--gateway-addresses", options.GatewayAddresses...)); err != nil {
 		return err
 	}
-	clusterFile, err := identity.LoadClusterFile(f.clusterFilePath)
-	if err != nil {
+	isRecordOptional := len(options.GatewayAddresses) > 0 && options.MaxUses == 0
+	if isRecordOptional {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, optionalRecordTimeout)
+		defer cancel()
+	} else if err := addGatewayAddresses(ctx, run, &options); err != nil {
+		return cliutil.WithExitCode(cliutil.ExitUnavailable, err)
+	}
+	issued, err := run.CreateInvitations(ctx, options)
+	if err != nil && !isRecordOptional {
 		return err
+	} else if err != nil {
+		run.command.PrintErrf("the invitations work, but 'holdfast invitations list' may omit them: %v\n", err)
 	}
-	if len(f.options.GatewayAddresses) == 0 {
-		if f.options.GatewayAddresses, err = f.listGateways(command, clusterFile); err != nil {
-			return err
-		}
-	}
-	text, id := identity.NewAuthority(clusterFile.Key).NewInvitation(f.options)
-	return cliutil.PrintResult(command, map[string]any{
-		"invitation": text, "invitation_id": fmt.Sprintf("%016x", id), "gateway_addresses": f.options.GatewayAddresses,
-	}, text+"\n")
+	return printInvitations(run.command, issued, options.GatewayAddresses)
 }
 
-// listGateways returns the link addresses of the registered gateways.
-func (f *inviteFlags) listGateways(command *cobra.Command, clusterFile *identity.ClusterFile) ([]string, error) {
-	session := operator.NewSession(clusterFile, f.timeout, cliutil.NewLogger(command, slog.LevelWarn))
-	defer session.Close()
-	directory, err := session.GetCurrentDirectory(command.Context())
+// addGatewayAddresses gives options the registered gateways, unless it has addresses.
+func addGatewayAddresses(ctx context.Context, run *operatorRun, options *invitations.Options) error {
+	directory, err := run.GetCurrentDirectory(ctx)
 	if err != nil {
-		return nil, cliutil.WithExitCode(cliutil.ExitUnavailable,
-			fmt.Errorf("ask coordinators %v for the gateways: %w; start a quorum of them, or pass --gateway-addresses", clusterFile.CoordinatorAddresses, err))
+		return fmt.Errorf("ask coordinators %v: %w; start a quorum of them, or pass --gateway-addresses without --max-uses", run.ClusterFile.CoordinatorAddresses, err)
 	}
-	if len(directory.GatewayAddresses) == 0 {
-		return nil, cliutil.WithExitCode(cliutil.ExitUnavailable, errors.New("no gateway is registered; start one, or pass --gateway-addresses"))
+	if len(options.GatewayAddresses) == 0 {
+		options.GatewayAddresses = directory.GatewayAddresses
 	}
-	return directory.GatewayAddresses, nil
+	if len(options.GatewayAddresses) == 0 {
+		return errors.New("no gateway is registered; start one, or pass --gateway-addresses")
+	}
+	return nil
+}
+
+func printInvitations(command *cobra.Command, issued []invitations.Issued, gatewayAddresses []string) error {
+	var text strings.Builder
+	for _, invitation := range issued {
+		fmt.Fprintln(&text, invitation.Text)
+	}
+	return cliutil.PrintResult(command, map[string]any{
+		"invitation": issued[0].Text, "invitation_id": issued[0].ID, "invitations": issued, "gateway_addresses": gatewayAddresses,
+	}, text.String())
+}
+
+func newInvitationsCommand() *cobra.Command {
+	return newParentCommand("invitations", "Show the invitations",
+		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the invitations with their use"}, func(ctx context.Context, run *operatorRun) error {
+			summaries, err := run.ListInvitations(ctx)
+			if err != nil {
+				return err
+			}
+			return printInvitationList(run.command, summaries)
+		}))
+}
+
+func printInvitationList(command *cobra.Command, summaries []invitations.Summary) error {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ID\tSTATE\tUSES\tCREATED\tEXPIRES\tCREATED BY\tNAME\tLABEL")
+	for _, summary := range summaries {
+		uses, expiry := fmt.Sprint(summary.UseCount), "never"
+		if summary.MaxUses > 0 {
+			uses += fmt.Sprint(" of ", summary.MaxUses)
+		}
+		if !summary.ExpiresAt.IsZero() {
+			expiry = summary.ExpiresAt.Format(time.DateOnly)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", summary.ID, summary.State, uses, summary.CreatedAt.Format(time.DateOnly), expiry,
+			cliutil.EscapeText(summary.CreatedBy), summary.PeerName, summary.Label)
+	}
+	_ = table.Flush() // A strings.Builder does not fail.
+	return cliutil.PrintResult(command, map[string]any{"invitations": summaries}, text.String())
 }

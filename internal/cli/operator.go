@@ -72,6 +72,6 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 func newAdministrationCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newCoordinatorsCommand(), newGatewaysCommand(), newLogStoresCommand(), newCredentialsCommand(), newRevokeCommand(), newReadmitCommand(),
-		newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newFsckCommand(), newSettingsCommand(),
+		newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newFsckCommand(), newSettingsCommand(), newInvitationsCommand(), newUpdatesCommand(),
 	}
 }

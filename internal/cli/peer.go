@@ -17,6 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/peer/selfupdate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -30,6 +31,8 @@ type limitFlags struct {
 	quietHours       peer.QuietHours
 	freeSpaceReserve cliutil.ByteSize
 	fallbackGateway  string
+	pause            cliutil.Duration
+	acceptsUpdates   bool
 }
 
 func (f *limitFlags) addFlags(command *cobra.Command) {
@@ -41,6 +44,8 @@ func (f *limitFlags) addFlags(command *cobra.Command) {
 	command.Flags().Var(cliutil.RequireUnit(&f.freeSpaceReserve), "free-space-reserve",
 		"disk space to leave free; 0 is 5% of the disk, at most 2GB (default: as stored, at first 0)")
 	command.Flags().StringVar(&f.fallbackGateway, "fallback-gateway", "", "link host:port to dial when no known gateway answers (default: as stored, at first '')")
+	command.Flags().Var(&f.pause, "pause", "stay offline for this long from now, such as 8h; 0 ends a pause")
+	command.Flags().BoolVar(&f.acceptsUpdates, "updates", false, "install the archive's signed updates; --updates=false opts out (default: as stored, at first true)")
 }
 
 // getChange returns the limits whose flags were given.
@@ -66,6 +71,12 @@ func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err 
 	if command.Flags().Changed("fallback-gateway") {
 		change.FallbackGateway = &f.fallbackGateway
 	}
+	if command.Flags().Changed("updates") {
+		change.DeclinesUpdates = new(!f.acceptsUpdates)
+	}
+	if command.Flags().Changed("pause") {
+		change.PausedUntilMs = new(time.Now().Add(time.Duration(f.pause)).UnixMilli())
+	}
 	if f.fallbackGateway != "" {
 		if err := checkDialAddresses("--fallback-gateway", f.fallbackGateway); err != nil {
 			return change, err
@@ -87,13 +98,14 @@ type peerFlags struct {
 	computerName    string
 	sendDelay       time.Duration
 	ignoresDiskSize bool
+	isOnTrial       bool
 }
 
 func (f *peerFlags) addFlags(command *cobra.Command) {
 	f.roleFlags.addFlags(command)
 	f.limits.addFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&f.invitation, "invitation", "", "the text that 'holdfast invite' printed")
+	flags.StringVar(&f.invitation, "invitation", "", "the text that 'holdfast invite' printed (default: $HOLDFAST_INVITATION)")
 	flags.Var((*cliutil.Path)(&f.invitationFile), "invitation-file", "file that contains the invitation")
 	flags.StringVar(&f.name, "name", "", "name shown to the archive's operators")
 	flags.StringVar(&f.timeZone, "time-zone", localTimeZone, "UTC offset such as -8, 5.5 or +05:30; 'local' uses this computer's, and '' declares none")
@@ -120,6 +132,8 @@ directory, so later starts need only --data-directory.`,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runPeer(command) },
 	}
 	f.addFlags(command)
+	command.Flags().BoolVar(&f.isOnTrial, peer.TrialFlag, false, "run as the trial of an update, until the standard input ends")
+	cobra.CheckErr(command.Flags().MarkHidden(peer.TrialFlag))
 	command.AddCommand(newPeerStatusCommand(), newPeerSetCommand(), newPeerLeaveCommand(), newPeerServiceCommand(), newInspectCommand())
 	return command
 }
@@ -129,11 +143,31 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+	if config.IsOnTrial = f.isOnTrial; f.isOnTrial {
+		command.SetContext(selfupdate.FollowTrial(command.Context()))
+	} else {
+		config.Updates = peer.NewUpdates(listFlags(command, "log-level", "send-delay", "computer-name", "ignore-disk-size")...)
+	}
+	err = f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.ComputerName = f.computerName
 		config.Logger, config.SendDelay, config.IgnoresDiskSize = logger, f.sendDelay, f.ignoresDiskSize
 		return f.explainEmptyInvitation(peer.Run(ctx, config))
 	})
+	if errors.Is(err, peer.ErrUpdated) {
+		// The flags of stored settings are omitted, because they would undo 'holdfast peer set'.
+		return selfupdate.Restart(config.Updates.Executable, append(config.Updates.BuildArguments(config.DataDirectory), listFlags(command, "debug-address")...))
+	}
+	return err
+}
+
+// listFlags returns the arguments that repeat those of the named flags that were given.
+func listFlags(command *cobra.Command, names ...string) (arguments []string) {
+	for _, name := range names {
+		if flag := command.Flags().Lookup(name); flag.Changed {
+			arguments = append(arguments, "--"+name+"="+flag.Value.String())
+		}
+	}
+	return arguments
 }
 
 // explainEmptyInvitation names the cause if the peer needed an invitation file. An enrolled peer starts with an empty one.
@@ -157,6 +191,8 @@ func (f *peerFlags) getConfig(command *cobra.Command) (peer.Config, error) {
 			return peer.Config{}, fmt.Errorf("--invitation-file: %w", err)
 		}
 		f.invitation = string(text)
+	} else if f.invitation == "" {
+		f.invitation = os.Getenv("HOLDFAST_INVITATION")
 	} else if _, err := os.Stat(f.invitation); err == nil {
 		return peer.Config{}, cliutil.UsageErrorf("--invitation is the path %s; pass it as --invitation-file", f.invitation)
 	}

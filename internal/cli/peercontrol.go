@@ -48,7 +48,7 @@ func newPeerSetCommand() *cobra.Command {
 		Long:  "Change the peer's limits. Below the current use, a quota makes the peer release volumes until it fits.",
 	}
 	limits.addFlags(command)
-	command.MarkFlagsOneRequired("quota", "uplink", "monthly-traffic", "quiet-hours", "free-space-reserve", "fallback-gateway")
+	command.MarkFlagsOneRequired("quota", "uplink", "monthly-traffic", "quiet-hours", "free-space-reserve", "fallback-gateway", "pause", "updates")
 	return addPeerDirectory(command, func(directory string) error {
 		change, err := limits.getChange(command)
 		if err != nil {
@@ -73,6 +73,8 @@ func formatPeerStatus(status peer.Status) string {
 		state = "stopped"
 	case !status.Serving:
 		state = "running, but the disk is stalled or failing"
+	case status.Restriction == peer.RestrictionPaused:
+		state = "running, but paused until " + time.UnixMilli(status.PausedUntilMs).Format("Mon 15:04")
 	case status.Restriction == peer.RestrictionQuietHours:
 		state = "running, but offline for the quiet hours"
 	case status.Restriction == peer.RestrictionOffline:
@@ -91,6 +93,9 @@ func formatPeerStatus(status peer.Status) string {
 	printRow := func(label, value string) { fmt.Fprintf(&text, "%-10s %s\n", label+":", value) }
 	printRow("Peer", strings.TrimSpace(status.Name+" "+status.PeerID))
 	printRow("State", state)
+	if status.Version != "" {
+		printRow("Version", formatPeerVersion(status))
+	}
 	if status.Running {
 		printRow("Gateways", strings.TrimSpace(fmt.Sprint(len(status.ConnectedGateways), " connected  ", strings.Join(status.ConnectedGateways, " "))))
 		printRow("Files", humanize.Comma(status.FileCount))
@@ -102,6 +107,9 @@ func formatPeerStatus(status peer.Status) string {
 	printRow("Uplink", formatUplink(status))
 	if status.Running {
 		printRow("Traffic", cliutil.FormatBytes(status.SentBytes)+" sent and "+cliutil.FormatBytes(status.ReceivedBytes)+" received since the start")
+	}
+	if total := status.Lifetime; !total.Since.IsZero() {
+		printRow("Lifetime", cliutil.FormatBytes(total.SentBytes)+" sent and "+cliutil.FormatBytes(total.ReceivedBytes)+" received since "+total.Since.Format(time.DateOnly))
 	}
 	if status.MonthlyTrafficBytes > 0 {
 		printRow("Cap", cliutil.FormatBytes(status.MonthlyTrafficBytes)+" a month; "+cliutil.FormatBytes(status.TrafficBudgetBytes)+" of the daily budget left")
@@ -116,6 +124,18 @@ func formatPeerStatus(status peer.Status) string {
 		printRow("Releasing", formatRelease(status))
 	}
 	return text.String()
+}
+
+func formatPeerVersion(status peer.Status) string {
+	switch failed := status.FailedUpdate; {
+	case !status.CanUpdate:
+		return status.Version + ", which does not update itself"
+	case status.DeclinesUpdates:
+		return status.Version + ", with updates off"
+	case failed != nil:
+		return fmt.Sprintf("%s; the update to %s failed: %s", status.Version, failed.Version, failed.Error)
+	}
+	return status.Version + ", with updates on"
 }
 
 func formatUplink(status peer.Status) string {

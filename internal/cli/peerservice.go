@@ -175,7 +175,7 @@ func (p *peerProgram) Start(running service.Service) error {
 		case ctx.Err() != nil:
 		case err == nil || errors.Is(err, peer.ErrNotEnrolled):
 			_ = running.Stop() // The peer has left, and an orderly stop is not restarted.
-		default:
+		default: // The service manager starts the program again, which also completes an update.
 			if logger, loggerErr := running.Logger(nil); loggerErr == nil {
 				_ = logger.Error(err)
 			}
@@ -194,7 +194,7 @@ func (p *peerProgram) Stop(service.Service) error {
 func (f *serviceFlags) newRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run the peer for the Windows service manager", Hidden: true}
 	return addPeerDirectory(command, func(directory string) error {
-		program := &peerProgram{config: peer.Config{DataDirectory: directory, Logger: cliutil.NewLogger(command, slog.LevelInfo)}}
+		program := &peerProgram{config: peer.Config{DataDirectory: directory, Logger: cliutil.NewLogger(command, slog.LevelInfo), Updates: peer.NewUpdates()}}
 		running, err := f.newService(program, directory)
 		if err != nil {
 			return err

@@ -190,6 +190,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 						c.newPositionMonitor(group, current).Run(serveContext)
 					}
 				})
+				worker.Go(func() { c.newRolloutController().Run(serveContext) })
 				c.recordHistory(serveContext, group, current)
 			} else {
 				c.leadShard(serveContext, ctx, group, current)

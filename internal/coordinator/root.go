@@ -25,6 +25,8 @@ const (
 func (c *coordinator) registerRootMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.CountDependentFiles, (*shardleader.Leader).CountDependentFiles)
 	wire.IsShardUnused.Handle(mux, c.isShardUnused)
+	c.registerInvitationMethods(mux)
+	c.registerUpdateMethods(mux)
 	wire.Bootstrap.Handle(mux, c.bootstrap)
 	wire.WatchDirectory.Handle(mux, c.watchDirectory)
 	wire.ReadDirectory.Handle(mux, func(ctx context.Context, _ *wire.Empty) (*wire.Directory, error) { return c.readCurrentDirectory(ctx) })

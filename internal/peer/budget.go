@@ -31,6 +31,7 @@ const (
 	restrictionReadOnly
 	restrictionOffline
 	restrictionQuietHours
+	restrictionPaused
 )
 
 // Values of Status.Restriction.
@@ -39,10 +40,11 @@ const (
 	RestrictionReadOnly   = "read_only"
 	RestrictionOffline    = "offline"
 	RestrictionQuietHours = "quiet_hours"
+	RestrictionPaused     = "paused"
 )
 
 func (r restriction) String() string {
-	return [...]string{"", RestrictionPaced, RestrictionReadOnly, RestrictionOffline, RestrictionQuietHours}[r]
+	return [...]string{"", RestrictionPaced, RestrictionReadOnly, RestrictionOffline, RestrictionQuietHours, RestrictionPaused}[r]
 }
 
 // trafficBudget is a leaky bucket that holds, and drains in a day, 1/budgetDays of MonthlyBytes. Every period of 31 days

@@ -164,7 +164,8 @@ func (d *daemon) changeSettings(change Change) error {
 	if err := d.adoptSettings(settings); err != nil {
 		return err
 	}
-	if settings.QuotaBytes != previous.QuotaBytes || settings.getSustainedUplink() != previous.getSustainedUplink() {
+	if settings.QuotaBytes != previous.QuotaBytes || settings.getSustainedUplink() != previous.getSustainedUplink() ||
+		settings.DeclinesUpdates != previous.DeclinesUpdates {
 		syncutil.Notify(d.specWakeup)
 	}
 	return nil

@@ -135,8 +135,8 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 	}
 	if stored := d.enrollment.Load(); stored != nil {
 		e.KeySeed = stored.KeySeed
-	} else if _, key, err := ed25519.GenerateKey(nil); err == nil {
-		e.KeySeed = key.Seed()
+	} else if seed, err := loadOrCreateEnrollmentKey(d.directory); err == nil {
+		e.KeySeed = seed
 	} else {
 		return err
 	}
@@ -153,7 +153,11 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 				}
 				d.enrollment.Store(e)
 				d.logger.Info("enrolled", "peer_id", fmt.Sprintf("%016x", e.principal.PeerID))
-				return e.save(d.directory)
+				if err := e.save(d.directory); err != nil {
+					return err
+				}
+				removeEnrollmentKey(d.directory)
+				return nil
 			case isPermanentRefusal(err):
 				return fmt.Errorf("gateway %s rejected the invitation; ask the archive for a new one: %w", address, err)
 			case errors.Is(err, identity.ErrForeignCertificate):

@@ -1,7 +1,7 @@
 // Package peer is the daemon on a volunteer's computer. It stores encrypted copies in a pack.Store, and serves them
 // over outbound links to two gateways.
 //
-// Only the quiet hours and the traffic budget depend on the wall clock. Pings and reconnection never wait for the disk.
+// Only a pause, the quiet hours and the traffic budget depend on the wall clock. Pings and reconnection never wait for the disk.
 package peer
 
 import (
@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/peer/pack"
@@ -46,6 +47,10 @@ type Config struct {
 	ComputerName string
 	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
 	IgnoresDiskSize bool
+	// Updates, if not nil, lets the archive update the program. Run then may return ErrUpdated.
+	Updates *Updates
+	// IsOnTrial hides the program's version from the archive, which would take it for a finished update.
+	IsOnTrial bool
 }
 
 // daemon is the state that a peer's links share.
@@ -62,6 +67,9 @@ type daemon struct {
 	startTime     time.Time
 	releaser      releaser
 	traffic       trafficLimiter
+	updater       updater
+	isOnTrial     bool
+	startTotals   Totals
 	stop          context.CancelCauseFunc
 	// defaultReserveBytes applies while Settings.FreeSpaceReserveBytes is 0.
 	defaultReserveBytes int64
@@ -96,7 +104,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 	for {
 		wasEnrolled := hasFile(config.DataDirectory, IdentityFileName)
-		if err := runDaemon(ctx, config); !errors.Is(err, errDirectoryReturned) {
+		err := runDaemon(ctx, config)
+		if staged, isStaged := errors.AsType[*update](err); isStaged {
+			if err := staged.tryProgram(ctx, config); errors.Is(err, ErrUpdated) {
+				return err
+			} else if errors.Is(err, errLeft) || ctx.Err() != nil {
+				return nil
+			}
+			wasEnrolled = true
+		} else if !errors.Is(err, errDirectoryReturned) {
 			return err
 		}
 		config.Logger.Info("opening the data directory again", "directory", config.DataDirectory)
@@ -122,6 +138,8 @@ func runDaemon(ctx context.Context, config Config) error {
 		linkWakeup:       make(chan struct{}, 1),
 		quotaWakeup:      make(chan struct{}, 1),
 		traffic:          trafficLimiter{checkWakeup: make(chan struct{}, 1), saveWakeup: make(chan struct{}, 1)},
+		updater:          updater{Updates: config.Updates, accepted: make(chan *update)},
+		isOnTrial:        config.IsOnTrial,
 	}
 	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
 		return err
@@ -166,6 +184,8 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	}
 	d.uplink.Store(link.NewUplink(0))
 	d.uplink.Load().RestoreMeasurement(loadMeasurement(d.directory))
+	d.startTotals = loadTotals(d.directory)
+	d.updater.attempt.Store(new(loadAttempt(d.directory)))
 	storedQuotaBytes := settings.QuotaBytes
 	if config.UpdateSettings != nil {
 		config.UpdateSettings(&settings)
@@ -235,6 +255,8 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	workers.Go(func() { d.measureUplink(serveCtx) })
 	workers.Go(func() { d.saveMeasurements(serveCtx) })
 	workers.Go(func() { d.watchDirectory(serveCtx) })
+	workers.Go(func() { d.saveTotalsChanges(serveCtx) })
+	workers.Go(func() { d.stageUpdates(serveCtx) })
 	if !config.SharedProcess {
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
 	}
@@ -244,8 +266,8 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 		return errLeft
 	case ctx.Err() != nil:
 		return nil
-	case errors.Is(cause, errDirectoryReturned):
-		return errDirectoryReturned
+	case cause != nil:
+		return cause
 	}
 	return err
 }
@@ -278,10 +300,15 @@ func (d *daemon) applySettings(settings Settings) {
 // getSpec returns what the peer declares to a gateway.
 func (d *daemon) getSpec() *wire.PeerSpec {
 	status := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes)
-	return &wire.PeerSpec{
+	spec := &wire.PeerSpec{
 		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
 		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.getSustainedUplink(),
+		Platform: buildinfo.GetPlatform(), AcceptsUpdates: d.updater.Updates != nil && !status.DeclinesUpdates,
 	}
+	if !d.isOnTrial {
+		spec.ProgramVersion = buildinfo.GetVersion()
+	}
+	return spec
 }
 
 // serve enrols if there is no identity, or if the stored one is refused and invitation is a new one.

@@ -40,6 +40,7 @@ func (s *session) run(ctx context.Context) error {
 	mux, initialInterval := d.newMux(), s.heartbeatInterval.Load()
 	wire.DialGateway.Handle(mux, s.dataLinks.handleDial)
 	wire.GetReachability.Handle(mux, d.forwardReachabilityRequest)
+	wire.OfferUpdate.Handle(mux, d.handleOffer)
 	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
 		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.

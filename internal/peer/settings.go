@@ -41,7 +41,10 @@ type Settings struct {
 	FreeSpaceReserveBytes int64 `json:"free_space_reserve_bytes,omitzero"`
 	// FallbackGateway, if not empty, is dialed when no known gateway answers.
 	FallbackGateway string `json:"fallback_gateway,omitzero"`
-	Leaving         bool   `json:"leaving"`
+	// PausedUntilMs is the Unix time until which the peer stays offline.
+	PausedUntilMs   int64 `json:"paused_until_ms,omitzero"`
+	DeclinesUpdates bool  `json:"declines_updates,omitzero"`
+	Leaving         bool  `json:"leaving"`
 	// LeaveStartBytes is the size of the copies when the leave began.
 	LeaveStartBytes int64 `json:"leave_start_bytes"`
 }
@@ -59,6 +62,8 @@ type Change struct {
 	QuietHours            *QuietHours `json:"quiet_hours,omitempty"`
 	FreeSpaceReserveBytes *int64      `json:"free_space_reserve_bytes,omitempty"`
 	FallbackGateway       *string     `json:"fallback_gateway,omitempty"`
+	PausedUntilMs         *int64      `json:"paused_until_ms,omitempty"`
+	DeclinesUpdates       *bool       `json:"declines_updates,omitempty"`
 	Leaving               *bool       `json:"leaving,omitempty"`
 }
 
@@ -70,6 +75,8 @@ func (c Change) Apply(settings *Settings) {
 	assignIfSet(&settings.QuietHours, c.QuietHours)
 	assignIfSet(&settings.FreeSpaceReserveBytes, c.FreeSpaceReserveBytes)
 	assignIfSet(&settings.FallbackGateway, c.FallbackGateway)
+	assignIfSet(&settings.PausedUntilMs, c.PausedUntilMs)
+	assignIfSet(&settings.DeclinesUpdates, c.DeclinesUpdates)
 	if c.Leaving != nil && *c.Leaving != settings.Leaving {
 		settings.Leaving, settings.LeaveStartBytes = *c.Leaving, 0
 	}
@@ -179,13 +186,18 @@ func newNotEnrolledError(directory string) error {
 // revocationsFileName is a file that only an earlier release wrote.
 const revocationsFileName = "holdfast-revocations"
 
+// stateFileNames are the files that a peer keeps beside its packs, in the order of their deletion.
+var stateFileNames = []string{
+	uplinkFileName, budgetFileName, totalsFileName, updateFileName, positionsFileName, revocationsFileName, IdentityFileName, settingsFileName,
+}
+
 // removePeerFiles deletes everything that a peer wrote but the lock file. The settings go last, so that a start after
 // a crash finishes the removal.
 func removePeerFiles(directory string) error {
 	if err := pack.Destroy(directory); err != nil {
 		return err
 	}
-	for _, name := range []string{controlFileName, uplinkFileName, budgetFileName, positionsFileName, revocationsFileName, IdentityFileName, settingsFileName} {
+	for _, name := range append([]string{controlFileName, enrollmentKeyFileName}, stateFileNames...) {
 		leftovers, _ := fs.Glob(os.DirFS(directory), "."+name+".tmp*") // The pattern is valid.
 		for _, name := range append(leftovers, name) {
 			if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/peer/pack"
@@ -15,25 +16,33 @@ import (
 
 const controlRetryDelay = 100 * time.Millisecond
 
-// Status describes a peer. A stopped peer has only its identity, settings, UsedBytes, MeasuredUplink and TrafficBudgetBytes.
+// Status describes a peer. A stopped peer has only its identity, settings, Lifetime, UsedBytes, MeasuredUplink and TrafficBudgetBytes.
 type Status struct {
 	Running bool   `json:"running"`
 	PeerID  string `json:"peer_id"`
+	// Version is that of the running program. CanUpdate is false if its build or its command rules out updates.
+	Version   string `json:"version,omitempty"`
+	CanUpdate bool   `json:"can_update"`
+	// FailedUpdate is set if the peer has given up a later version.
+	FailedUpdate *UpdateAttempt `json:"failed_update,omitempty"`
 	Settings
 	ConnectedGateways []string `json:"connected_gateways"`
 	// Serving is false while the disk is stalled or failing.
-	Serving   bool  `json:"serving"`
-	Accepting bool  `json:"accepting"`
+	Serving   bool `json:"serving"`
+	Accepting bool `json:"accepting"`
+	// Loading is true until the peer has read the indexes of its packs, and so knows FileCount.
+	Loading   bool  `json:"loading"`
 	UsedBytes int64 `json:"used_bytes"`
 	FileCount int64 `json:"file_count"`
 	// MeasuredUplink is the capacity of the link, which may exceed the volunteer's limit.
 	MeasuredUplink link.Measurement `json:"measured_uplink"`
 	// SentBytes and ReceivedBytes estimate the traffic since the peer started.
-	SentBytes     int64 `json:"sent_bytes"`
-	ReceivedBytes int64 `json:"received_bytes"`
+	SentBytes     int64  `json:"sent_bytes"`
+	ReceivedBytes int64  `json:"received_bytes"`
+	Lifetime      Totals `json:"lifetime"`
 	// TrafficBudgetBytes is what remains of a monthly cap's daily budget.
 	TrafficBudgetBytes int64 `json:"traffic_budget_bytes"`
-	// Restriction is one of the Restriction constants while the cap or the quiet hours restrict the peer.
+	// Restriction is one of the Restriction constants while a pause, the cap or the quiet hours restrict the peer.
 	Restriction string `json:"restriction,omitempty"`
 	// Release is set while the peer leaves or exceeds its quota.
 	Release *ReleaseProgress `json:"release,omitempty"`
@@ -68,6 +77,13 @@ func (d *daemon) getStatus() Status {
 	budget := d.updateRestriction(time.Now())
 	status.TrafficBudgetBytes, status.Restriction = int64(budget.getRemainingBytes()), d.getRestriction().String()
 	status.SentBytes, status.ReceivedBytes = d.traffic.counter.GetBytes()
+	status.Lifetime, status.Version = d.getTotals(), buildinfo.GetVersion()
+	status.CanUpdate, status.FailedUpdate = d.updater.Updates != nil || d.isOnTrial, d.getFailedUpdate()
+	select {
+	case <-d.store.Loaded():
+	default:
+		status.Loading = true
+	}
 	if addresses := d.linkedAddresses.Load(); addresses != nil {
 		status.ConnectedGateways = append(status.ConnectedGateways, *addresses...)
 	}
@@ -85,7 +101,7 @@ func (d *daemon) getStatus() Status {
 		}
 	}
 	if d.getRestriction() >= restrictionOffline {
-		progress.WaitReason = "the peer is offline for its quiet hours or its traffic cap"
+		progress.WaitReason = "the peer is offline for a pause, its quiet hours or its traffic cap"
 	} else if len(status.ConnectedGateways) == 0 {
 		progress.WaitReason = "no gateway is connected"
 	}
@@ -146,7 +162,7 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 		err = settings.save(directory)
 	}
 	status := newStatus(settings, stored, getDiskBytes(directory))
-	status.UsedBytes, status.MeasuredUplink = pack.MeasureBytes(directory), loadMeasurement(directory)
+	status.UsedBytes, status.MeasuredUplink, status.Lifetime = pack.MeasureBytes(directory), loadMeasurement(directory), loadTotals(directory)
 	budget, _ := loadBudget(directory, settings.MonthlyTrafficBytes, time.Now()) // A start would use the same substitute.
 	budget.chargeBytes(0, time.Now())
 	budget.setCap(settings.MonthlyTrafficBytes)

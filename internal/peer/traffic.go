@@ -64,7 +64,9 @@ func (d *daemon) updateRestriction(now time.Time) trafficBudget {
 		syncutil.Notify(t.saveWakeup)
 	}
 	current := t.budget.restriction
-	if settings.QuietHours.contains(now) {
+	if now.UnixMilli() < settings.PausedUntilMs {
+		current = restrictionPaused
+	} else if settings.QuietHours.contains(now) {
 		current = restrictionQuietHours
 	}
 	if t.restriction.Swap(int32(current)) != int32(current) {
@@ -75,11 +77,11 @@ func (d *daemon) updateRestriction(now time.Time) trafficBudget {
 	return t.budget
 }
 
-// enforceTrafficLimits returns when ctx ends. Without a cap or quiet hours, it sets no timer.
+// enforceTrafficLimits returns when ctx ends. Without a cap, quiet hours or a pause, it sets no timer.
 func (d *daemon) enforceTrafficLimits(ctx context.Context) {
 	for {
 		var tick <-chan time.Time
-		if settings := d.settings.Load(); settings.MonthlyTrafficBytes > 0 || settings.QuietHours.text != "" {
+		if settings := d.settings.Load(); settings.MonthlyTrafficBytes > 0 || settings.QuietHours.text != "" || d.getRestriction() == restrictionPaused {
 			tick = time.After(trafficCheckInterval)
 		}
 		select {

@@ -83,6 +83,12 @@ func (r *Root) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		result = t.updateDirectory(command.UpdateDirectory)
 	case *catalogpb.RootCommand_AcceptLoss:
 		result = t.acceptLoss(command.AcceptLoss)
+	case *catalogpb.RootCommand_RecordInvitations:
+		t.recordInvitations(command.RecordInvitations)
+	case *catalogpb.RootCommand_UseInvitation:
+		result = t.useInvitation(command.UseInvitation)
+	case *catalogpb.RootCommand_RecordRollout:
+		result = t.recordRollout(command.RecordRollout)
 	case *catalogpb.RootCommand_ImportHistory:
 		t.appendHistory(command.ImportHistory.Observations)
 		if command.ImportHistory.Last {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// requestTimeout is how long running requests may continue once no balancer sends new ones.
-	requestTimeout = 2 * time.Minute
+	requestTimeout    = 2 * time.Minute
 	drainPollInterval = 10 * time.Millisecond
 )
 

@@ -168,7 +168,8 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		registrar: newRegistrar(config), proxiedReads: readproxy.NewServer(config.Logger),
 	}
 	d.peers = hub.New(hub.Config{
-		Authority: authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
+		UseInvitation: d.useInvitation,
+		Authority:     authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.registrar.isConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
 		ServerProtocols: map[string]func(net.Conn){readproxy.ServerName: d.proxiedReads.AddConnection}, IsHealthy: func() bool { return d.checkHealth() == nil },
 	})
@@ -185,6 +186,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	wire.AnnounceCoordinators.Handle(mux, d.watchAnnouncedCoordinators)
 	wire.ReadStoredPosition.Handle(mux, d.readStoredPosition)
 	wire.GetGatewayIdentity.Handle(mux, d.getIdentity)
+	d.registerUpdateHandlers(mux)
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(logStore, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

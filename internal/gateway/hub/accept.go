@@ -109,6 +109,9 @@ func (p *peerHandler) Call(ctx context.Context, request link.Request) (link.Resp
 }
 
 func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request) (link.Response, error) {
+	if request.Method == wire.ReadArchive.ID && p.principal.Role == identity.RolePeer {
+		return p.hub.config.ServerMux.Call(ctx, request)
+	}
 	isAllowed := request.Method == wire.Enroll.ID ||
 		(isAdmissionMethod(request.Method) || request.Method == wire.GetReachability.ID) && p.principal.Role == identity.RolePeer
 	if !isAllowed || request.Target != 0 {

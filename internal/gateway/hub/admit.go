@@ -25,13 +25,13 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 		return nil, link.Errorf(link.CodeInvalid,
 			"public_key has %d bytes; expected %d", len(request.PublicKey), ed25519.PublicKeySize)
 	}
-	peerID, invitationID := p.principal.PeerID, p.principal.InvitationID
+	peerID, invitationID, isLimited := p.principal.PeerID, p.principal.InvitationID, false
 	if p.principal.Role == identity.RoleAnonymous {
 		invitation, err := authority.VerifyInvitation(request.Invitation)
 		if err != nil {
 			return nil, link.Errorf(link.CodeDenied, "invitation is refused: %v", err)
 		}
-		peerID, invitationID = authority.DerivePeerID(invitation.PeerName, request.PublicKey), invitation.ID
+		peerID, invitationID, isLimited = authority.DerivePeerID(invitation.PeerName, request.PublicKey), invitation.ID, invitation.IsLimited
 	} else if !bytes.Equal(request.PublicKey, getPublicKey(link.GetConn(ctx))) {
 		return nil, link.Errorf(link.CodeDenied, "public_key %x differs from that of the certificate to renew", request.PublicKey)
 	}
@@ -49,6 +49,11 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 	}
 	if p.principal.Role == identity.RoleAnonymous && settings.closedInvitationIDs[invitationID] {
 		return nil, newRevokedInvitationError(invitationID)
+	}
+	if isLimited {
+		if err := p.hub.config.UseInvitation(ctx, invitationID, peerID); err != nil {
+			return nil, err
+		}
 	}
 	certificate, err := authority.IssuePeerCertificate(peerID, invitationID, request.PublicKey)
 	if err != nil {

@@ -158,6 +158,7 @@ func TestLargestSnapshotFitsInOneMessage(t *testing.T) {
 			Name: label, Network: label, TimeZoneMinutes: proto.Int32(wire.MaxTimeZoneMinutes),
 			QuotaBytes: wire.MaxDeclaredBytes, UplinkBytesPerSecond: wire.MaxDeclaredBytes, FormerPeerId: 1, ComputerId: 1,
 			InvitationTag: 1, FormerInvitationTag: 1, ComputerBootId: 1,
+			ProgramVersion: label[:wire.MaxVersionBytes], Platform: label[:wire.MaxPlatformBytes], AcceptsUpdates: true,
 		},
 		Health: &wire.PeerHealth{Serving: true, Accepting: true, UsedBytes: wire.MaxDeclaredBytes, InventoryVersion: math.MaxUint64},
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	IsDirectoryConfirmed func() bool
 	// IsHealthy, which may be nil, reports whether this gateway could take the requests of a slow one.
 	IsHealthy func() bool
+	// UseInvitation counts a peer against a limited invitation. It returns CodeDenied if that admits no further peer.
+	UseInvitation func(ctx context.Context, invitationID, peerID uint64) error
 	// ServerProtocols has, by TLS server name, the functions that take over the servers' connections of other protocols.
 	ServerProtocols map[string]func(net.Conn)
 	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.

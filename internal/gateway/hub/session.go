@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxSessions keeps a snapshot of the largest valid specs below link.MaxMessageSize.
-	maxSessions = 67_000
+	maxSessions = 50_000
 	// A peer that keeps sending but never answers a ping is closed after the longer of these.
 	pingTimeoutIntervals = 12
 	minPingTimeout       = 30 * time.Second

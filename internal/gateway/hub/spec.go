@@ -39,6 +39,11 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 		QuotaBytes:           spec.QuotaBytes,
 		UplinkBytesPerSecond: spec.UplinkBytesPerSecond,
 	}
+	// A program that cannot describe itself still serves its copies.
+	if len(spec.ProgramVersion) <= wire.MaxVersionBytes && len(spec.Platform) <= wire.MaxPlatformBytes &&
+		wire.ValidateLabel("program_version", spec.ProgramVersion) == nil && wire.ValidateLabel("platform", spec.Platform) == nil {
+		normalized.ProgramVersion, normalized.Platform, normalized.AcceptsUpdates = spec.ProgramVersion, spec.Platform, spec.AcceptsUpdates
+	}
 	if normalized.Network == "" {
 		normalized.Network = formatPrefix(remoteAddress)
 	}

@@ -44,6 +44,8 @@ type InvitationOptions struct {
 	PeerName string
 	// Lifetime is the time during which peers may enrol; 0 is unlimited.
 	Lifetime time.Duration
+	// IsLimited makes gateways count each use against the invitation's record in the catalog.
+	IsLimited bool
 }
 
 // Invitation is the content of an invitation's text.
@@ -54,6 +56,8 @@ type Invitation struct {
 	CAPublicKey      ed25519.PublicKey
 	// ExpiresAt is zero when the invitation does not expire.
 	ExpiresAt time.Time
+	// IsLimited is set only by VerifyInvitation. It is encoded in the MAC, so peers of every release parse the text.
+	IsLimited bool
 }
 
 // NewInvitation returns an invitation's text, which is a secret, and its random ID, which is never 0.
@@ -71,7 +75,7 @@ func (a *Authority) NewInvitation(options InvitationOptions) (text string, id ui
 	for _, field := range append([]string{options.PeerName}, options.GatewayAddresses...) {
 		body = protowire.AppendString(body, field)
 	}
-	return encodeInvitation(append(body, a.computeInvitationMAC(body)...)), id
+	return encodeInvitation(append(body, a.computeInvitationMAC(body, options.IsLimited)...)), id
 }
 
 // ParseInvitation decodes an invitation without checking its authenticity or expiry.
@@ -90,7 +94,8 @@ func (a *Authority) VerifyInvitation(text string) (Invitation, error) {
 	if err != nil {
 		return Invitation{}, err
 	}
-	if !hmac.Equal(mac, a.computeInvitationMAC(body)) {
+	isLimited := hmac.Equal(mac, a.computeInvitationMAC(body, true))
+	if !isLimited && !hmac.Equal(mac, a.computeInvitationMAC(body, false)) {
 		return Invitation{}, fmt.Errorf("%w; ask the operator for a new one", ErrForeignInvitation)
 	}
 	invitation, err := parseInvitationBody(body)
@@ -98,11 +103,16 @@ func (a *Authority) VerifyInvitation(text string) (Invitation, error) {
 		return Invitation{}, fmt.Errorf("%w at %s; ask the operator for a new one",
 			ErrExpiredInvitation, invitation.ExpiresAt.Format(time.RFC3339))
 	}
+	invitation.IsLimited = isLimited
 	return invitation, err
 }
 
-func (a *Authority) computeInvitationMAC(body []byte) []byte {
-	mac := a.key.Derive("invitation v1", body)
+func (a *Authority) computeInvitationMAC(body []byte, isLimited bool) []byte {
+	purpose := "invitation v1"
+	if isLimited {
+		purpose = "limited invitation v1"
+	}
+	mac := a.key.Derive(purpose, body)
 	return mac[:invitationMACSize]
 }
 

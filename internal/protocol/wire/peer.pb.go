@@ -82,9 +82,14 @@ type PeerSpec struct {
 	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest and computer_boot_digest, at any address; 0 if unknown.
 	ComputerBootId uint64 `protobuf:"fixed64,11,opt,name=computer_boot_id,json=computerBootId,proto3" json:"computer_boot_id,omitempty"`
 	// Set by the gateway for a program without fencing tokens and fences. It gets no copies, evictions or drops.
-	IsOutdated    bool `protobuf:"varint,120,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOutdated bool `protobuf:"varint,120,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	// Empty from the first three releases, and during the trial of an update.
+	ProgramVersion string `protobuf:"bytes,280,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
+	// As in the name of a release's archive, such as "linux-arm64".
+	Platform       string `protobuf:"bytes,281,opt,name=platform,proto3" json:"platform,omitempty"`
+	AcceptsUpdates bool   `protobuf:"varint,282,opt,name=accepts_updates,json=acceptsUpdates,proto3" json:"accepts_updates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerSpec) Reset() {
@@ -197,6 +202,27 @@ func (x *PeerSpec) GetComputerBootId() uint64 {
 func (x *PeerSpec) GetIsOutdated() bool {
 	if x != nil {
 		return x.IsOutdated
+	}
+	return false
+}
+
+func (x *PeerSpec) GetProgramVersion() string {
+	if x != nil {
+		return x.ProgramVersion
+	}
+	return ""
+}
+
+func (x *PeerSpec) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
+}
+
+func (x *PeerSpec) GetAcceptsUpdates() bool {
+	if x != nil {
+		return x.AcceptsUpdates
 	}
 	return false
 }
@@ -1754,7 +1780,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\x8c\x04\n" +
+	"\x05Empty\"\xfd\x04\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
@@ -1771,7 +1797,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\aR\x13formerInvitationTag\x12(\n" +
 	"\x10computer_boot_id\x18\v \x01(\x06R\x0ecomputerBootId\x12\x1f\n" +
 	"\vis_outdated\x18x \x01(\bR\n" +
-	"isOutdatedB\x14\n" +
+	"isOutdated\x12(\n" +
+	"\x0fprogram_version\x18\x98\x02 \x01(\tR\x0eprogramVersion\x12\x1b\n" +
+	"\bplatform\x18\x99\x02 \x01(\tR\bplatform\x12(\n" +
+	"\x0faccepts_updates\x18\x9a\x02 \x01(\bR\x0eacceptsUpdatesB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
 	"\n" +

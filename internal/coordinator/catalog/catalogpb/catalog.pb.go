@@ -2306,6 +2306,9 @@ type RootCommand struct {
 	//	*RootCommand_RecordHistory
 	//	*RootCommand_RaiseCatalogVersion
 	//	*RootCommand_AcceptLoss
+	//	*RootCommand_RecordInvitations
+	//	*RootCommand_UseInvitation
+	//	*RootCommand_RecordRollout
 	Command       isRootCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2393,6 +2396,33 @@ func (x *RootCommand) GetAcceptLoss() *AcceptLoss {
 	return nil
 }
 
+func (x *RootCommand) GetRecordInvitations() *wire.RecordInvitationsRequest {
+	if x != nil {
+		if x, ok := x.Command.(*RootCommand_RecordInvitations); ok {
+			return x.RecordInvitations
+		}
+	}
+	return nil
+}
+
+func (x *RootCommand) GetUseInvitation() *wire.UseInvitationRequest {
+	if x != nil {
+		if x, ok := x.Command.(*RootCommand_UseInvitation); ok {
+			return x.UseInvitation
+		}
+	}
+	return nil
+}
+
+func (x *RootCommand) GetRecordRollout() *wire.RecordRollout {
+	if x != nil {
+		if x, ok := x.Command.(*RootCommand_RecordRollout); ok {
+			return x.RecordRollout
+		}
+	}
+	return nil
+}
+
 type isRootCommand_Command interface {
 	isRootCommand_Command()
 }
@@ -2418,6 +2448,18 @@ type RootCommand_AcceptLoss struct {
 	AcceptLoss *AcceptLoss `protobuf:"bytes,130,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type RootCommand_RecordInvitations struct {
+	RecordInvitations *wire.RecordInvitationsRequest `protobuf:"bytes,280,opt,name=record_invitations,json=recordInvitations,proto3,oneof"`
+}
+
+type RootCommand_UseInvitation struct {
+	UseInvitation *wire.UseInvitationRequest `protobuf:"bytes,281,opt,name=use_invitation,json=useInvitation,proto3,oneof"`
+}
+
+type RootCommand_RecordRollout struct {
+	RecordRollout *wire.RecordRollout `protobuf:"bytes,282,opt,name=record_rollout,json=recordRollout,proto3,oneof"`
+}
+
 func (*RootCommand_UpdateDirectory) isRootCommand_Command() {}
 
 func (*RootCommand_ImportHistory) isRootCommand_Command() {}
@@ -2427,6 +2469,12 @@ func (*RootCommand_RecordHistory) isRootCommand_Command() {}
 func (*RootCommand_RaiseCatalogVersion) isRootCommand_Command() {}
 
 func (*RootCommand_AcceptLoss) isRootCommand_Command() {}
+
+func (*RootCommand_RecordInvitations) isRootCommand_Command() {}
+
+func (*RootCommand_UseInvitation) isRootCommand_Command() {}
+
+func (*RootCommand_RecordRollout) isRootCommand_Command() {}
 
 type RecordHistory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2484,7 +2532,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x13wire/versions.proto\"\xc8\x06\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\xc8\x06\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2702,14 +2750,17 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x13last_observation_ms\x18\x03 \x01(\x03R\x11lastObservationMs\x12+\n" +
 	"\x11observation_count\x18\x04 \x01(\x04R\x10observationCount\x12(\n" +
 	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\x12&\n" +
-	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\"\xfc\x02\n" +
+	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\"\xee\x04\n" +
 	"\vRootCommand\x12R\n" +
 	"\x10update_directory\x18\x01 \x01(\v2%.holdfast.wire.UpdateDirectoryRequestH\x00R\x0fupdateDirectory\x12L\n" +
 	"\x0eimport_history\x18\x02 \x01(\v2#.holdfast.wire.ImportHistoryRequestH\x00R\rimportHistory\x12H\n" +
 	"\x0erecord_history\x18\x03 \x01(\v2\x1f.holdfast.catalog.RecordHistoryH\x00R\rrecordHistory\x124\n" +
 	"\x15raise_catalog_version\x18\x04 \x01(\rH\x00R\x13raiseCatalogVersion\x12@\n" +
 	"\vaccept_loss\x18\x82\x01 \x01(\v2\x1c.holdfast.catalog.AcceptLossH\x00R\n" +
-	"acceptLossB\t\n" +
+	"acceptLoss\x12Y\n" +
+	"\x12record_invitations\x18\x98\x02 \x01(\v2'.holdfast.wire.RecordInvitationsRequestH\x00R\x11recordInvitations\x12M\n" +
+	"\x0euse_invitation\x18\x99\x02 \x01(\v2#.holdfast.wire.UseInvitationRequestH\x00R\ruseInvitation\x12F\n" +
+	"\x0erecord_rollout\x18\x9a\x02 \x01(\v2\x1c.holdfast.wire.RecordRolloutH\x00R\rrecordRolloutB\t\n" +
 	"\acommand\"x\n" +
 	"\rRecordHistory\x12'\n" +
 	"\x0fhistory_version\x18\x01 \x01(\x04R\x0ehistoryVersion\x12>\n" +
@@ -2730,44 +2781,47 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_catalog_catalog_proto_goTypes = []any{
-	(FileRecord_State)(0),               // 0: holdfast.catalog.FileRecord.State
-	(ChangeHolder_Change)(0),            // 1: holdfast.catalog.ChangeHolder.Change
-	(*ShardMeta)(nil),                   // 2: holdfast.catalog.ShardMeta
-	(*TargetPeriod)(nil),                // 3: holdfast.catalog.TargetPeriod
-	(*HashDeleteRecord)(nil),            // 4: holdfast.catalog.HashDeleteRecord
-	(*FileRecord)(nil),                  // 5: holdfast.catalog.FileRecord
-	(*VolumeRecord)(nil),                // 6: holdfast.catalog.VolumeRecord
-	(*HolderRecord)(nil),                // 7: holdfast.catalog.HolderRecord
-	(*ShardCommand)(nil),                // 8: holdfast.catalog.ShardCommand
-	(*AcceptLoss)(nil),                  // 9: holdfast.catalog.AcceptLoss
-	(*CommandBatch)(nil),                // 10: holdfast.catalog.CommandBatch
-	(*BeginUpload)(nil),                 // 11: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                // 12: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                 // 13: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),             // 14: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                   // 15: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                // 16: holdfast.catalog.ChangeHolder
-	(*EvictCopies)(nil),                 // 17: holdfast.catalog.EvictCopies
-	(*PurgeRecords)(nil),                // 18: holdfast.catalog.PurgeRecords
-	(*UpdateCopies)(nil),                // 19: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                  // 20: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                    // 21: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                 // 22: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),               // 23: holdfast.catalog.RecordHistory
-	nil,                                 // 24: holdfast.catalog.CopyUpdate.MarksEntry
-	(*wire.ShardHistory)(nil),           // 25: holdfast.wire.ShardHistory
-	(*wire.VersionState)(nil),           // 26: holdfast.wire.VersionState
-	(*wire.RecoverVolumeRequest)(nil),   // 27: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),         // 28: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),            // 29: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),      // 30: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),      // 31: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),     // 32: holdfast.wire.ForgetFilesRequest
-	(*wire.Empty)(nil),                  // 33: holdfast.wire.Empty
-	(*wire.FileVersion)(nil),            // 34: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil), // 35: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),   // 36: holdfast.wire.ImportHistoryRequest
-	(*wire.Observation)(nil),            // 37: holdfast.wire.Observation
+	(FileRecord_State)(0),                 // 0: holdfast.catalog.FileRecord.State
+	(ChangeHolder_Change)(0),              // 1: holdfast.catalog.ChangeHolder.Change
+	(*ShardMeta)(nil),                     // 2: holdfast.catalog.ShardMeta
+	(*TargetPeriod)(nil),                  // 3: holdfast.catalog.TargetPeriod
+	(*HashDeleteRecord)(nil),              // 4: holdfast.catalog.HashDeleteRecord
+	(*FileRecord)(nil),                    // 5: holdfast.catalog.FileRecord
+	(*VolumeRecord)(nil),                  // 6: holdfast.catalog.VolumeRecord
+	(*HolderRecord)(nil),                  // 7: holdfast.catalog.HolderRecord
+	(*ShardCommand)(nil),                  // 8: holdfast.catalog.ShardCommand
+	(*AcceptLoss)(nil),                    // 9: holdfast.catalog.AcceptLoss
+	(*CommandBatch)(nil),                  // 10: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                   // 11: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                  // 12: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                   // 13: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),               // 14: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                     // 15: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                  // 16: holdfast.catalog.ChangeHolder
+	(*EvictCopies)(nil),                   // 17: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                  // 18: holdfast.catalog.PurgeRecords
+	(*UpdateCopies)(nil),                  // 19: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                    // 20: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                      // 21: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                   // 22: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),                 // 23: holdfast.catalog.RecordHistory
+	nil,                                   // 24: holdfast.catalog.CopyUpdate.MarksEntry
+	(*wire.ShardHistory)(nil),             // 25: holdfast.wire.ShardHistory
+	(*wire.VersionState)(nil),             // 26: holdfast.wire.VersionState
+	(*wire.RecoverVolumeRequest)(nil),     // 27: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),           // 28: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),              // 29: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),        // 30: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),        // 31: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),       // 32: holdfast.wire.ForgetFilesRequest
+	(*wire.Empty)(nil),                    // 33: holdfast.wire.Empty
+	(*wire.FileVersion)(nil),              // 34: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil),   // 35: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),     // 36: holdfast.wire.ImportHistoryRequest
+	(*wire.RecordInvitationsRequest)(nil), // 37: holdfast.wire.RecordInvitationsRequest
+	(*wire.UseInvitationRequest)(nil),     // 38: holdfast.wire.UseInvitationRequest
+	(*wire.RecordRollout)(nil),            // 39: holdfast.wire.RecordRollout
+	(*wire.Observation)(nil),              // 40: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	25, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
@@ -2804,12 +2858,15 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	36, // 31: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
 	23, // 32: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
 	9,  // 33: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	37, // 34: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	37, // 34: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
+	38, // 35: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
+	39, // 36: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
+	40, // 37: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2846,6 +2903,9 @@ func file_catalog_catalog_proto_init() {
 		(*RootCommand_RecordHistory)(nil),
 		(*RootCommand_RaiseCatalogVersion)(nil),
 		(*RootCommand_AcceptLoss)(nil),
+		(*RootCommand_RecordInvitations)(nil),
+		(*RootCommand_UseInvitation)(nil),
+		(*RootCommand_RecordRollout)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

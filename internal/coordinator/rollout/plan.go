@@ -1,0 +1,206 @@
+// Package rollout decides when each peer is offered a release. It runs on the root group's leader.
+//
+// Each platform proceeds in stages of whole churn groups. A peer is unproven from its offer, which is committed before it is
+// sent, until it has run the release for the soak time. A stage starts only while few of the platform's peers are unproven or
+// have failed, and never includes a peer without which a file would have reachable copies only on unproven peers.
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/mod/semver"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// A stage has stageGrowth peers for each healthy one, and 1/minStageDivisor to 1/maxStageDivisor of the platform's peers.
+	stageGrowth     = 3
+	minStageDivisor = 100
+	maxStageDivisor = 4
+	// A stage starts while at most 1/toleranceDivisor of the peers that accepted an offer are not healthy.
+	toleranceDivisor = 10
+	// A stage has spareCandidates further candidates, besides twice its size, to replace those that shards keep.
+	spareCandidates = 64
+)
+
+// Peer is what the rollout knows of a peer.
+type Peer struct {
+	ID, BootID          uint64
+	Spec                *wire.PeerSpec
+	ChurnGroup          string
+	IsOnline, IsExpired bool
+}
+
+// plan is the state of a rollout at one time. Its methods do no I/O.
+type plan struct {
+	rollout *wire.Rollout
+	// platforms are those for which the release has an archive.
+	platforms []string
+	peers     []Peer
+	progress  map[uint64]*wire.PeerUpdate
+	nowMs     int64
+	// changes are the entries of progress that are not committed yet.
+	changes []*wire.PeerUpdate
+}
+
+func (p *plan) setProgress(update *wire.PeerUpdate) {
+	update.ChangedMs = p.nowMs
+	p.progress[update.PeerId], p.changes = update, append(p.changes, update)
+}
+
+func (p *plan) needsRelease(peer Peer) bool {
+	return wire.IsEarlierVersion(peer.Spec.GetProgramVersion(), p.rollout.Version)
+}
+
+func isUnproven(update *wire.PeerUpdate) bool {
+	return update != nil && (update.State == wire.PeerUpdate_STATE_OFFERED || update.State == wire.PeerUpdate_STATE_UPDATED)
+}
+
+// observePeers advances the unproven peers that are online. A restart begins the soak time again, so a program that
+// keeps crashing never becomes healthy.
+func (p *plan) observePeers() {
+	for _, peer := range p.peers {
+		switch update := p.progress[peer.ID]; {
+		case !isUnproven(update) || !peer.IsOnline || !semver.IsValid(peer.Spec.GetProgramVersion()):
+		case p.needsRelease(peer):
+			if update.State == wire.PeerUpdate_STATE_UPDATED {
+				p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_FAILED, Reason: "the previous program was put back"})
+			}
+		case update.State == wire.PeerUpdate_STATE_OFFERED || update.BootId != peer.BootID:
+			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_UPDATED, BootId: peer.BootID, IsWaived: update.IsWaived})
+		case p.nowMs-update.ChangedMs >= p.rollout.SoakMs:
+			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_HEALTHY})
+		}
+	}
+}
+
+// waivePeers lets the rollout continue without the peers that have failed or are missing.
+func (p *plan) waivePeers() {
+	for _, peer := range p.peers {
+		if update := p.progress[peer.ID]; update.GetState() == wire.PeerUpdate_STATE_FAILED || isUnproven(update) && !peer.IsOnline {
+			update.IsWaived = true
+			p.setProgress(update)
+		}
+	}
+}
+
+// isRemaining reports whether a peer awaits a stage. One that declined is asked again after the soak time.
+func (p *plan) isRemaining(peer Peer) bool {
+	update := p.progress[peer.ID]
+	return peer.Spec.GetAcceptsUpdates() && !peer.IsExpired && p.needsRelease(peer) && (update == nil || update.State == wire.PeerUpdate_STATE_HEALTHY ||
+		update.State == wire.PeerUpdate_STATE_DECLINED && p.nowMs-update.ChangedMs >= p.rollout.SoakMs)
+}
+
+// summarizePlatform also returns the platform's peers that have not expired.
+func (p *plan) summarizePlatform(platform string) (summary *wire.PlatformRollout, activePeers []Peer) {
+	summary = &wire.PlatformRollout{Platform: platform}
+	var failedMs, declinedMs int64
+	for _, peer := range p.peers {
+		if peer.Spec.GetPlatform() != platform {
+			continue
+		}
+		if !peer.IsExpired {
+			activePeers = append(activePeers, peer)
+		}
+		switch update := p.progress[peer.ID]; {
+		case update.GetState() == wire.PeerUpdate_STATE_DECLINED:
+			if summary.DeclinedCount++; update.ChangedMs >= declinedMs {
+				summary.DeclineReason, declinedMs = update.Reason, update.ChangedMs
+			}
+		case p.isRemaining(peer):
+			summary.RemainingCount++
+		case update == nil:
+		case update.IsWaived:
+			summary.WaivedCount++
+		case update.State == wire.PeerUpdate_STATE_FAILED:
+			if summary.FailedCount++; update.ChangedMs >= failedMs {
+				summary.FailureReason, failedMs = update.Reason, update.ChangedMs
+			}
+		case update.State == wire.PeerUpdate_STATE_HEALTHY:
+			summary.HealthyCount++
+		case peer.IsOnline:
+			summary.SoakingCount++
+		default:
+			summary.MissingCount++
+		}
+	}
+	summary.State = classifySummary(summary)
+	return summary, activePeers
+}
+
+// The values of wire.PlatformRollout.State.
+const (
+	stateRunning  = "running"
+	stateWaiting  = "waiting"
+	stateStopped  = "stopped"
+	stateComplete = "complete"
+)
+
+func classifySummary(summary *wire.PlatformRollout) string {
+	unprovenCount := summary.SoakingCount + summary.MissingCount
+	toleratedCount := (summary.HealthyCount + summary.FailedCount + unprovenCount) / toleranceDivisor
+	switch {
+	case summary.FailedCount > toleratedCount:
+		return stateStopped
+	case summary.FailedCount+unprovenCount > toleratedCount:
+		return stateWaiting
+	case summary.RemainingCount+unprovenCount == 0:
+		return stateComplete
+	}
+	return stateRunning
+}
+
+// stage is the next stage of one platform: the first size candidates that no shard keeps.
+type stage struct {
+	candidateIDs []uint64
+	size         int
+}
+
+// listStages returns the stages that may start.
+func (p *plan) listStages() (stages []stage) {
+	for _, platform := range p.platforms {
+		summary, peers := p.summarizePlatform(platform)
+		size := max(min(stageGrowth*int(summary.HealthyCount), len(peers)/maxStageDivisor), len(peers)/minStageDivisor, 1)
+		peers = slices.DeleteFunc(peers, func(peer Peer) bool { return !peer.IsOnline || !p.isRemaining(peer) })
+		if summary.State == stateStopped || summary.State == stateWaiting || len(peers) == 0 {
+			continue
+		}
+		// Each release takes the churn groups in another order, and those that declined before come last.
+		getGroupRank := func(peer Peer) uint64 { return xxhash.Sum64String(p.rollout.Version + peer.ChurnGroup) }
+		slices.SortFunc(peers, func(left, right Peer) int {
+			return cmp.Or(cmp.Compare(p.progress[left.ID].GetChangedMs(), p.progress[right.ID].GetChangedMs()),
+				cmp.Compare(getGroupRank(left), getGroupRank(right)), cmp.Compare(left.ID, right.ID))
+		})
+		next := stage{size: size}
+		for _, peer := range peers[:min(len(peers), 2*size+spareCandidates)] {
+			next.candidateIDs = append(next.candidateIDs, peer.ID)
+		}
+		stages = append(stages, next)
+	}
+	return stages
+}
+
+func (p *plan) listUnprovenPeers() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.progress)), func(peerID uint64) bool { return !isUnproven(p.progress[peerID]) })
+}
+
+func (p *plan) startStage(next stage, isKept map[uint64]bool) {
+	peerIDs := slices.DeleteFunc(next.candidateIDs, func(peerID uint64) bool { return isKept[peerID] })
+	for _, peerID := range peerIDs[:min(len(peerIDs), next.size)] {
+		p.setProgress(&wire.PeerUpdate{PeerId: peerID, State: wire.PeerUpdate_STATE_OFFERED})
+	}
+}
+
+// listOffers returns the peers to send the release to. An offer is repeated until the peer is updated, fails or declines.
+func (p *plan) listOffers() (peerIDs []uint64) {
+	for _, peer := range p.peers {
+		if isUnproven(p.progress[peer.ID]) && peer.IsOnline && p.needsRelease(peer) {
+			peerIDs = append(peerIDs, peer.ID)
+		}
+	}
+	return peerIDs
+}

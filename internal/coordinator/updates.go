@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/rollout"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func (c *coordinator) newRolloutController() rollout.Controller {
+	return rollout.Controller{Cluster: rolloutCluster{c}, Logger: c.config.Logger}
+}
+
+func (c *coordinator) registerUpdateMethods(mux *link.Mux) {
+	controller := c.newRolloutController()
+	wire.ChangeRollout.Handle(mux, controller.ChangeRollout)
+	wire.GetRolloutStatus.Handle(mux, controller.GetStatus)
+	handleOnLeader(c, mux, wire.SelectKeptPeers, (*shardleader.Leader).SelectKeptPeers)
+}
+
+// rolloutCluster implements rollout.Cluster.
+type rolloutCluster struct{ *coordinator }
+
+func (c rolloutCluster) ReadRollout(ctx context.Context) (record *wire.RolloutRecord, progress map[uint64]*wire.PeerUpdate, err error) {
+	err = c.viewCurrentRoot(ctx, func(reader pebble.Reader) (err error) {
+		record, progress, err = catalog.ReadRollout(reader)
+		return err
+	})
+	return record, progress, err
+}
+
+func (c rolloutCluster) RecordRollout(ctx context.Context, command *wire.RecordRollout) error {
+	return c.proposeAtCurrentVersion(ctx, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_RecordRollout{RecordRollout: command}})
+}
+
+func (c rolloutCluster) ListPeers() (peers []rollout.Peer, err error) {
+	current := c.getRoster()
+	if current == nil {
+		return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has not loaded the peers yet", c.config.AdvertiseAddress)
+	}
+	// The roster is locked for a few rows at a time, as for the dashboard.
+	for hasMore := true; hasMore; {
+		current.Read(func(table *roster.Table) {
+			rows := table.Peers[len(peers):]
+			hasMore = len(rows) > rosterRowsPerLock
+			for _, row := range rows[:min(len(rows), rosterRowsPerLock)] {
+				peers = append(peers, rollout.Peer{
+					ID: row.ID, BootID: row.BootID, Spec: row.Spec, ChurnGroup: table.Population.GetGroupName(row.Index),
+					IsOnline: row.IsOnline(), IsExpired: row.State == policy.StateExpired,
+				})
+			}
+		})
+	}
+	return peers, nil
+}
+
+func (c rolloutCluster) SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (map[uint64]bool, error) {
+	_, root := c.getRoot()
+	client := clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: root.Directory.GetCoordinatorAddresses(), Logger: c.config.Logger})
+	defer client.Close()
+	isKept := map[uint64]bool{}
+	for shard := range root.Directory.GetSettings().GetShardCount() {
+		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
+		response, err := wire.SelectKeptPeers.Call(ctx, client.GetLeader(wire.GetShardGroup(shard)),
+			&wire.KeptPeersRequest{Shard: shard, CandidatePeerIds: candidateIDs, UnprovenPeerIds: unprovenIDs})
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, peerID := range response.PeerIds {
+			isKept[peerID] = true
+		}
+	}
+	return isKept, nil
+}
+
+func (c rolloutCluster) RoutePeer(peerID uint64) link.Caller { return c.view.Route(peerID) }
