@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -25,7 +26,7 @@ To try it on one machine:
 
 Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
 6 conflict, 7 hash mismatch, 8 degraded, 9 unreadable, 130 interrupted.`,
-		Version: cliutil.GetVersion(),
+		Version: buildinfo.GetVersion(),
 	}
 	cliutil.AddJSONFlag(root)
 	addGroup(root, "Client commands:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newLinkCommand(),
@@ -52,9 +53,9 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version, platform := cliutil.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
+			version, platform := buildinfo.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
 			return cliutil.PrintResult(command,
-				map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform},
+				map[string]any{"version": version, "go_version": runtime.Version(), "platform": platform, "update_keys": buildinfo.ListUpdateKeys()},
 				fmt.Sprintf("holdfast %s %s %s\n", version, runtime.Version(), platform))
 		},
 	}

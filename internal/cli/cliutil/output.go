@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -58,12 +57,4 @@ func PrintResult(command *cobra.Command, result any, text string) error {
 // NewLogger returns a logger that writes text records of at least level to the command's standard error.
 func NewLogger(command *cobra.Command, level slog.Level) *slog.Logger {
 	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-}
-
-// GetVersion returns the module version that the Go toolchain recorded in the executable.
-func GetVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

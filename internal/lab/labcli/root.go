@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -16,7 +17,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:     "holdfast-lab",
 		Short:   "Measure Holdfast under churn and load",
-		Version: cliutil.GetVersion(),
+		Version: buildinfo.GetVersion(),
 	}
 	cliutil.AddJSONFlag(root)
 	root.AddCommand(
