@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type Bucket struct {
 	BucketSettings
 	// RetentionSeconds is how long an object that is deleted or overwritten now is kept. Only an operator can change it.
 	RetentionSeconds float64 `json:"retention_s"`
+	// CORSOrigins are those of the bucket's CORS rules.
+	CORSOrigins []string `json:"cors_origins,omitempty"`
 }
 
 // BucketSettings decide how a bucket is published.
@@ -37,11 +40,23 @@ const (
 	MaxAgeLimit   = 365 * 24 * time.Hour
 )
 
-// SetBucketSettings replaces a bucket's settings, and returns them once every gateway applies them. It needs a
+// SetBucketSettings opens or closes a bucket, and returns the settings once every gateway applies them. It needs a
 // read-write credential without limits.
 func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings BucketSettings) (stored BucketSettings, err error) {
 	path := fmt.Sprintf("%s/settings?public_read=%t&max_age_s=%d", makeBucketPath(bucket), settings.PublicRead, settings.MaxAgeSeconds)
 	err = c.callJSON(ctx, http.MethodPut, path, &stored)
+	return stored, err
+}
+
+// CORSSettings is the answer to PUT /v1/buckets/{bucket}/cors.
+type CORSSettings struct {
+	Origins []string `json:"cors_origins"`
+}
+
+// SetCORSOrigins replaces a bucket's CORS rules by one that lets pages of origins send any request, which still needs its
+// token or signature. Without origins it removes the rules. It returns once every gateway applies the change.
+func (c *Client) SetCORSOrigins(ctx context.Context, bucket string, origins []string) (stored CORSSettings, err error) {
+	err = c.callJSON(ctx, http.MethodPut, makeBucketPath(bucket)+"/cors?origins="+url.QueryEscape(strings.Join(origins, ",")), &stored)
 	return stored, err
 }
 

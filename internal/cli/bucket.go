@@ -31,38 +31,69 @@ func trimBucket(argument string) string {
 	return strings.TrimSuffix(strings.TrimPrefix(argument, "s3://"), "/")
 }
 
+// bucketSetResult has only the settings that the command has changed.
+type bucketSetResult struct {
+	Bucket string `json:"bucket"`
+	*client.BucketSettings
+	*client.CORSSettings
+}
+
+func (r bucketSetResult) formatText() (text string) {
+	switch {
+	case r.BucketSettings == nil:
+	case r.PublicRead:
+		text = fmt.Sprintf("%[1]s is public: anyone can read /v1/buckets/%[1]s/objects/KEY on a gateway, and /%[1]s/KEY on its S3 endpoint\n", r.Bucket)
+	default:
+		text = r.Bucket + " is private, except on a gateway that runs with --public-read; caches keep their copies until they expire\n"
+	}
+	switch {
+	case r.CORSSettings == nil:
+	case len(r.Origins) == 0:
+		text += r.Bucket + " has no CORS rules\n"
+	default:
+		text += fmt.Sprintf("pages of %s can use %s with a link, a signature or a token\n", strings.Join(r.Origins, ", "), r.Bucket)
+	}
+	return text
+}
+
 func newBucketSetCommand() *cobra.Command {
 	isPublic, maxAge := false, client.DefaultMaxAge
+	var origins []string
 	command := newClientCommand(&cobra.Command{
-		Use:   "set BUCKET --public-read[=false]",
-		Short: "Open or close a bucket to anonymous reads by name",
-		Long: `Open or close a bucket to anonymous reads by name. Listing it always needs a credential.
+		Use:   "set BUCKET [--public-read[=false]] [--cors-origin URL]",
+		Short: "Open or close a bucket to anonymous reads by name, or to the pages of other sites",
+		Long: `Open or close a bucket to anonymous reads by name, or to the pages of other sites. Listing it always needs a credential.
 Every gateway applies the change before the command returns. Browsers and proxies keep what they have cached until it expires.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
+		setsPublicRead, setsOrigins := command.Flags().Changed("public-read"), command.Flags().Changed("cors-origin")
 		switch {
-		case !command.Flags().Changed("public-read"):
-			return cliutil.UsageErrorf("pass --public-read or --public-read=false")
+		case !setsPublicRead && !setsOrigins:
+			return cliutil.UsageErrorf("pass --public-read, --public-read=false or --cors-origin")
 		case !isPublic && command.Flags().Changed("max-age"):
-			return cliutil.UsageErrorf("--max-age does not apply with --public-read=false")
+			return cliutil.UsageErrorf("--max-age needs --public-read")
 		case maxAge < 0 || maxAge > client.MaxAgeLimit:
 			return cliutil.UsageErrorf("--max-age is %v; expected 0s to %v", maxAge, client.MaxAgeLimit)
 		}
-		bucket := trimBucket(arguments[0])
-		settings, err := archive.SetBucketSettings(ctx, bucket, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: int(maxAge.Seconds())})
-		if err != nil {
-			return err
+		result := bucketSetResult{Bucket: trimBucket(arguments[0])}
+		// The origins go first, because only the gateway validates them.
+		if setsOrigins {
+			stored, err := archive.SetCORSOrigins(ctx, result.Bucket, origins)
+			if result.CORSSettings = &stored; err != nil {
+				return err
+			}
 		}
-		text := bucket + " is private, except on a gateway that runs with --public-read; caches keep their copies until they expire\n"
-		if isPublic {
-			text = fmt.Sprintf("%[1]s is public: anyone can read /v1/buckets/%[1]s/objects/KEY on a gateway, and /%[1]s/KEY on its S3 endpoint\n", bucket)
+		if setsPublicRead {
+			stored, err := archive.SetBucketSettings(ctx, result.Bucket, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: int(maxAge.Seconds())})
+			if result.BucketSettings = &stored; err != nil {
+				return err
+			}
 		}
-		return cliutil.PrintResult(command, struct {
-			Bucket string `json:"bucket"`
-			client.BucketSettings
-		}{bucket, settings}, text)
+		return cliutil.PrintResult(command, result, result.formatText())
 	}, completeName)
 	command.Flags().BoolVar(&isPublic, "public-read", false, "let anyone read the bucket's objects by name")
 	command.Flags().Var((*cliutil.Duration)(&maxAge), "max-age", "time for which browsers and proxies may cache an object, at most 365d")
+	command.Flags().StringSliceVar(&origins, "cors-origin", nil,
+		"site whose pages may use links and upload, such as https://www.example.org; may be repeated; replaces the CORS rules, and '' removes them")
 	return command
 }

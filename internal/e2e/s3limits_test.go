@@ -55,15 +55,6 @@ func TestS3PartBelowMinimumSizeIsRefusedUnlessLast(t *testing.T) {
 	c.expectObject("video", slices.Concat(content, content[:1]))
 }
 
-func TestS3VersioningIsAlwaysOff(t *testing.T) {
-	c, ctx := startSmallS3Cluster(t), t.Context()
-	expectS3Value(t, "error", getS3ErrorCode(c.clients[0].PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
-		Bucket: s3Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	})), "NotImplemented")
-	expectS3Value(t, "status", mustSucceed(c.clients[1].GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: s3Bucket}))(t).Status, "")
-	expectS3Value(t, "error", getS3ErrorCode(c.clients[1].GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: new("absent")})), "NoSuchBucket")
-}
-
 // The completion reads its uncached part to verify a checksum, which the peers' uplinks stretch to at least seven seconds.
 func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 	const peerCount, uplinkBytesPerSecond = 3, 100_000

@@ -11,8 +11,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
-	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -42,6 +40,7 @@ func (b *PublicBucket) GetCacheControl(object *Object) []string {
 type publicSnapshot struct {
 	// buckets has nil for a private bucket.
 	buckets      map[string]*PublicBucket
+	corsRules    map[string][]*wire.CorsRule
 	scannedAt    time.Time
 	isRefreshing atomic.Bool
 }
@@ -54,6 +53,15 @@ func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBuc
 		return nil, err
 	}
 	return snapshot.buckets[bucket], nil
+}
+
+// FindCORSRules returns a bucket's CORS rules, which the caller must not modify, at the cost of FindPublicBucket.
+func (s *Store) FindCORSRules(ctx context.Context, bucket string) (rules []*wire.CorsRule, isPublic bool, err error) {
+	snapshot, err := s.getFreshSnapshot(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	return snapshot.corsRules[bucket], snapshot.buckets[bucket] != nil, nil
 }
 
 // HasRecentBucket reports whether bucket existed within snapshotLifetime. While shard 0 is unavailable it answers from
@@ -97,12 +105,15 @@ func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
 // startPublicScan joins the scan in progress, if there is one.
 func (s *Store) startPublicScan() <-chan singleflight.Result {
 	return s.publicScans.DoChan("", func() (any, error) {
-		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, scannedAt: time.Now()}
+		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, corsRules: map[string][]*wire.CorsRule{}, scannedAt: time.Now()}
 		buckets, err := s.ListBuckets(s.ctx)
 		if err != nil {
 			return nil, err
 		}
 		for _, bucket := range buckets {
+			if rules := bucket.Settings.GetCorsRules(); len(rules) > 0 {
+				snapshot.corsRules[bucket.Name] = rules
+			}
 			if snapshot.buckets[bucket.Name] = nil; bucket.Settings.GetPublicRead() {
 				snapshot.buckets[bucket.Name] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}}
 			}
@@ -112,30 +123,21 @@ func (s *Store) startPublicScan() <-chan singleflight.Result {
 	})
 }
 
-// SetBucketSettings replaces a bucket's settings, and returns once no gateway admits a request under the earlier ones.
-func (s *Store) SetBucketSettings(ctx context.Context, bucket string, settings *wire.BucketSettings) error {
-	for range maxAttempts {
-		record, shards, err := s.readBucket(ctx, bucket)
-		if err != nil {
-			return err
-		}
-		if err := changeguard.CheckVersion(ctx, record.Version); err != nil {
-			return err
-		}
-		next := makeNextVersion(record, wire.BucketRecord_STATE_ACTIVE)
-		next.Settings = settings
-		auth.GetActor(ctx).LogIntent(s.config.Logger, "set_bucket", "bucket", bucket, "public_read", settings.PublicRead)
-		isDone, _, err := s.commitBucket(ctx, shards[0], fmt.Sprint("set_bucket ", settings.PublicRead, " ", settings.MaxAgeS), bucket, record, next)
-		if !isDone && err == nil {
-			continue
-		}
-		auth.GetActor(ctx).LogChange(s.config.Logger, "set_bucket", err, "bucket", bucket, "public_read", settings.PublicRead)
-		if err != nil {
-			return err
-		}
-		return waitForSnapshotExpiry(ctx)
+// PublicSettings are the fields of wire.BucketSettings that decide on anonymous reads.
+type PublicSettings struct {
+	PublicRead bool
+	MaxAgeS    uint32
+}
+
+// SetPublicRead opens or closes a bucket, and returns once no gateway admits a request under its earlier settings.
+func (s *Store) SetPublicRead(ctx context.Context, bucket string, settings PublicSettings) error {
+	edit := func(stored *wire.BucketSettings) {
+		stored.PublicRead, stored.MaxAgeS = settings.PublicRead, settings.MaxAgeS
 	}
-	return newContentionError(bucket)
+	if err := s.editSettings(ctx, bucket, edit, "public_read", settings.PublicRead, "max_age_s", settings.MaxAgeS); err != nil {
+		return err
+	}
+	return waitForSnapshotExpiry(ctx)
 }
 
 func waitForSnapshotExpiry(ctx context.Context) error {

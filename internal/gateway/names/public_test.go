@@ -77,7 +77,7 @@ func startStore(t *testing.T, cluster *mockCluster) *Store {
 
 func startPublisher(t *testing.T, shard *link.Mux) *Store {
 	store := startStore(t, &mockCluster{shard: shard})
-	testutil.RequireNoError(t, store.SetBucketSettings(t.Context(), testBucket, &wire.BucketSettings{PublicRead: true}))
+	testutil.RequireNoError(t, store.SetPublicRead(t.Context(), testBucket, PublicSettings{PublicRead: true}))
 	return store
 }
 
@@ -105,7 +105,7 @@ func TestNoGatewayTakesClosedOrRecreatedBucketForPublic(t *testing.T) {
 			time.Sleep(time.Duration(random.Int64N(int64(snapshotLifetime))))
 			cluster.isPartitioned.Store(random.IntN(2) == 0)
 			if random.IntN(2) == 0 {
-				testutil.RequireNoError(t, publisher.SetBucketSettings(t.Context(), testBucket, &wire.BucketSettings{}))
+				testutil.RequireNoError(t, publisher.SetPublicRead(t.Context(), testBucket, PublicSettings{}))
 			} else {
 				testutil.RequireNoError(t, errors.Join(publisher.DeleteBucket(t.Context(), testBucket), publisher.CreateBucket(t.Context(), testBucket)))
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -113,14 +112,6 @@ func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) 
 	change.RemovedVersionId = &versionID
 	result, err := s.deleteName(ctx, change, nil)
 	return result.GetVersionId() != 0, err
-}
-
-// GetRetention returns how long an object of bucket that is deleted or overwritten now is kept.
-func (s *Store) GetRetention(ctx context.Context, bucket string) (time.Duration, error) {
-	if _, err := s.listShards(ctx); err != nil {
-		return 0, err
-	}
-	return s.getDirectory().GetRetention(bucket), nil
 }
 
 func (s *shard) newVersionScan(name Name, limit uint32) *wire.ScanNamesRequest {

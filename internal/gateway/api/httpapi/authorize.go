@@ -115,9 +115,3 @@ func parseNameHeader(header http.Header) (name names.Name) {
 func (h *Handler) authenticateRequest(request *http.Request) (*auth.Credential, error) {
 	return h.config.Keyring.AuthenticateBearer(request.Header.Get("Authorization"))
 }
-
-// servePreflight answers a CORS preflight. It has an effect only for a public bucket, whose authorization allows the origin.
-func (h *Handler) servePreflight(current exchange) (int, error) {
-	httpheader.SetPreflightHeaders(current.writer.Header())
-	return h.writeHeader(current, http.StatusNoContent), nil
-}

@@ -69,6 +69,8 @@ type exchange struct {
 	credential *auth.Credential
 	// publicBucket is set if a bucket's settings authorized an anonymous request.
 	publicBucket *names.PublicBucket
+	// preflightStatus is the result of cors.AllowOrigin.
+	preflightStatus int
 }
 
 // operation is one method of a route. serve either writes a response and returns its status, or returns an error.
@@ -167,6 +169,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	status, metrics := 0, h.unroutedMetrics
 	operation, err := h.findOperation(&current)
+	err = cmp.Or(h.allowOrigin(&current), err)
 	if err == nil {
 		metrics = operation.metrics
 		if err = h.authorizeRequest(&current, operation); err == nil {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -52,10 +53,13 @@ func (o *operation) checkRequest(request *http.Request) (url.Values, error) {
 		return nil, nil
 	}
 	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
+	switch {
+	case !isChange && request.Header["Authorization"] == nil:
+		// Sites append parameters of their own to a public URL.
+		maps.DeleteFunc(query, func(parameter string, _ []string) bool { return !slices.Contains(o.parameters, parameter) })
+	case err != nil:
 		return nil, newRequestError("the query is invalid: %v", err)
-	}
-	if !isChange {
+	case !isChange:
 		httpheader.DeleteTrackingParameters(query)
 	}
 	for parameter, values := range query {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/cors"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
@@ -73,14 +74,17 @@ func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permissio
 		"deleted":  {allow: "GET, HEAD", get: define("list_deleted", permissionRead, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
 		"versions": {allow: "GET, HEAD", get: define("list_versions", permissionRead, h.serveVersionList, "key", "prefix", "after", "after_version", "limit")},
 		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", permissionWrite, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
+		"cors": {allow: "PUT", put: define("set_cors", permissionDelete, h.serveCORSChange, "origins")},
 		"settings": {
 			allow: "PUT",
 			put:   define("set_bucket", permissionDelete, h.serveBucketSettings, "public_read", "max_age_s").setScope(scopeCluster),
 		},
 	}
-	preflight := define("preflight", readPermission, h.servePreflight)
+	preflight := define("preflight", permissionNone, h.servePreflight)
 	preflight.ignoresQuery = true
-	h.nameRoutes["objects"].options, h.nameRoutes["metadata"].options = preflight, preflight
+	for _, nameRoute := range h.nameRoutes {
+		nameRoute.options = preflight
+	}
 	objects := h.nameRoutes["objects"]
 	objects.get.hasValidators, objects.put.honoursHeader, objects.put.takesBody = true, isObjectPutHeader, true
 	h.nameRoutes["metadata"].put.honoursHeader = isAttachmentHeader
@@ -145,6 +149,7 @@ func (h *Handler) serveBucketList(current exchange) (int, error) {
 			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
 			list.Buckets = append(list.Buckets, client.Bucket{
 				Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings, RetentionSeconds: bucket.Retention.Seconds(),
+				CORSOrigins: cors.ListOrigins(bucket.Settings.GetCorsRules()),
 			})
 		}
 	}
@@ -173,8 +178,7 @@ func (h *Handler) serveBucketSettings(current exchange) (int, error) {
 	if !isPublic {
 		maxAge = 0
 	}
-	settings := &wire.BucketSettings{PublicRead: isPublic, MaxAgeS: uint32(maxAge)}
-	if err := h.config.Names.Store.SetBucketSettings(current.ctx, current.name.Bucket, settings); err != nil {
+	if err := h.config.Names.Store.SetPublicRead(current.ctx, current.name.Bucket, names.PublicSettings{PublicRead: isPublic, MaxAgeS: uint32(maxAge)}); err != nil {
 		return 0, err
 	}
 	return h.writeJSON(current, http.StatusOK, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: maxAge}), nil

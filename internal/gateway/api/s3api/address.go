@@ -56,13 +56,8 @@ func (h *Handler) splitAddress(request *http.Request) (name names.Name, unknownH
 	return name, ""
 }
 
-// parseAddress follows the check of the signature.
-func (h *Handler) parseAddress(e *exchange) (names.Name, error) {
-	name, unknownHost := h.splitAddress(e.request)
-	return name, h.checkUnknownHost(e, unknownHost, name.Bucket)
-}
-
 // checkUnknownHost refuses a request whose host can be BUCKET.DOMAIN. Nothing else in a request tells the two styles apart.
+// It follows the check of the signature.
 //
 // A name directly under a registered domain, such as files.example.org, is the usual host of a path-style endpoint. It is
 // refused only if it starts with a bucket that the client can use, while the path does not.

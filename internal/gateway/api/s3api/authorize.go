@@ -2,15 +2,14 @@ package s3api
 
 import (
 	"cmp"
-	"net/http"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 )
 
-// authorizeAnonymous admits only GetObject, HeadObject and their CORS preflight. found is nil for an unknown operation.
+// authorizeAnonymous admits only GetObject and HeadObject of a current object. found is nil for an unknown operation.
 func (h *Handler) authorizeAnonymous(e *exchange, found *operation, isRead bool) (err error) {
-	if found != nil && found.level == levelObject && found.subresource == "" && isRead {
+	if found != nil && found.level == levelObject && found.subresource == "" && isRead && e.versionID == nil {
 		if h.PublicRead {
 			return nil
 		}
@@ -36,10 +35,4 @@ func (e *exchange) authorizeCredential(found *operation, isRead bool) error {
 	}
 	e.ctx = auth.NewActorContext(e.ctx, e.request, credential, e.requestID)
 	return credential.CheckWrite()
-}
-
-// servePreflight has an effect only for a public bucket, whose authorization allows the origin.
-func servePreflight(e *exchange) error {
-	httpheader.SetPreflightHeaders(e.writer.Header())
-	return e.writeEmpty(http.StatusNoContent)
 }

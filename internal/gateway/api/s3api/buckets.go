@@ -41,6 +41,8 @@ func (h *Handler) headBucket(e *exchange) error {
 	if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
 		return err
 	}
+	// Every region is right, and SDKs that ask for a bucket's region compare it with their own.
+	e.writer.Header().Set("X-Amz-Bucket-Region", strings.Split(e.signature.scope, "/")[1])
 	return e.writeEmpty(http.StatusOK)
 }
 
@@ -52,16 +54,6 @@ func (h *Handler) deleteBucket(e *exchange) error {
 		return err
 	}
 	return e.writeEmpty(http.StatusNoContent)
-}
-
-// serveEmptyBucketSetting answers with the empty element that stands for a setting's default.
-func (h *Handler) serveEmptyBucketSetting(rootName string) func(*exchange) error {
-	return func(e *exchange) error {
-		if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
-			return err
-		}
-		return e.writeXML(rootName, struct{}{})
-	}
 }
 
 func (h *Handler) listBuckets(e *exchange) error {
@@ -89,7 +81,7 @@ func (h *Handler) listBuckets(e *exchange) error {
 	return e.writeXML("ListAllMyBucketsResult", result)
 }
 
-// listing holds what the responses to ListObjects and ListMultipartUploads have in common.
+// listing holds what the responses to the listings of a bucket have in common.
 type listing struct {
 	Prefix         *exactText
 	Delimiter      *exactText
@@ -125,11 +117,15 @@ func (l *listing) encodeOptionalKey(key string) *exactText {
 	return l.encodeKey(key)
 }
 
+func (l *listing) addPrefix(prefix string) {
+	l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix *exactText }{l.encodeKey(prefix)})
+}
+
 // addPage adds the page's common prefixes. It returns the other entries, and the last entry of a truncated page.
 func (l *listing) addPage(page names.Page) (others []names.Entry, last names.Entry) {
 	for _, entry := range page.Entries {
 		if entry.IsPrefix {
-			l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix *exactText }{l.encodeKey(entry.Key)})
+			l.addPrefix(entry.Key)
 		} else {
 			others = append(others, entry)
 		}

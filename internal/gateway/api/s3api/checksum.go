@@ -23,7 +23,10 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const checksumPrefix = "X-Amz-Checksum-"
+const (
+	checksumPrefix = "X-Amz-Checksum-"
+	emptyCRC32     = "AAAAAA=="
+)
 
 var checksumAlgorithms = map[string]func() hash.Hash{
 	"CRC32":     func() hash.Hash { return crc32.NewIEEE() },

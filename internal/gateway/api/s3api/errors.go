@@ -21,11 +21,13 @@ type errorCode struct {
 
 var (
 	codeAccessDenied           = errorCode{"AccessDenied", http.StatusForbidden}
+	codeAccessForbidden        = errorCode{"AccessForbidden", http.StatusForbidden}
 	codeMalformedAuthorization = errorCode{"AuthorizationHeaderMalformed", http.StatusBadRequest}
 	codeMalformedPresignedURL  = errorCode{"AuthorizationQueryParametersError", http.StatusBadRequest}
 	codeBadDigest              = errorCode{"BadDigest", http.StatusBadRequest}
 	codeEntityTooLarge         = errorCode{"EntityTooLarge", http.StatusBadRequest}
 	codeEntityTooSmall         = errorCode{"EntityTooSmall", http.StatusBadRequest}
+	codeFormTooLong            = errorCode{"MaxPostPreDataLengthExceededError", http.StatusBadRequest}
 	codeIncompleteBody         = errorCode{"IncompleteBody", http.StatusBadRequest}
 	codeInternalError          = errorCode{"InternalError", http.StatusInternalServerError}
 	codeInvalidArgument        = errorCode{"InvalidArgument", http.StatusBadRequest}
@@ -33,9 +35,12 @@ var (
 	codeInvalidPart            = errorCode{"InvalidPart", http.StatusBadRequest}
 	codeInvalidPartNumber      = errorCode{"InvalidPartNumber", http.StatusRequestedRangeNotSatisfiable}
 	codeInvalidPartOrder       = errorCode{"InvalidPartOrder", http.StatusBadRequest}
+	codeInvalidPolicy          = errorCode{"InvalidPolicyDocument", http.StatusBadRequest}
 	codeInvalidRange           = errorCode{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
 	codeInvalidRequest         = errorCode{"InvalidRequest", http.StatusBadRequest}
+	codeInvalidTag             = errorCode{"InvalidTag", http.StatusBadRequest}
 	codeInvalidURI             = errorCode{"InvalidURI", http.StatusBadRequest}
+	codeMalformedForm          = errorCode{"MalformedPOSTRequest", http.StatusBadRequest}
 	codeMalformedTrailer       = errorCode{"MalformedTrailerError", http.StatusBadRequest}
 	codeMalformedXML           = errorCode{"MalformedXML", http.StatusBadRequest}
 	codeMessageTooLong         = errorCode{"MaxMessageLengthExceeded", http.StatusBadRequest}
@@ -55,6 +60,9 @@ var errorCodes = []struct {
 	code errorCode
 }{
 	{names.ErrNoObject, errorCode{"NoSuchKey", http.StatusNotFound}},
+	{names.ErrNoVersion, errorCode{"NoSuchVersion", http.StatusNotFound}},
+	{names.ErrDeleteMarker, errorCode{"MethodNotAllowed", http.StatusMethodNotAllowed}},
+	{names.ErrRetainedVersion, codeNotImplemented},
 	{names.ErrNoBucket, errorCode{"NoSuchBucket", http.StatusNotFound}},
 	{names.ErrNoUpload, errorCode{"NoSuchUpload", http.StatusNotFound}},
 	{names.ErrBucketExists, errorCode{"BucketAlreadyOwnedByYou", http.StatusConflict}},

@@ -11,6 +11,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -83,6 +84,10 @@ type exchange struct {
 	requestID string
 	query     url.Values
 	name      names.Name
+	// versionID is nil unless the request addresses a version by its ID.
+	versionID *uint64
+	// preflightStatus is the result of cors.AllowOrigin.
+	preflightStatus int
 	// signature is nil for an anonymous request.
 	signature *signature
 	// publicBucket is set if a bucket's settings authorized an anonymous request.
@@ -91,6 +96,8 @@ type exchange struct {
 	expectedHash []byte
 	// body is nil for a request without one.
 	body *httpbody.Reader
+	// form is set for a PostObject, whose file then stands for the body.
+	form *uploadForm
 	// status is zero until the response starts.
 	status int
 	// xmlMemoryBytes is the request's share of xmlMemory.
@@ -111,6 +118,9 @@ func (e *exchange) setStatus(status int) {
 }
 
 func (e *exchange) getBodyReader() io.Reader {
+	if e.form != nil {
+		return e.form
+	}
 	if e.body == nil {
 		return http.NoBody
 	}
@@ -170,27 +180,23 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // admitRequest authenticates, routes and authorizes a request.
 func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, err error) {
-	request := e.request
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.Method == http.MethodOptions
-	if request.URL.RawQuery != "" {
-		if e.query, err = parseQuery(request.URL.RawQuery, isRead && request.Header["Authorization"] == nil); err != nil {
-			return nil, err
-		}
+	request, unknownHost := e.request, ""
+	e.name, unknownHost = h.splitAddress(request)
+	if err := h.allowOrigin(e); err != nil || request.Method == http.MethodOptions {
+		return &preflightOperation, err
 	}
-	e.signature, err = h.verifier.verifyRequest(request, e.query, now)
-	if err != nil && isRead && e.query.Has(httpheader.PlayerParameter) {
-		// The parameter changes no authority, so a visitor may append it to a link.
-		delete(e.query, httpheader.PlayerParameter)
-		e.signature, err = h.verifier.verifyRequest(request, e.query, now)
-	}
-	if err != nil {
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	if err := h.authenticateRequest(e, isRead, now); err != nil {
 		return nil, err
 	}
 	moveQueryToHeaders(e.query, request.Header)
-	if e.name, err = h.parseAddress(e); err != nil {
-		return nil, err
+	if found = h.findOperation(e); found != nil && found.name == "PostObject" {
+		found = &operation{name: found.name, level: levelObject, method: found.method, serve: found.serve}
+		err = h.admitForm(e, now)
 	}
-	found = h.findOperation(e)
+	if err := cmp.Or(err, h.checkUnknownHost(e, unknownHost, e.name.Bucket)); err != nil {
+		return found, err
+	}
 	switch {
 	case e.signature == nil:
 		err = h.authorizeAnonymous(e, found, isRead)
@@ -202,27 +208,60 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	if err != nil {
 		return found, err
 	}
-	if err := cmp.Or(checkVersionID(e.query.Get("versionId")), checkHeaders(request.Header, found.name, isRead)); err != nil || isRead {
-		return found, err
-	}
-	if err := h.checkCannedACL(e, found.name); err != nil {
-		return found, err
-	}
-	if !slices.Contains(bodyOperations, found.name) {
-		if err := e.takeExpectedHash(); err != nil {
-			return found, err
-		}
-	}
-	return found, e.checkUnusedBody(found.name)
+	return found, h.checkRequest(e, found.name, isRead)
 }
 
-// parseQuery drops the tracking parameters of a link, so its signature does not cover them.
-func parseQuery(rawQuery string, isLink bool) (url.Values, error) {
-	query, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return nil, newError(codeInvalidURI, "the query is invalid: %v", err)
+// authenticateRequest sets e.query and e.signature.
+func (h *Handler) authenticateRequest(e *exchange, isRead bool, now time.Time) (err error) {
+	request := e.request
+	if request.URL.RawQuery != "" {
+		if e.query, err = h.parseQuery(request.URL.RawQuery, isRead && request.Header["Authorization"] == nil); err != nil {
+			return err
+		}
 	}
-	if isLink {
+	e.signature, err = h.verifier.verifyRequest(request, e.query, now)
+	if err != nil && isRead && e.query.Has(httpheader.PlayerParameter) {
+		// The parameter changes no authority, so a visitor may append it to a link.
+		delete(e.query, httpheader.PlayerParameter)
+		e.signature, err = h.verifier.verifyRequest(request, e.query, now)
+	}
+	if err == nil {
+		e.versionID, err = parseVersionID(e.query.Get("versionId"))
+	}
+	return err
+}
+
+// checkRequest refuses what an authorized request asks for, and its operation would not do.
+func (h *Handler) checkRequest(e *exchange, operationName string, isRead bool) error {
+	if err := checkHeaders(e.request.Header, operationName, isRead); err != nil || isRead {
+		return err
+	}
+	if slices.Contains(aclOperations, operationName) {
+		if err := h.checkACL(e, e.request.Header.Get(aclHeader), nil); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(bodyOperations, operationName) {
+		return nil
+	}
+	if err := e.takeExpectedHash(); err != nil {
+		return err
+	}
+	return e.checkUnusedBody(operationName)
+}
+
+// parseQuery takes isURLRead for a read without an Authorization header. It drops the tracking parameters of a link, so its
+// signature does not cover them, and all that select no operation in a public URL.
+func (h *Handler) parseQuery(rawQuery string, isURLRead bool) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	switch {
+	case isURLRead && !query.Has("X-Amz-Algorithm") && !query.Has("AWSAccessKeyId"):
+		maps.DeleteFunc(query, func(parameter string, _ []string) bool {
+			return !h.isObjectSubresource(parameter) && !slices.Contains(readParameters, parameter)
+		})
+	case err != nil:
+		return nil, newError(codeInvalidURI, "the query is invalid: %v", err)
+	case isURLRead:
 		httpheader.DeleteTrackingParameters(query)
 	}
 	for parameter, values := range query {
@@ -237,6 +276,12 @@ func parseQuery(rawQuery string, isLink bool) (url.Values, error) {
 // the operation that SDKs add.
 func moveQueryToHeaders(query url.Values, header http.Header) {
 	delete(query, "x-id")
+	// The SDK for JavaScript presigns an upload with the checksum of the empty body that it has at that time.
+	for parameter, values := range query {
+		if strings.EqualFold(parameter, checksumPrefix+"Crc32") && values[0] == emptyCRC32 {
+			delete(query, parameter)
+		}
+	}
 	for parameter, values := range query {
 		if hasAmazonPrefix(parameter) {
 			header[http.CanonicalHeaderKey(parameter)] = values

@@ -60,10 +60,11 @@ func parseUploadChecksum(header http.Header) (*wire.ObjectChecksum, error) {
 func (h *Handler) createUpload(e *exchange) error {
 	headers, headersErr := parseStoredHeaders(e.request.Header)
 	checksum, checksumErr := parseUploadChecksum(e.request.Header)
-	if err := cmp.Or(headersErr, checksumErr); err != nil {
+	tags, tagsErr := parseTaggingHeader(e.request.Header.Get(taggingHeader))
+	if err := cmp.Or(headersErr, checksumErr, tagsErr); err != nil {
 		return err
 	}
-	uploadID, err := h.Names.CreateUpload(e.ctx, e.name, &names.Upload{Headers: headers, Checksum: checksum, ExpectedSha256: e.expectedHash})
+	uploadID, err := h.Names.CreateUpload(e.ctx, e.name, &names.Upload{Headers: headers, Checksum: checksum, ExpectedSha256: e.expectedHash, Tags: tags})
 	if err != nil {
 		return err
 	}
@@ -98,28 +99,30 @@ func (h *Handler) uploadPart(e *exchange) error {
 	if stop(); err != nil {
 		return err
 	}
-	return e.writeStored(part)
+	e.setStoredHeaders(part)
+	return e.writeEmpty(http.StatusOK)
 }
 
 func (h *Handler) copyPart(e *exchange) error {
-	source, sourceErr := parseCopySource(e.request.Header)
+	source, versionID, sourceErr := parseCopySource(e.request.Header)
 	partNumber, upload, err := h.preparePart(e)
 	if err := cmp.Or(sourceErr, err); err != nil {
 		return err
 	}
-	var part *names.Object
+	var original, part *names.Object
 	if err := e.runWithKeepalive(func() error {
-		return h.Names.Visit(e.ctx, source, func(object *names.Object) error {
+		return h.Names.VisitVersion(e.ctx, source, versionID, func(object *names.Object) error {
 			slice, err := h.sliceSource(e, object, upload.Checksum.GetAlgorithm())
-			if err == nil {
-				slice.IsSelfCopy = source == e.name && !hasNewHeader(upload.Headers, object, e.request.UserAgent())
+			if original = object; err == nil {
+				slice.IsSelfCopy = source == e.name && object.Retention == nil && !hasNewHeader(upload.Headers, object, e.request.UserAgent())
 				part, err = h.Names.PutSlice(e.ctx, e.name, e.getUploadID(), partNumber, slice)
 			}
 			return err
 		})
 	}); err != nil {
-		return err
+		return convertSourceError(err)
 	}
+	e.setVersionHeader(sourceVersionHeader, original)
 	return e.writeXML("CopyPartResult", newCopyResult(part))
 }
 
@@ -249,13 +252,14 @@ func (h *Handler) completeUpload(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	e.setVersionHeader(versionIDHeader, object)
 	return e.writeXML("CompleteMultipartUploadResult", struct {
 		Location string
 		uploadName
 		ETag         string
 		Checksum     *checksumElement
 		ChecksumType string `xml:",omitempty"`
-	}{escapeURI(e.request.URL.Path, true), e.makeUploadName(""), quoteEntityTag(object.EntityTag), newChecksumElement(object), getChecksumType(object.Checksum)})
+	}{e.getObjectURL(), e.makeUploadName(""), quoteEntityTag(object.EntityTag), newChecksumElement(object), getChecksumType(object.Checksum)})
 }
 
 func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completion names.Completion, err error) {
@@ -279,7 +283,7 @@ func (h *Handler) planCompletion(e *exchange, listed []completedPart) (completio
 	if size > h.MaxFileBytes {
 		return completion, newError(codeEntityTooLarge, "the parts have %d bytes; the limit is %d", size, h.MaxFileBytes)
 	}
-	completion.Attributes = names.Attributes{EntityTag: computeMultipartEntityTag(listed), Headers: upload.Headers, Checksum: upload.Checksum}
+	completion.Attributes = names.Attributes{EntityTag: computeMultipartEntityTag(listed), Headers: upload.Headers, Checksum: upload.Checksum, Tags: upload.Tags, IsNewVersion: true}
 	if completion.Condition, err = parseCondition(e.request.Header); err == nil {
 		err = planChecksum(e.request.Header, &completion)
 	}

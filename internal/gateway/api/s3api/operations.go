@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -28,38 +29,54 @@ type operation struct {
 	serve  func(*exchange) error
 }
 
+var (
+	readParameters = slices.AppendSeq([]string{"versionId", "partNumber", httpheader.PlayerParameter}, maps.Keys(responseOverrides))
+	// unsupportedSubresources select the other operations that S3 has on an object.
+	unsupportedSubresources = []string{"attributes", "restore", "select", "torrent"}
+)
+
 func (h *Handler) listOperations() []operation {
 	const get, head, put, post, remove = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
-	readParameters := []string{"versionId", "partNumber", httpheader.PlayerParameter}
-	for parameter := range responseOverrides {
-		readParameters = append(readParameters, parameter)
-	}
+	version := []string{"versionId"}
 	listParameters := func(others ...string) []string { return append(others, "prefix", "delimiter", "encoding-type") }
-	return []operation{
+	return append([]operation{
 		{"GetObject", levelObject, get, "", readParameters, false, h.getObject},
 		{"HeadObject", levelObject, head, "", readParameters, false, h.getObject},
 		{"PutObject", levelObject, put, "", nil, false, h.putObject},
 		{"CopyObject", levelObject, put, "", nil, true, h.copyObject},
-		{"DeleteObject", levelObject, remove, "", []string{"versionId"}, false, h.deleteObject},
-		{"GetObjectTagging", levelObject, get, "tagging", []string{"versionId"}, false, h.getObjectTagging},
+		{"DeleteObject", levelObject, remove, "", version, false, h.deleteObject},
+		{"GetObjectTagging", levelObject, get, "tagging", version, false, h.getObjectTagging},
+		{"PutObjectTagging", levelObject, put, "tagging", version, false, h.setObjectTagging},
+		{"DeleteObjectTagging", levelObject, remove, "tagging", version, false, h.setObjectTagging},
+		{"GetObjectAcl", levelObject, get, "acl", version, false, h.getACL},
+		{"PutObjectAcl", levelObject, put, "acl", version, false, h.putACL},
 		{"CreateMultipartUpload", levelObject, post, "uploads", nil, false, h.createUpload},
 		{"UploadPart", levelObject, put, "uploadId", []string{"partNumber"}, false, h.uploadPart},
 		{"UploadPartCopy", levelObject, put, "uploadId", []string{"partNumber"}, true, h.copyPart},
 		{"CompleteMultipartUpload", levelObject, post, "uploadId", nil, false, h.completeUpload},
 		{"AbortMultipartUpload", levelObject, remove, "uploadId", nil, false, h.abortUpload},
 		{"ListParts", levelObject, get, "uploadId", []string{"max-parts", "part-number-marker"}, false, h.listParts},
-		{"OptionsObject", levelObject, http.MethodOptions, "", readParameters, false, servePreflight},
+		{"PostObject", levelBucket, post, "", nil, false, h.postObject},
 		{"ListObjects", levelBucket, get, "", listParameters("marker", "max-keys"), false, h.listObjects},
 		{"ListObjectsV2", levelBucket, get, "list-type", listParameters("continuation-token", "start-after", "fetch-owner", "max-keys"), false, h.listObjects},
 		{"ListMultipartUploads", levelBucket, get, "uploads", listParameters("key-marker", "upload-id-marker", "max-uploads"), false, h.listUploads},
+		{"ListObjectVersions", levelBucket, get, "versions", listParameters("key-marker", "version-id-marker", "max-keys"), false, h.listVersions},
 		{"DeleteObjects", levelBucket, post, "delete", nil, false, h.deleteObjects},
 		{"CreateBucket", levelBucket, put, "", nil, false, h.createBucket},
 		{"HeadBucket", levelBucket, head, "", nil, false, h.headBucket},
 		{"DeleteBucket", levelBucket, remove, "", nil, false, h.deleteBucket},
-		{"GetBucketLocation", levelBucket, get, "location", nil, false, h.serveEmptyBucketSetting("LocationConstraint")},
-		{"GetBucketVersioning", levelBucket, get, "versioning", nil, false, h.serveEmptyBucketSetting("VersioningConfiguration")},
+		{"GetBucketVersioning", levelBucket, get, "versioning", nil, false, h.getBucketVersioning},
+		{"PutBucketVersioning", levelBucket, put, "versioning", nil, false, h.putBucketVersioning},
+		{"GetBucketAcl", levelBucket, get, "acl", nil, false, h.getACL},
+		{"PutBucketAcl", levelBucket, put, "acl", nil, false, h.putACL},
+		{"GetBucketCors", levelBucket, get, "cors", nil, false, h.getBucketCORS},
+		{"PutBucketCors", levelBucket, put, "cors", nil, false, h.putBucketCORS},
+		{"DeleteBucketCors", levelBucket, remove, "cors", nil, false, h.deleteBucketCORS},
+		{"GetBucketTagging", levelBucket, get, "tagging", nil, false, h.getBucketTagging},
+		{"PutBucketTagging", levelBucket, put, "tagging", nil, false, h.setBucketTagging},
+		{"DeleteBucketTagging", levelBucket, remove, "tagging", nil, false, h.setBucketTagging},
 		{"ListBuckets", levelService, get, "", []string{"prefix", "max-buckets", "continuation-token"}, false, h.listBuckets},
-	}
+	}, h.listDefaultOperations()...)
 }
 
 func (h *Handler) findOperation(e *exchange) *operation {
@@ -85,8 +102,17 @@ func (h *Handler) IsFileRead(request *http.Request) bool {
 	if name.Key == "" || request.URL.RawQuery == "" {
 		return name.Key != ""
 	}
-	query := request.URL.Query()
-	return !slices.ContainsFunc(h.operations, func(other operation) bool { return other.subresource != "" && query.Has(other.subresource) })
+	for parameter := range request.URL.Query() {
+		if h.isObjectSubresource(parameter) {
+			return false
+		}
+	}
+	return true
+}
+
+func (h *Handler) isObjectSubresource(parameter string) bool {
+	return parameter != "" && (slices.Contains(unsupportedSubresources, parameter) ||
+		slices.ContainsFunc(h.operations, func(other operation) bool { return other.level == levelObject && other.subresource == parameter }))
 }
 
 func (o *operation) acceptsQuery(query url.Values) bool {

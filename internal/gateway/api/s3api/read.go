@@ -95,7 +95,7 @@ func (h *Handler) getObject(e *exchange) error {
 			return newError(codeInvalidRequest, "%s needs a signed request", parameter)
 		}
 	}
-	return h.Names.Visit(e.ctx, e.name, func(object *names.Object) error {
+	err := h.Names.VisitVersion(e.ctx, e.name, e.versionID, func(object *names.Object) error {
 		if e.isDownloadPageRequest() {
 			h.serveDownloadPage(e, object)
 			return nil
@@ -119,6 +119,7 @@ func (h *Handler) getObject(e *exchange) error {
 		}
 		return nil
 	})
+	return h.reportDeleteMarker(e, err)
 }
 
 // setObjectHeaders describes an object, of which the response has length bytes.
@@ -145,17 +146,13 @@ func (e *exchange) setObjectHeaders(object *names.Object, length int64) {
 	if !isPassiveType(header["Content-Type"][0]) {
 		header["Content-Security-Policy"] = sandboxValue
 	}
+	if e.setVersionHeader(versionIDHeader, object); len(object.Tags) > 0 && e.signature != nil {
+		header.Set("X-Amz-Tagging-Count", strconv.Itoa(len(object.Tags)))
+	}
 	if len(object.PartSizes) > 0 && e.query.Has("partNumber") {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(object.PartSizes)))
 	}
 	if length == object.Size && strings.EqualFold(e.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		setChecksumHeaders(header, object)
 	}
-}
-
-func (h *Handler) getObjectTagging(e *exchange) error {
-	if _, err := h.Names.Stat(e.ctx, e.name); err != nil {
-		return err
-	}
-	return e.writeXML("Tagging", struct{ TagSet struct{} }{})
 }

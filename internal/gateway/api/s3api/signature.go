@@ -65,6 +65,15 @@ func deriveSigningKey(secretKey, scope string) *signingKey {
 	return &signingKey{sync.Pool{New: func() any { return &signingState{mac: hmac.New(sha256.New, key)} }}}
 }
 
+// matchesText reports whether value is the MAC of text in hexadecimal.
+func (k *signingKey) matchesText(value, text string) bool {
+	state := k.states.Get().(*signingState)
+	defer k.states.Put(state)
+	state.mac.Reset()
+	state.mac.Write([]byte(text))
+	return hmac.Equal(hex.AppendEncode(nil, state.mac.Sum(nil)), []byte(value))
+}
+
 // matches reports whether value is the result of computeValue.
 func (s *signature) matches(value, algorithm string, lines ...string) bool {
 	expected := s.computeValue(algorithm, lines...)
@@ -123,7 +132,7 @@ func (v *verifier) verifyRequest(request *http.Request, query url.Values, now ti
 	}
 	// Some clients sign the path as they sent it, which may escape more or fewer characters than the canonical form.
 	if !matchesPath(escapeURI(request.URL.Path, true)) && !matchesPath(request.URL.EscapedPath()) {
-		return nil, newError(codeSignatureMismatch, "the signature differs from the one computed with the secret key of %s", accessKey)
+		return nil, newMismatchError(accessKey)
 	}
 	if !isCached {
 		if v.keyCount.Add(1)%maxSigningKeys == 0 {
@@ -132,6 +141,14 @@ func (v *verifier) verifyRequest(request *http.Request, query url.Values, now ti
 		v.keys.Store(strings.Clone(s.credentialText), s.key)
 	}
 	return s, nil
+}
+
+func newMismatchError(accessKey string) error {
+	return newError(codeSignatureMismatch, "the signature differs from the one computed with the secret key of %s", accessKey)
+}
+
+func newVersion2Error(subject string) error {
+	return newError(codeInvalidRequest, "the %s has a version 2 signature; use signature version 4 (%s), which is s3v4 in a client's configuration", subject, signingAlgorithm)
 }
 
 func parseSignature(header http.Header, query url.Values) (*signature, error) {
@@ -155,22 +172,31 @@ func parseSignature(header http.Header, query url.Values) (*signature, error) {
 			}
 		}
 	case query.Has("AWSAccessKeyId"):
-		return nil, newError(codeInvalidRequest, "the URL has a version 2 signature; use signature version 4 (%s), which is s3v4 in a client's configuration", signingAlgorithm)
+		return nil, newVersion2Error("URL")
 	default:
 		return nil, nil
 	}
-	_, s.scope, _ = strings.Cut(s.credentialText, "/")
-	switch {
-	case algorithm != signingAlgorithm:
-		return nil, newError(codeInvalidRequest, "the signing algorithm is %.40q; use signature version 4 (%s)", algorithm, signingAlgorithm)
-	case len(s.timestamp) != len(timestampLayout):
-		return nil, newError(code, "X-Amz-Date is %.40q; expected the form %s", s.timestamp, timestampLayout)
-	case strings.Count(s.scope, "/") != 3 || !strings.HasSuffix(s.scope, "/s3/aws4_request") || !strings.HasPrefix(s.scope, s.timestamp[:8]+"/"):
-		return nil, newError(code, "Credential is %.200q; expected ACCESS_KEY/%s/REGION/s3/aws4_request", s.credentialText, s.timestamp[:8])
-	case s.signedHeaders == "" || s.value == "":
+	if err := s.parseScope(algorithm, code); err != nil {
+		return nil, err
+	}
+	if s.signedHeaders == "" || s.value == "" {
 		return nil, newError(code, "SignedHeaders or Signature is missing")
 	}
 	return s, nil
+}
+
+// parseScope sets s.scope, and checks it and the declared algorithm. code is that of a malformed value.
+func (s *signature) parseScope(algorithm string, code errorCode) error {
+	_, s.scope, _ = strings.Cut(s.credentialText, "/")
+	switch {
+	case algorithm != signingAlgorithm:
+		return newError(codeInvalidRequest, "the signing algorithm is %.40q; use signature version 4 (%s)", algorithm, signingAlgorithm)
+	case len(s.timestamp) != len(timestampLayout):
+		return newError(code, "X-Amz-Date is %.40q; expected the form %s", s.timestamp, timestampLayout)
+	case strings.Count(s.scope, "/") != 3 || !strings.HasSuffix(s.scope, "/s3/aws4_request") || !strings.HasPrefix(s.scope, s.timestamp[:8]+"/"):
+		return newError(code, "Credential is %.200q; expected ACCESS_KEY/%s/REGION/s3/aws4_request", s.credentialText, s.timestamp[:8])
+	}
+	return nil
 }
 
 func (s *signature) parseAuthorization(authorization string) (algorithm string) {

@@ -8,18 +8,16 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 )
 
-func checkVersionID(versionID string) error {
-	if versionID != "" && versionID != "null" {
-		return newError(codeInvalidArgument, "versionId is %.100q, but buckets have no versions", versionID)
-	}
-	return nil
-}
-
 const encryptionHeader = "X-Amz-Server-Side-Encryption"
 
 var (
-	bodyOperations        = []string{"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "CreateBucket"}
-	conditionalOperations = []string{"GetObject", "HeadObject", "PutObject", "CopyObject", "DeleteObject", "CompleteMultipartUpload"}
+	// trailerOperations may declare a checksum of their body in a trailer.
+	trailerOperations = []string{
+		"PutObject", "UploadPart", "DeleteObjects", "CreateBucket", "PutObjectTagging", "PutObjectAcl",
+		"PutBucketAcl", "PutBucketCors", "PutBucketEncryption", "PutBucketTagging", "PutBucketVersioning",
+	}
+	bodyOperations        = append([]string{"PostObject", "CompleteMultipartUpload"}, trailerOperations...)
+	conditionalOperations = []string{"GetObject", "HeadObject", "PutObject", "PostObject", "CopyObject", "DeleteObject", "CompleteMultipartUpload"}
 	readOperations        = []string{"GetObject", "HeadObject"}
 	noOperations          = []string{}
 )
@@ -42,6 +40,7 @@ var headerRules = []struct {
 	{prefix: "X-Amz-Meta-"},
 	{prefix: "X-Amz-Metadata-Directive"},
 	{prefix: "X-Amz-Tagging-Directive"},
+	{prefix: taggingHeader, operations: []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}, isIgnoredInReads: true},
 	{prefix: "X-Amz-Object-Annotation-Directive"},
 	{prefix: "X-Amz-Decoded-Content-Length"},
 	{prefix: "X-Amz-Sdk-"},
@@ -49,13 +48,13 @@ var headerRules = []struct {
 	{prefix: "X-Amz-Checksum-Mode"},
 	{prefix: "X-Amz-Checksum-Type", values: []string{"COMPOSITE", "FULL_OBJECT"}},
 	{prefix: checksumPrefix, operations: bodyOperations, isIgnoredInReads: true},
-	{prefix: "X-Amz-Trailer", operations: []string{"PutObject", "UploadPart", "DeleteObjects", "CreateBucket"}},
+	{prefix: "X-Amz-Trailer", operations: trailerOperations},
 	{prefix: "X-Amz-Mp-Object-Size", operations: []string{"CompleteMultipartUpload"}},
 	{prefix: "X-Amz-Copy-Source-Range", operations: []string{"UploadPartCopy"}},
 	{prefix: "X-Amz-Copy-Source-If-", operations: []string{"CopyObject", "UploadPartCopy"}},
 	{prefix: "X-Amz-Copy-Source-", operations: noOperations},
 	{prefix: "X-Amz-Copy-Source"},
-	{prefix: "X-Holdfast-Sha256", operations: []string{"PutObject", "UploadPart", "CopyObject", "CreateMultipartUpload"}, isIgnoredInReads: true},
+	{prefix: "X-Holdfast-Sha256", operations: []string{"PutObject", "PostObject", "UploadPart", "CopyObject", "CreateMultipartUpload"}, isIgnoredInReads: true},
 	{prefix: "X-Holdfast-", operations: noOperations, isIgnoredInReads: true},
 	{prefix: "If-Match", operations: conditionalOperations},
 	{prefix: "If-None-Match", operations: conditionalOperations, isIgnoredInReads: true},
@@ -63,8 +62,8 @@ var headerRules = []struct {
 	{prefix: "Range", operations: readOperations, isIgnoredInReads: true},
 	{prefix: "Content-Range", operations: noOperations},
 
-	// These values ask for what the archive does anyway. checkCannedACL compares an ACL with its bucket.
-	{prefix: aclHeader, values: []string{aclPrivate, aclPublicRead, "bucket-owner-full-control"}},
+	// These values ask for what the archive does anyway. checkACL compares an ACL with its bucket.
+	{prefix: aclHeader, values: []string{aclPrivate, aclPublicRead, "bucket-owner-full-control", "bucket-owner-read"}},
 	{prefix: encryptionHeader + "-", operations: noOperations},
 	{prefix: encryptionHeader, values: aes256Value},
 	{prefix: "X-Amz-Storage-Class", values: []string{"STANDARD"}},
@@ -117,9 +116,6 @@ func supportsHeader(name, value, operationName string, isRead bool) bool {
 
 // checkUnusedBody requires that a change that takes no body has none, and declares no digest of one.
 func (e *exchange) checkUnusedBody(operationName string) error {
-	if slices.Contains(bodyOperations, operationName) {
-		return nil
-	}
 	body, err := e.readSmallBody(false)
 	if err == nil && len(body) > 0 {
 		err = newError(codeInvalidRequest, "the body has %d bytes; %s expects none", len(body), operationName)

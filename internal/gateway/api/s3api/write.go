@@ -5,25 +5,19 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const (
-	// maxMetadataBytes bounds the names and values of an object's content headers and user metadata.
-	maxMetadataBytes = 8 << 10
-	// DeleteObjects takes at most maxDeleteKeys keys, and deletes deleteConcurrency of them at a time.
-	maxDeleteKeys     = 1000
-	deleteConcurrency = 256
-)
+// maxMetadataBytes bounds the names and values of an object's content headers and user metadata.
+const maxMetadataBytes = 8 << 10
 
 // parseStoredHeaders returns the headers to store with an object. Names of user metadata are in lower case, as in S3.
 func parseStoredHeaders(header http.Header) (stored []*wire.ObjectHeader, err error) {
@@ -82,39 +76,68 @@ func parseCondition(header http.Header) (*names.Condition, error) {
 }
 
 func (h *Handler) putObject(e *exchange) error {
-	headers, headersErr := parseStoredHeaders(e.request.Header)
-	condition, conditionErr := parseCondition(e.request.Header)
-	if err := cmp.Or(headersErr, conditionErr, h.Names.CheckName(e.ctx, e.name)); err != nil {
-		return err
-	}
-	upload, attributes, err := h.receiveBody(e, "")
+	object, err := h.storeBody(e)
 	if err != nil {
 		return err
 	}
-	defer upload.Close()
-	attributes.Headers = headers
-	stop := e.startInterimResponses()
-	object, err := h.Names.Put(e.ctx, e.name, upload, attributes, condition)
-	if stop(); err != nil {
-		return err
-	}
-	return e.writeStored(object)
-}
-
-func (e *exchange) writeStored(object *names.Object) error {
-	e.writer.Header().Set("ETag", quoteEntityTag(object.EntityTag))
-	setChecksumHeaders(e.writer.Header(), object)
+	e.setStoredHeaders(object)
 	return e.writeEmpty(http.StatusOK)
 }
 
-func parseCopySource(header http.Header) (source names.Name, err error) {
+// storeBody stores the object of a PutObject or a PostObject, and names its version in the response.
+func (h *Handler) storeBody(e *exchange) (*names.Object, error) {
+	headers, headersErr := parseStoredHeaders(e.request.Header)
+	tags, tagsErr := parseTaggingHeader(e.request.Header.Get(taggingHeader))
+	condition, conditionErr := parseCondition(e.request.Header)
+	if err := cmp.Or(headersErr, tagsErr, conditionErr, h.Names.CheckName(e.ctx, e.name)); err != nil {
+		return nil, err
+	}
+	upload, attributes, err := h.receiveBody(e, "")
+	if err != nil {
+		return nil, err
+	}
+	defer upload.Close()
+	attributes.Headers, attributes.Tags, attributes.IsNewVersion = headers, tags, true
+	stop := e.startInterimResponses()
+	object, err := h.Names.Put(e.ctx, e.name, upload, attributes, condition)
+	if stop(); err == nil {
+		e.setVersionHeader(versionIDHeader, object)
+	}
+	return object, err
+}
+
+func (e *exchange) setStoredHeaders(object *names.Object) {
+	e.writer.Header().Set("ETag", quoteEntityTag(object.EntityTag))
+	setChecksumHeaders(e.writer.Header(), object)
+}
+
+// parseCopySource returns a nil versionID for the source's current object.
+func parseCopySource(header http.Header) (source names.Name, versionID *uint64, err error) {
 	text := header.Get("X-Amz-Copy-Source")
-	escaped, versionID, _ := strings.Cut(text, "?versionId=")
+	escaped, versionText, _ := strings.Cut(text, "?versionId=")
 	path, err := url.PathUnescape(escaped)
 	if source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/"); err != nil || source.Key == "" {
-		return source, newError(codeInvalidArgument, "x-amz-copy-source is %.200q; expected a URL-encoded BUCKET/KEY", text)
+		return source, nil, newError(codeInvalidArgument, "x-amz-copy-source is %.200q; expected a URL-encoded BUCKET/KEY", text)
 	}
-	return source, checkVersionID(versionID)
+	versionID, err = parseVersionID(versionText)
+	return source, versionID, err
+}
+
+// convertSourceError gives a copy of a delete marker the error that it has in S3.
+func convertSourceError(err error) error {
+	if errors.Is(err, names.ErrDeleteMarker) {
+		return newError(codeInvalidRequest, "x-amz-copy-source has no content: %v", err)
+	}
+	return err
+}
+
+// parseDirective reports whether a copy replaces what the header called name selects.
+func parseDirective(header http.Header, name string) (isReplaced bool, err error) {
+	directive := strings.ToUpper(cmp.Or(header.Get(name), "COPY"))
+	if directive != "COPY" && directive != "REPLACE" {
+		return false, newError(codeInvalidArgument, "%s is %.40q; expected COPY or REPLACE", name, directive)
+	}
+	return directive == "REPLACE", nil
 }
 
 func checkSourceConditions(header http.Header, source *names.Object) error {
@@ -154,25 +177,28 @@ func newCopyResult(object *names.Object) copyResult {
 
 func (h *Handler) copyObject(e *exchange) error {
 	header := e.request.Header
-	source, sourceErr := parseCopySource(header)
+	source, versionID, sourceErr := parseCopySource(header)
 	headers, headersErr := parseStoredHeaders(header)
+	tags, tagsErr := parseTaggingHeader(header.Get(taggingHeader))
 	condition, conditionErr := parseCondition(header)
 	algorithm, algorithmErr := parseAlgorithm(header.Get("X-Amz-Checksum-Algorithm"))
-	if err := cmp.Or(sourceErr, headersErr, conditionErr, algorithmErr); err != nil {
+	replacesHeaders, metadataErr := parseDirective(header, "x-amz-metadata-directive")
+	replacesTags, taggingErr := parseDirective(header, "x-amz-tagging-directive")
+	if err := cmp.Or(sourceErr, headersErr, tagsErr, conditionErr, algorithmErr, metadataErr, taggingErr); err != nil {
 		return err
 	}
-	directive := strings.ToUpper(cmp.Or(header.Get("X-Amz-Metadata-Directive"), "COPY"))
-	if directive != "COPY" && directive != "REPLACE" {
-		return newError(codeInvalidArgument, "x-amz-metadata-directive is %.40q; expected COPY or REPLACE", directive)
-	}
+	var original *names.Object
 	editCopy := func(object *names.Object) error {
 		if err := cmp.Or(checkSourceConditions(header, object), checkExpectedHash(e.expectedHash, object.Sha256)); err != nil {
 			return err
 		}
+		if original = object; replacesTags {
+			object.Tags = tags
+		}
 		hasNewChecksum := algorithm != "" && algorithm != object.Checksum.GetAlgorithm()
-		if directive == "REPLACE" {
+		if replacesHeaders {
 			object.Headers = headers
-		} else if source == e.name && !hasNewChecksum {
+		} else if source == e.name && object.Retention == nil && !hasNewChecksum {
 			return newSelfCopyError(source)
 		}
 		if !hasNewChecksum {
@@ -185,79 +211,12 @@ func (h *Handler) copyObject(e *exchange) error {
 	}
 	var copied *names.Object
 	if err := e.runWithKeepalive(func() (err error) {
-		copied, err = h.Names.Copy(e.ctx, source, e.name, names.CopyOptions{Condition: condition, Edit: editCopy})
+		copied, err = h.Names.Copy(e.ctx, source, e.name, names.CopyOptions{VersionID: versionID, Condition: condition, Edit: editCopy, IsNewVersion: true})
 		return err
 	}); err != nil {
-		return err
+		return convertSourceError(err)
 	}
+	e.setVersionHeader(sourceVersionHeader, original)
+	e.setVersionHeader(versionIDHeader, copied)
 	return e.writeXML("CopyObjectResult", newCopyResult(copied))
-}
-
-func (h *Handler) deleteObject(e *exchange) error {
-	condition, err := parseCondition(e.request.Header)
-	if err == nil {
-		err = h.Names.Delete(e.ctx, e.name, condition)
-	}
-	if err != nil {
-		return err
-	}
-	return e.writeEmpty(http.StatusNoContent)
-}
-
-type deleteEntry struct {
-	Key, ETag, LastModifiedTime, Size string
-	VersionID                         string `xml:"VersionId"`
-}
-
-type deleteOutcome struct {
-	Key     *exactText
-	Code    string `xml:",omitempty"`
-	Message string `xml:",omitempty"`
-}
-
-func (h *Handler) deleteObjects(e *exchange) error {
-	var request struct {
-		Quiet  bool
-		Object []deleteEntry
-	}
-	if err := e.readXML(&request, true); err != nil {
-		return err
-	}
-	if len(request.Object) == 0 || len(request.Object) > maxDeleteKeys {
-		return newError(codeMalformedXML, "the body lists %d objects; expected 1 to %d", len(request.Object), maxDeleteKeys)
-	}
-	if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
-		return err
-	}
-	failures := make([]error, len(request.Object))
-	if err := e.runWithKeepalive(func() error {
-		var group errgroup.Group
-		group.SetLimit(deleteConcurrency)
-		for index, entry := range request.Object {
-			group.Go(func() error { failures[index] = h.deleteListedObject(e, entry); return nil })
-		}
-		return group.Wait()
-	}); err != nil {
-		return err
-	}
-	var result struct{ Deleted, Error []deleteOutcome }
-	for index, failure := range failures {
-		if key := newExactText(request.Object[index].Key); failure != nil {
-			response := h.classifyError(e, failure)
-			result.Error = append(result.Error, deleteOutcome{key, response.Code, response.Message})
-		} else if !request.Quiet {
-			result.Deleted = append(result.Deleted, deleteOutcome{Key: key})
-		}
-	}
-	return e.writeXML("DeleteResult", result)
-}
-
-func (h *Handler) deleteListedObject(e *exchange, entry deleteEntry) error {
-	if entry.LastModifiedTime != "" || entry.Size != "" {
-		return newError(codeNotImplemented, "conditions on LastModifiedTime and Size are not supported")
-	}
-	if err := checkVersionID(entry.VersionID); err != nil {
-		return err
-	}
-	return h.Names.Delete(e.ctx, names.Name{Bucket: e.name.Bucket, Key: entry.Key}, &names.Condition{EntityTag: strings.Trim(entry.ETag, `"`)})
 }

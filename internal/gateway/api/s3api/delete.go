@@ -1,0 +1,119 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// DeleteObjects takes at most maxDeleteKeys keys, and deletes deleteConcurrency of them at a time.
+const (
+	maxDeleteKeys     = 1000
+	deleteConcurrency = 256
+)
+
+// deleteVersion deletes a name's object if versionID is nil, and otherwise purges that version. markerID is the ID of the
+// delete marker that it added or removed, or zero.
+func (h *Handler) deleteVersion(e *exchange, name names.Name, versionID *uint64, condition *names.Condition) (markerID uint64, err error) {
+	if versionID == nil {
+		return h.Names.AddDeleteMarker(e.ctx, name, condition)
+	}
+	if condition != nil {
+		return 0, newError(codeNotImplemented, "the delete of a version supports no condition")
+	}
+	if isDeleteMarker, err := h.Names.RemoveVersion(e.ctx, name, *versionID); !isDeleteMarker {
+		return 0, err
+	}
+	return *versionID, nil
+}
+
+func (h *Handler) deleteObject(e *exchange) error {
+	condition, err := parseCondition(e.request.Header)
+	if err != nil {
+		return err
+	}
+	switch markerID, err := h.deleteVersion(e, e.name, e.versionID, condition); {
+	case err != nil:
+		return err
+	case markerID != 0:
+		e.setDeleteMarkerHeaders(markerID)
+	case e.versionID != nil:
+		e.writer.Header().Set(versionIDHeader, wire.FormatVersionID(*e.versionID))
+	}
+	return e.writeEmpty(http.StatusNoContent)
+}
+
+type deleteEntry struct {
+	Key, ETag, LastModifiedTime, Size string
+	VersionID                         string `xml:"VersionId"`
+}
+
+type deleteOutcome struct {
+	Key           *exactText
+	VersionID     string `xml:"VersionId,omitempty"`
+	DeleteMarker  bool   `xml:",omitempty"`
+	MarkerID      string `xml:"DeleteMarkerVersionId,omitempty"`
+	Code, Message string `xml:",omitempty"`
+}
+
+func (h *Handler) deleteObjects(e *exchange) error {
+	var request struct {
+		Quiet  bool
+		Object []deleteEntry
+	}
+	if err := e.readXML(&request, true); err != nil {
+		return err
+	}
+	if len(request.Object) == 0 || len(request.Object) > maxDeleteKeys {
+		return newError(codeMalformedXML, "the body lists %d objects; expected 1 to %d", len(request.Object), maxDeleteKeys)
+	}
+	if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
+		return err
+	}
+	markerIDs, failures := make([]uint64, len(request.Object)), make([]error, len(request.Object))
+	if err := e.runWithKeepalive(func() error {
+		var group errgroup.Group
+		group.SetLimit(deleteConcurrency)
+		for index, entry := range request.Object {
+			group.Go(func() error { markerIDs[index], failures[index] = h.deleteListedObject(e, entry); return nil })
+		}
+		return group.Wait()
+	}); err != nil {
+		return err
+	}
+	var result struct{ Deleted, Error []deleteOutcome }
+	for index, entry := range request.Object {
+		outcome := deleteOutcome{Key: newExactText(entry.Key), VersionID: entry.VersionID}
+		if markerIDs[index] != 0 {
+			outcome.DeleteMarker, outcome.MarkerID = true, wire.FormatVersionID(markerIDs[index])
+		}
+		if failures[index] != nil {
+			response := h.classifyError(e, failures[index])
+			outcome.Code, outcome.Message = response.Code, response.Message
+			result.Error = append(result.Error, outcome)
+		} else if !request.Quiet {
+			result.Deleted = append(result.Deleted, outcome)
+		}
+	}
+	return e.writeXML("DeleteResult", result)
+}
+
+func (h *Handler) deleteListedObject(e *exchange, entry deleteEntry) (markerID uint64, err error) {
+	versionID, versionErr := parseVersionID(entry.VersionID)
+	if entry.LastModifiedTime != "" || entry.Size != "" {
+		err = newError(codeNotImplemented, "conditions on LastModifiedTime and Size are not supported")
+	}
+	if err := cmp.Or(err, versionErr); err != nil {
+		return 0, err
+	}
+	var condition *names.Condition
+	if entityTag := strings.Trim(entry.ETag, `"`); entityTag != "" {
+		condition = &names.Condition{EntityTag: entityTag}
+	}
+	return h.deleteVersion(e, names.Name{Bucket: e.name.Bucket, Key: entry.Key}, versionID, condition)
+}
