@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // ReadCounts sums the gateways' reads of about the last minute. It is the body of GET /v1/reads, which needs no coordinator.
 type ReadCounts struct {
@@ -9,6 +12,16 @@ type ReadCounts struct {
 	LateCount   int64 `json:"late_count"`
 	FailedCount int64 `json:"failed_count"`
 	ReadCoverage
+	// UplinkPeak is nil while no peer's uplink is known.
+	UplinkPeak *UplinkPeak `json:"uplink_peak,omitempty"`
+}
+
+// UplinkPeak is the hour of the last day in which reads and repair used the largest fraction of the online peers' uplinks.
+// A peer with a monthly cap counts at the rate that it can sustain.
+type UplinkPeak struct {
+	Hour           time.Time `json:"hour"`
+	Fraction       float64   `json:"fraction"`
+	IsNearCapacity bool      `json:"is_near_capacity"`
 }
 
 // ReadCoverage names the gateways whose reads a total lacks.

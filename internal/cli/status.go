@@ -67,6 +67,12 @@ func formatReadCounts(reads client.ReadCounts) string {
 	if len(reads.NewGateways) > 0 {
 		text += fmt.Sprintf("          partial: %s started within that minute\n", strings.Join(reads.NewGateways, ", "))
 	}
+	if peak := reads.UplinkPeak; peak != nil {
+		text += fmt.Sprintf("Uplinks:  %.0f%% used in the last day's busiest hour, from %s\n", 100*peak.Fraction, peak.Hour.Format("15:04 MST"))
+		if peak.IsNearCapacity {
+			text += "          warning: demand is near the peers' capacity; enlarge the gateways' caches, or add peers\n"
+		}
+	}
 	return text
 }
 

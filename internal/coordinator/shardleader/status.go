@@ -31,13 +31,19 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()
 	l.Roster.Read(func(table *roster.Table) {
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
+		var uplinks wire.UplinkSum
 		for index := range table.Peers {
-			if peer := &table.Peers[index]; peer.IsOutdated() && peer.State != policy.StateExpired {
+			peer := &table.Peers[index]
+			if peer.IsOnline() {
+				uplinks.AddPeer(peer.Spec.GetKnownUplink())
+			}
+			if peer.IsOutdated() && peer.State != policy.StateExpired {
 				if status.OutdatedPeerCount++; status.OutdatedPeerCount <= maxOutdatedPeerNames {
 					status.OutdatedPeerNames = append(status.OutdatedPeerNames, getPeerName(peer))
 				}
 			}
 		}
+		status.OnlineUplinkBytesPerSecond = uplinks.GetTotal()
 		status.ChurnGroupsOnline = int64(table.Population.CountOnlineGroups())
 		status.ChurnGroupsAccepting = int64(table.Population.CountAcceptingGroups())
 	})

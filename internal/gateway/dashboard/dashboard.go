@@ -113,7 +113,7 @@ func (d *Dashboard) Run(ctx context.Context) {
 			continue
 		}
 		if shards, errs := d.fetchShards(ctx, directory, true); errors.Join(errs...) == nil {
-			d.samples.addSample(shards)
+			d.samples.addSample(shards, d.measurePeerRate())
 			lastSample = time.Now()
 		}
 		if time.Since(lastSave) >= sampleInterval {

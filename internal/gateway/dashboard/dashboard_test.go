@@ -142,7 +142,7 @@ func TestOverviewCapacityAndFailures(t *testing.T) {
 	c.shards[0].Status.FilesByCountedCopies, c.shards[1].Status.FilesByCountedCopies = []int64{4: 2, 5: 5}, []int64{3: 1, 8: 7}
 	for day, sealedBytes := range []int64{195, 200} {
 		c.shards[0].PolicyMs, c.shards[0].Status.SealedBytes = int64(day)*daySeconds*1000, sealedBytes
-		c.dashboard.samples.addSample(c.shards)
+		c.dashboard.samples.addSample(c.shards, 0)
 	}
 	overview := fetchJSON[Overview](t, c, "overview")
 	expectEqual(t, "files at risk", overview.FilesAtRisk, int64(11))
@@ -164,7 +164,7 @@ func TestSamplesSurviveRestartsAndLeaderChanges(t *testing.T) {
 	c := newMockCluster(t, 0)
 	addSample := func(hour, repairBytes, departedBytes int64) {
 		c.shards[0].PolicyMs, c.shards[0].Status.RepairBytesTotal, c.shards[0].DepartedBytes = hour*3600_000, repairBytes, departedBytes
-		c.dashboard.samples.addSample(c.shards)
+		c.dashboard.samples.addSample(c.shards, 0)
 	}
 	addSample(10, 3600, 99999)
 	addSample(11, 7200, 99999+7200)

@@ -145,16 +145,12 @@ func (s *snapshot) summarizePeers() {
 	o.ChurnGroupCount = len(churnGroups)
 }
 
-// sumUplinks counts an online peer of unknown rate at the mean of the others.
 func (s *snapshot) sumUplinks() float64 {
-	var total, knownCount, onlineCount float64
+	var uplinks wire.UplinkSum
 	for _, peer := range s.peers {
-		if peer.State != "online" {
-			continue
-		}
-		if onlineCount++; peer.UplinkBytesPerSecond > 0 {
-			total, knownCount = total+float64(peer.UplinkBytesPerSecond), knownCount+1
+		if peer.State == "online" {
+			uplinks.AddPeer(peer.UplinkBytesPerSecond)
 		}
 	}
-	return total * onlineCount / max(1, knownCount)
+	return uplinks.GetTotal()
 }

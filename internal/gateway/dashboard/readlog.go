@@ -60,5 +60,6 @@ func (l *readLog) describeReads(status *wire.GatewayStatus, now time.Time, getTo
 func (d *Dashboard) GetGatewayStatus(context.Context, *wire.Empty) (*wire.GatewayStatus, error) {
 	status := d.config.GetState()
 	d.readLog.describeReads(status, time.Now(), d.config.GetReadTotals)
+	status.HourlyUplinkUse = computeHourlyUplinkUse(d.samples.listSamples())
 	return status, nil
 }

@@ -51,9 +51,10 @@ type Reads struct {
 	ReadFigures
 	client.ReadCoverage
 	// CacheHitFraction is the part of the served bytes that no peer sent. One gateway has none, because it fetches for the others.
-	CacheHitFraction *float64  `json:"cache_hit_fraction"`
-	Gateways         []Gateway `json:"gateways"`
-	Chart            ReadChart `json:"chart"`
+	CacheHitFraction *float64           `json:"cache_hit_fraction"`
+	Gateways         []Gateway          `json:"gateways"`
+	Chart            ReadChart          `json:"chart"`
+	UplinkPeak       *client.UplinkPeak `json:"uplink_peak,omitempty"`
 }
 
 // ReadChart has the reads of each minute.
@@ -74,7 +75,9 @@ func (d *Dashboard) getReadCounts(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.ReadCounts{ReadCount: reads.ReadCount, LateCount: reads.LateCount, FailedCount: reads.FailedCount, ReadCoverage: reads.ReadCoverage}, nil
+	return client.ReadCounts{
+		ReadCount: reads.ReadCount, LateCount: reads.LateCount, FailedCount: reads.FailedCount, ReadCoverage: reads.ReadCoverage, UplinkPeak: reads.UplinkPeak,
+	}, nil
 }
 
 func (d *Dashboard) loadReads(ctx context.Context, _ *Reads) (*Reads, error) {
@@ -95,6 +98,7 @@ func (d *Dashboard) loadReads(ctx context.Context, _ *Reads) (*Reads, error) {
 	}
 	group.Wait()
 	reads.ReadFigures, reads.Chart = summarizeReads(statuses...), chartReads(statuses, time.Now())
+	reads.UplinkPeak = findUplinkPeak(statuses)
 	for index, status := range statuses {
 		if status == nil {
 			reads.MissingGateways = append(reads.MissingGateways, addresses[index])

@@ -32,6 +32,8 @@ type sample struct {
 	RepairBytes int64 `json:"repair_bytes"`
 	// DepartedBytes accumulates the leaders' counts since this gateway's first sample.
 	DepartedBytes int64 `json:"departed_bytes"`
+	// UplinkUse is the fraction of the online peers' uplinks that this gateway used, or nil if their capacity was unknown.
+	UplinkUse *float64 `json:"uplink_use,omitempty"`
 }
 
 type samplesFile struct {
@@ -89,21 +91,26 @@ func (l *sampleLog) listCurrentSamples(shards []*wire.ShardUsage) []sample {
 	current := sampleLog{state: l.state}
 	l.mutex.Unlock()
 	current.state.Samples = slices.Clip(current.state.Samples)
-	current.addSample(shards)
+	current.addSample(shards, 0)
 	return current.state.Samples
 }
 
-// addSample appends the sum of all shards.
-func (l *sampleLog) addSample(shards []*wire.ShardUsage) {
+// addSample appends the sum of all shards. peerRate is the bytes per second that this gateway takes from peers.
+func (l *sampleLog) addSample(shards []*wire.ShardUsage, peerRate float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	next, departedBytes := sample{}, map[uint64]int64{}
+	var capacity float64
 	for _, shard := range shards {
+		capacity = max(capacity, shard.Status.GetOnlineUplinkBytesPerSecond())
 		next.Second = max(next.Second, shard.PolicyMs/1000)
 		next.SealedBytes += shard.Status.GetSealedBytes()
 		next.RepairBytes += shard.Status.GetRepairBytesTotal()
 		next.DepartedBytes += shard.DepartedBytes - l.state.DepartedBytes[shard.Incarnation]
 		departedBytes[shard.Incarnation] = shard.DepartedBytes
+	}
+	if capacity > 0 {
+		next.UplinkUse = new(peerRate / capacity)
 	}
 	samples := listSamplesSince(l.state.Samples, next.Second-rangeSeconds["8w"])
 	switch count := len(samples); {

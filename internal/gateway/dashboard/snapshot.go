@@ -128,8 +128,7 @@ func convertRow(row *wire.RosterRow) *Peer {
 		id: row.PeerId, ID: formatID(row.PeerId), State: row.State, ChurnGroup: row.ChurnGroup, TimeZone: undeclaredLabel,
 		Network: cmp.Or(row.Spec.GetNetwork(), undeclaredLabel), Availability: row.Availability, QuotaBytes: row.Spec.GetQuotaBytes(),
 	}
-	declared, measured := row.Spec.GetUplinkBytesPerSecond(), row.Spec.GetMeasuredUplinkBytesPerSecond()
-	peer.UplinkBytesPerSecond = min(cmp.Or(declared, measured), cmp.Or(measured, declared))
+	peer.UplinkBytesPerSecond = row.Spec.GetKnownUplink()
 	peer.Name = cmp.Or(row.Spec.GetName(), peer.ID)
 	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
 		peer.TimeZone = time.Unix(0, 0).In(time.FixedZone("", 60*int(*row.Spec.TimeZoneMinutes))).Format("UTC-07:00")

@@ -33,7 +33,7 @@ func TestFailedSearchForNamesIsRepeatedSoon(t *testing.T) {
 func TestRepairChartIncludesTheTimeSinceTheLastSample(t *testing.T) {
 	c := newMockCluster(t, 1)
 	c.shards[0].PolicyMs = 1000 * fixtureStart
-	c.dashboard.samples.addSample(c.shards)
+	c.dashboard.samples.addSample(c.shards, 0)
 	c.shards[0].PolicyMs, c.shards[0].Status.RepairBytesTotal = 1000*(fixtureStart+100), 500
 	var totalBytes float64
 	for _, repairBytes := range fetchJSON[RepairChart](t, c, "repair").RepairBytes {

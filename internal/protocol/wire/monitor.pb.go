@@ -904,8 +904,11 @@ type GatewayStatus struct {
 	IsSlow       bool    `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// Unix time at which the HTTPS certificate expires; zero without one.
 	CertificateExpiryMs int64 `protobuf:"varint,7,opt,name=certificate_expiry_ms,json=certificateExpiryMs,proto3" json:"certificate_expiry_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The fraction of the online peers' uplinks that this gateway used, for the current hour and the 24 before it.
+	// The key is the hour's number in policy time.
+	HourlyUplinkUse map[int64]float64 `protobuf:"bytes,210,rep,name=hourly_uplink_use,json=hourlyUplinkUse,proto3" json:"hourly_uplink_use,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayStatus) Reset() {
@@ -985,6 +988,13 @@ func (x *GatewayStatus) GetCertificateExpiryMs() int64 {
 		return x.CertificateExpiryMs
 	}
 	return 0
+}
+
+func (x *GatewayStatus) GetHourlyUplinkUse() map[int64]float64 {
+	if x != nil {
+		return x.HourlyUplinkUse
+	}
+	return nil
 }
 
 var File_wire_monitor_proto protoreflect.FileDescriptor
@@ -1076,7 +1086,7 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\ffailed_count\x18\x03 \x01(\x03R\vfailedCount\x12!\n" +
 	"\fserved_bytes\x18\x04 \x01(\x03R\vservedBytes\x12#\n" +
 	"\rfetched_bytes\x18\x05 \x01(\x03R\ffetchedBytes\x12!\n" +
-	"\fcopied_bytes\x18\x06 \x01(\x03R\vcopiedBytes\"\x91\x02\n" +
+	"\fcopied_bytes\x18\x06 \x01(\x03R\vcopiedBytes\"\xb5\x03\n" +
 	"\rGatewayStatus\x121\n" +
 	"\x06recent\x18\x01 \x01(\v2\x19.holdfast.wire.ReadTotalsR\x06recent\x12\x1b\n" +
 	"\trecent_ms\x18\x02 \x01(\x03R\brecentMs\x12#\n" +
@@ -1084,7 +1094,11 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\rmissed_counts\x18\x04 \x03(\x03R\fmissedCounts\x12\x19\n" +
 	"\bis_ready\x18\x05 \x01(\bR\aisReady\x12\x17\n" +
 	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x122\n" +
-	"\x15certificate_expiry_ms\x18\a \x01(\x03R\x13certificateExpiryMsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x15certificate_expiry_ms\x18\a \x01(\x03R\x13certificateExpiryMs\x12^\n" +
+	"\x11hourly_uplink_use\x18\xd2\x01 \x03(\v21.holdfast.wire.GatewayStatus.HourlyUplinkUseEntryR\x0fhourlyUplinkUse\x1aB\n" +
+	"\x14HourlyUplinkUseEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_monitor_proto_rawDescOnce sync.Once
@@ -1098,7 +1112,7 @@ func file_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_wire_monitor_proto_rawDescData
 }
 
-var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_monitor_proto_goTypes = []any{
 	(*RosterPageRequest)(nil),  // 0: holdfast.wire.RosterPageRequest
 	(*RosterPage)(nil),         // 1: holdfast.wire.RosterPage
@@ -1118,13 +1132,14 @@ var file_wire_monitor_proto_goTypes = []any{
 	nil,                        // 15: holdfast.wire.ShardUsage.FilesAtRiskEntry
 	nil,                        // 16: holdfast.wire.ShardUsage.UnreachableFilesEntry
 	nil,                        // 17: holdfast.wire.FindNamesResponse.NamesEntry
-	(*PeerSpec)(nil),           // 18: holdfast.wire.PeerSpec
-	(*ShardStatus)(nil),        // 19: holdfast.wire.ShardStatus
+	nil,                        // 18: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	(*PeerSpec)(nil),           // 19: holdfast.wire.PeerSpec
+	(*ShardStatus)(nil),        // 20: holdfast.wire.ShardStatus
 }
 var file_wire_monitor_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.RosterPage.rows:type_name -> holdfast.wire.RosterRow
-	18, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
-	19, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
+	19, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
+	20, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
 	14, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
 	7,  // 4: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk
 	15, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
@@ -1132,11 +1147,12 @@ var file_wire_monitor_proto_depIdxs = []int32{
 	8,  // 7: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
 	17, // 8: holdfast.wire.FindNamesResponse.names:type_name -> holdfast.wire.FindNamesResponse.NamesEntry
 	12, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 10: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_monitor_proto_init() }
@@ -1152,7 +1168,7 @@ func file_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_monitor_proto_rawDesc), len(file_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1643,6 +1643,8 @@ type ShardStatus struct {
 	ActiveTransfers int64 `protobuf:"varint,11,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
 	PeersOnline     int64 `protobuf:"varint,12,opt,name=peers_online,json=peersOnline,proto3" json:"peers_online,omitempty"`
 	PeersKnown      int64 `protobuf:"varint,13,opt,name=peers_known,json=peersKnown,proto3" json:"peers_known,omitempty"`
+	// The UplinkSum of the online peers. SumShardStatuses omits it.
+	OnlineUplinkBytesPerSecond float64 `protobuf:"fixed64,210,opt,name=online_uplink_bytes_per_second,json=onlineUplinkBytesPerSecond,proto3" json:"online_uplink_bytes_per_second,omitempty"`
 	// Churn groups that have an online peer.
 	ChurnGroupsOnline int64 `protobuf:"varint,14,opt,name=churn_groups_online,json=churnGroupsOnline,proto3" json:"churn_groups_online,omitempty"`
 	// Churn groups that have an online peer which accepts copies.
@@ -1783,6 +1785,13 @@ func (x *ShardStatus) GetPeersOnline() int64 {
 func (x *ShardStatus) GetPeersKnown() int64 {
 	if x != nil {
 		return x.PeersKnown
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetOnlineUplinkBytesPerSecond() float64 {
+	if x != nil {
+		return x.OnlineUplinkBytesPerSecond
 	}
 	return 0
 }
@@ -1985,7 +1994,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x98\a\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xdd\a\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -2003,7 +2012,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10active_transfers\x18\v \x01(\x03R\x0factiveTransfers\x12!\n" +
 	"\fpeers_online\x18\f \x01(\x03R\vpeersOnline\x12\x1f\n" +
 	"\vpeers_known\x18\r \x01(\x03R\n" +
-	"peersKnown\x12.\n" +
+	"peersKnown\x12C\n" +
+	"\x1eonline_uplink_bytes_per_second\x18\xd2\x01 \x01(\x01R\x1aonlineUplinkBytesPerSecond\x12.\n" +
 	"\x13churn_groups_online\x18\x0e \x01(\x03R\x11churnGroupsOnline\x124\n" +
 	"\x16churn_groups_accepting\x18\x1f \x01(\x03R\x14churnGroupsAccepting\x12\x1d\n" +
 	"\n" +

@@ -35,7 +35,8 @@ export function listReadConditions(reads, overview) {
     ...Object.entries(gatewayStates).map(([state, [tone, text]]) => text && describeGateways(tone, text, (gateway) => gateway.state === state)),
     describeGateways("critical", "HTTPS certificate expired on", (gateway) => getDaysLeft(gateway) < 0),
     describeGateways("warning", "HTTPS certificate expires soon on", (gateway) => getDaysLeft(gateway) >= 0 && getDaysLeft(gateway) < certificateWarningDays),
-    computeUplinkUse(reads, overview) > busyUplinkFraction && ["warning", "The peers' uplinks are busy"],
+    computeUplinkUse(reads, overview) > busyUplinkFraction ? ["warning", "The peers' uplinks are busy"]
+      : reads.uplink_peak?.is_near_capacity && ["warning", `The peers' uplinks were ${formatShare(reads.uplink_peak.fraction)} busy from ${reads.uplink_peak.hour.slice(11, 16)} UTC`],
   ].filter(Boolean);
 }
 
