@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,67 +10,169 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	blockowner "github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// exhaustReadCredit makes the gateway appear out of CPU until resume is called.
-func exhaustReadCredit(t *testing.T, g *Gateway) (resume func()) {
+// overloadCount is enough waiting requests to overload a class.
+const overloadCount = 100
+
+// exhaustCPU makes a gateway that has had no request appear out of CPU time until resume is called.
+func exhaustCPU(t *testing.T, g *Gateway) (resume func()) {
 	marker := make(chan struct{})
-	g.admission.reads = admission.NewQueue(admission.Config{Window: 1, MaxWaiting: 8, LIFODelay: lifoDelay, AwaitMarker: func() { <-marker }})
-	if _, err := g.admission.reads.Admit(t.Context(), new(admission.Ticket), 1, 0); err != nil {
-		t.Fatal(err)
-	}
+	g.awaitMarker = func() { <-marker }
 	resume = sync.OnceFunc(func() { close(marker) })
 	t.Cleanup(resume)
+	for startedAt := time.Now(); time.Since(startedAt) == 0; {
+		permit := g.admission.NewPermit(1 << 20)
+		testutil.RequireNoError(t, permit.Admit(t.Context(), admission.ClassHit, false))
+	}
 	return resume
 }
 
-func TestOverloadServesHitsAndRefusesMissesAtTheirDeadline(t *testing.T) {
-	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		cached := c.addFile(1, 1000, 1)
-		expectRead(t, g, cached, nil)
-		resume := exhaustReadCredit(t, g)
-		startedAt, readCount := time.Now(), c.countReads()
-		if !expectRead(t, g, cached, nil) || time.Since(startedAt) > 0 {
-			t.Error("a cached read waited")
-		}
-		expectRead(t, g, c.generateFile(2, 10), ErrNotFound)
-		for _, size := range []int{1000, 1500_000} {
-			startedAt = time.Now()
-			expectRead(t, g, c.addFile(uint64(size), size, 1), ErrOverloaded)
-			if slack := g.reader.ComputeDeadline(int64(size)) - time.Since(startedAt); slack < 0 || slack > g.health.GetTailLatency() {
-				t.Errorf("a read of %d bytes was refused %v before its deadline; expected at most one fetch time", size, slack)
+func TestGatewayWithoutCPUTimeRefusesQuicklyAndNamesTheCause(t *testing.T) {
+	runSimulation(t, 3, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		registry := prometheus.NewRegistry()
+		testutil.RequireNoError(t, g.metrics.registerCollectors(registry))
+		expectSeries := func(expected ...string) {
+			t.Helper()
+			response := httptest.NewRecorder()
+			promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+			for _, series := range expected {
+				if !strings.Contains(response.Body.String(), "holdfast_gateway_admission_"+series+"\n") {
+					t.Errorf("the metrics lack %s", series)
+				}
 			}
 		}
-		if c.countReads() != readCount {
-			t.Error("a refused read reached a peer")
+		resume := exhaustCPU(t, g)
+		expectRead(t, g, c.generateFile(1000, 10), ErrNotFound)
+		startedAt := time.Now()
+		expectRefusal := func(err error) {
+			if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "CPU") || time.Since(startedAt) > time.Second {
+				t.Errorf("a request returned %v after %v; expected %v for CPU time within 1s", err, time.Since(startedAt), ErrOverloaded)
+			}
+		}
+		var requests sync.WaitGroup
+		for seed := range uint64(overloadCount) {
+			file := c.addFile(seed, 1000, 1)
+			requests.Go(func() {
+				_, err := readRange(t.Context(), g, file, 0, -1)
+				expectRefusal(err)
+			})
+			requests.Go(func() {
+				_, err := g.Receive(t.Context(), iotest.ErrReader(errors.New("the body was read")), 3<<20)
+				expectRefusal(err)
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		expectSeries(`waiting{kind="read"} 100`, `waiting{kind="upload"} 100`)
+		requests.Wait()
+		expectSeries(`waiting{kind="read"} 0`, `waits_total{kind="read",result="refused"} 100`, `waits_total{kind="upload",result="refused"} 100`)
+		if appendCount := c.sumPeers(func(p *mockPeer) *atomic.Int64 { return &p.appendCount }); c.countReads() > 0 || appendCount > 0 {
+			t.Errorf("refused requests caused %d reads and %d appends; expected none", c.countReads(), appendCount)
 		}
 		resume()
-		expectRead(t, g, c.addFile(3, 1000, 1), nil)
+		synctest.Wait()
+		expectRead(t, g, c.addFile(1001, 1000, 1), nil)
+		expectStore(t, g, c.generateFile(1002, 100), true)
 	})
 }
 
-func TestReadThatJoinsWaitingReadKeepsItsOwnDeadline(t *testing.T) {
-	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file, resume := c.addFile(1, 1000, 1), exhaustReadCredit(t, g)
+func TestFewRequestsAreInTimeWithoutCPUTime(t *testing.T) {
+	runSimulation(t, 3, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		exhaustCPU(t, g)
+		for _, size := range []int{1000, 1500_000} {
+			startedAt := time.Now()
+			if expectRead(t, g, c.addFile(uint64(size), size, 1), nil); time.Since(startedAt) > g.reader.ComputeDeadline(int64(size))/2 {
+				t.Errorf("a read of %d bytes took %v; expected at most half of its time", size, time.Since(startedAt))
+			}
+		}
+		expectStore(t, g, c.generateFile(1, 100), true)
+	})
+}
+
+func TestOwnerWithoutCPUTimeRefusesNoOtherGateway(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		exhaustCPU(t, owner)
+		g := c.startForwardingGateway(t, owner)
 		var readers sync.WaitGroup
-		for range 2 {
+		for seed := range uint64(overloadCount) {
+			file := c.addFile(seed, 1000, 1)
 			readers.Go(func() { expectRead(t, g, file, nil) })
-			time.Sleep(900 * time.Millisecond)
 		}
-		resume()
-		readers.Wait()
-		if count := c.countReads(); count != 1 {
-			t.Errorf("the peer received %d requests; expected 1", count)
+		if readers.Wait(); owner.metrics.fetchedBytes.total.Load() != c.countReadBytes() {
+			t.Errorf("the owner fetched %d of %d bytes; expected all", owner.metrics.fetchedBytes.total.Load(), c.countReadBytes())
 		}
+	})
+}
+
+func TestHitsAreServedWhileUplinksAreOverloaded(t *testing.T) {
+	runSimulation(t, 12, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		// The mock links finish the messages that they are sending.
+		defer time.Sleep(time.Hour)
+		g := c.startForwardingGateway(t, owner)
+		var cachedFiles []testFile
+		for seed := range uint64(20) {
+			cachedFiles = append(cachedFiles, c.addFile(1000+seed, 300_000, 1))
+			expectRead(t, owner, cachedFiles[seed], nil)
+		}
+		l := newLinkLoad(t, c, g)
+		l.gateways = l.gateways[1:]
+		l.addFiles(c, 100)
+		// This gateway caches nothing, and the owner has only cachedFiles.
+		g = l.gateways[0]
+		g.reader.GetOwner = func(key uint64) link.Caller {
+			if slices.ContainsFunc(cachedFiles, func(file testFile) bool { return blockowner.ComputeKey(file.sha256, 0) == key }) {
+				return c.getGateway(owner.address)
+			}
+			return nil
+		}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		readers.Go(func() { l.offerReads(t.Context(), 5, 10*time.Second, &readers) })
+		time.Sleep(8 * time.Second)
+		for _, file := range cachedFiles {
+			startedAt, waitingCount := time.Now(), g.admission.GetStatus(admission.ClassRead).WaitingCount
+			if expectRead(t, g, file, nil); time.Since(startedAt) > 10*time.Millisecond || waitingCount == 0 {
+				t.Errorf("a hit at the owner took %v beside %d waiting reads; expected at most 10ms beside some", time.Since(startedAt), waitingCount)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+}
+
+func TestGalleryOnSlowUplinksLoadsCompletely(t *testing.T) {
+	runSimulation(t, 12, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const uplink = 125_000
+		for _, peer := range c.peers {
+			peer.uplink.Store(uplink)
+			peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink}
+		}
+		// The second page meets the limit that the first has lowered.
+		for page := range uint64(2) {
+			ctx := admission.WithClient(t.Context(), &net.TCPAddr{}, true)
+			var readers sync.WaitGroup
+			for index := range uint64(100) {
+				file := c.addFile(100*page+index, 300_000, 1+index%12, 1+(index+5)%12)
+				readers.Go(func() {
+					if _, err := readRange(ctx, g, file, 0, -1); err != nil {
+						t.Errorf("photo %d of page %d: %v", index, page, err)
+					}
+				})
+			}
+			readers.Wait()
+		}
+		time.Sleep(time.Minute)
 	})
 }
 
@@ -89,132 +192,5 @@ func TestReadsOfPausedPeerDelayNoOtherRead(t *testing.T) {
 		}
 		c.peers[0].isPaused.Store(false)
 		readers.Wait()
-	})
-}
-
-func TestSlowUploadHoldsItsSlotOnlyBriefly(t *testing.T) {
-	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		g.admission.uploads = admission.NewQueue(admission.Config{Window: 1, MaxWaiting: 1})
-		release, err := g.admitUpload(t.Context(), 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		startedAt := time.Now()
-		var displaced sync.WaitGroup
-		displaced.Go(func() {
-			if _, err := storeFile(t, g, c.generateFile(1, 100), -1); !errors.Is(err, ErrOverloaded) || !errors.Is(err, admission.ErrQueueFull) {
-				t.Errorf("the oldest upload of a full queue returned %v", err)
-			}
-		})
-		synctest.Wait()
-		expectStore(t, g, c.generateFile(2, 100), true)
-		displaced.Wait()
-		if elapsed := time.Since(startedAt); elapsed < maxUploadSlotTime || elapsed >= 2*maxUploadSlotTime {
-			t.Errorf("the waiting upload took %v of virtual time; expected the slot's %v", elapsed, maxUploadSlotTime)
-		}
-		release()
-		// The expired slot was returned once, so there is exactly one.
-		for _, expected := range []error{nil, admission.ErrDeadline} {
-			if _, err := g.admission.uploads.Admit(t.Context(), new(admission.Ticket), 1, time.Second); !errors.Is(err, expected) {
-				t.Errorf("Admit returned %v; expected %v", err, expected)
-			}
-		}
-	})
-}
-
-// exhaustUploadSlots leaves room for one waiting upload until release is called.
-func exhaustUploadSlots(t *testing.T, g *Gateway) (release func()) {
-	g.admission.uploads = admission.NewQueue(admission.Config{Window: 1, MaxWaiting: 1})
-	_, err := g.admission.uploads.Admit(t.Context(), new(admission.Ticket), 1, 0)
-	testutil.RequireNoError(t, err)
-	return func() { g.admission.uploads.Release(1) }
-}
-
-// expectUploadRefusals displaces one upload from the queue of exhaustUploadSlots, and lets a second reach its deadline.
-func expectUploadRefusals(t *testing.T, c *mockCluster, g *Gateway, size int) {
-	var uploads sync.WaitGroup
-	for seed, expected := range []error{admission.ErrQueueFull, admission.ErrDeadline} {
-		uploads.Go(func() {
-			if _, err := storeFile(t, g, c.generateFile(uint64(seed), size), -1); !errors.Is(err, ErrOverloaded) || !errors.Is(err, expected) {
-				t.Errorf("an upload of %d bytes returned %v; expected %v", size, err, expected)
-			}
-		})
-		synctest.Wait()
-	}
-	uploads.Wait()
-}
-
-func TestUploadRefusedInOverloadWritesNothing(t *testing.T) {
-	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		release := exhaustUploadSlots(t, g)
-		expectUploadRefusals(t, c, g, 100)
-		expectUploadRefusals(t, c, g, 3<<20)
-		release()
-		time.Sleep(time.Minute)
-		if appendCount := c.sumPeers(func(p *mockPeer) *atomic.Int64 { return &p.appendCount }); appendCount > 0 || len(c.records) > 0 {
-			t.Errorf("refused uploads caused %d appends and %d catalog records; expected none", appendCount, len(c.records))
-		}
-		expectStore(t, g, c.generateFile(0, 100), true)
-	})
-}
-
-func TestAdmissionMetricsCountWaitsAndQueueLengths(t *testing.T) {
-	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		resume, release := exhaustReadCredit(t, g), exhaustUploadSlots(t, g)
-		synctest.Wait()
-		// The gauges must refer to the replaced queues.
-		registry := prometheus.NewRegistry()
-		g.metrics = newMetrics(g)
-		testutil.RequireNoError(t, g.metrics.registerCollectors(registry))
-		expectSeries := func(expected ...string) {
-			t.Helper()
-			synctest.Wait()
-			response := httptest.NewRecorder()
-			promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-			var actual []string
-			for line := range strings.Lines(response.Body.String()) {
-				if series, ok := strings.CutPrefix(line, "holdfast_gateway_admission_"); ok {
-					actual = append(actual, strings.TrimSpace(series))
-				}
-			}
-			if !slices.Equal(actual, expected) {
-				t.Errorf("the admission series are %q; expected %q", actual, expected)
-			}
-		}
-		expectRead(t, g, c.addFile(10, 100, 1), ErrOverloaded)
-		expectUploadRefusals(t, c, g, 100)
-		var requests sync.WaitGroup
-		requests.Go(func() { expectRead(t, g, c.addFile(11, 100, 1), nil) })
-		requests.Go(func() { expectRead(t, g, c.addFile(12, 100, 1), nil) })
-		requests.Go(func() { expectStore(t, g, c.generateFile(13, 100), true) })
-		expectSeries("waiting_reads 2", "waiting_uploads 1", `waits_total{kind="read",result="deadline"} 1`,
-			`waits_total{kind="upload",result="deadline"} 1`, `waits_total{kind="upload",result="queue_full"} 1`)
-		time.Sleep(time.Millisecond)
-		resume()
-		release()
-		requests.Wait()
-		// This upload does not wait.
-		expectStore(t, g, c.generateFile(14, 100), true)
-		expectSeries("waiting_reads 0", "waiting_uploads 0", `waits_total{kind="read",result="admitted"} 2`, `waits_total{kind="read",result="deadline"} 1`,
-			`waits_total{kind="upload",result="admitted"} 1`, `waits_total{kind="upload",result="deadline"} 1`, `waits_total{kind="upload",result="queue_full"} 1`)
-	})
-}
-
-func TestOnlyAnotherGatewayIsRefusedEarly(t *testing.T) {
-	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		shared, video, resume := c.addFile(1, 1000, 1), c.addFile(2, 300_000, 1), exhaustReadCredit(t, g)
-		var readers sync.WaitGroup
-		readers.Go(func() {
-			if _, _, err := g.serveSegment(t.Context(), &wire.ReadSegmentRequest{Sha256: shared.sha256[:], Length: 1000}, nil); err == nil {
-				t.Error("another gateway's request was not refused")
-			}
-		})
-		time.Sleep(maxSegmentWait / 2)
-		readers.Go(func() { expectRead(t, g, shared, nil) })
-		time.AfterFunc(5*maxSegmentWait, resume)
-		content, err := g.ReadRange(t.Context(), video.sha256, 0, -1, true)
-		readers.Wait()
-		testutil.RequireNoError(t, err)
-		content.Close()
 	})
 }

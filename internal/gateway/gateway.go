@@ -40,11 +40,15 @@ type Gateway struct {
 	resolver       atomic.Pointer[locate.Resolver]
 	resolverConfig locate.Config
 
-	reader    *read.Reader
-	copier    *replicate.Copier
-	shards    *shardclient.Client
-	health    *health.Table
-	admission *admissionControl
+	reader *read.Reader
+	copier *replicate.Copier
+	shards *shardclient.Client
+	health *health.Table
+
+	admission *admission.Controller
+	marker    *admission.Marker
+	// awaitMarker is that of marker, except in tests.
+	awaitMarker func()
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -75,9 +79,10 @@ func New(config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	if g.admission, err = newAdmissionControl(g.waitForDownlinks); err != nil {
+	if g.marker, err = admission.NewMarker(); err != nil {
 		return nil, err
 	}
+	g.admission, g.awaitMarker = g.newAdmissionController(), g.marker.AwaitRoundTrip
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.metrics = newMetrics(g)
 	g.health = health.NewTable(health.Config{Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc})
@@ -85,10 +90,8 @@ func New(config Config) (*Gateway, error) {
 		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner,
 		Fetcher: &fetch.Fetcher{
 			Peers: g.peers, Health: g.health, StartGoroutine: g.startGoroutine, ReportDamage: g.reportDamage, Metrics: g.metrics.fetches,
-			IsShortOfCPU: g.admission.isShortOfCPU.IsValid,
 		},
-		Admit: g.admitRead, Expedite: func(ticket *admission.Ticket) { g.admission.reads.Expedite(ticket) },
-		Context: g.ctx, StartGoroutine: g.startGoroutine, SizeScale: cmp.Or(config.SizeScale, 1),
+		Admission: g.admission, Context: g.ctx, StartGoroutine: g.startGoroutine, SizeScale: cmp.Or(config.SizeScale, 1),
 		CoalescedReads: g.metrics.coalescedReads, ForwardedBytes: g.metrics.forwardedBytes, Logger: g.logger,
 	})
 	g.shards = shardclient.New(shardclient.Config{
@@ -98,7 +101,7 @@ func New(config Config) (*Gateway, error) {
 	g.Uploader, err = upload.New(upload.Config{
 		Key: g.key, Shards: g.shards, Health: g.health, GetDirectory: g.cluster.GetDirectory,
 		SpoolDirectory: config.SpoolDirectory, Disk: disk, MaxFileBytes: cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
-		CheckBacklog: g.checkUploadBacklog, Admit: g.admitUpload, Context: g.ctx, StartGoroutine: g.startGoroutine, Metrics: g.metrics.uploads,
+		Admission: g.admission, Context: g.ctx, StartGoroutine: g.startGoroutine, Metrics: g.metrics.uploads,
 	})
 	if err == nil {
 		err = g.metrics.registerCollectors(config.Metrics)
@@ -117,7 +120,7 @@ func (g *Gateway) Close() {
 	g.SetRegistration(locate.Registration{})
 	g.cancel()
 	g.goroutines.Close()
-	g.admission.marker.Close()
+	g.marker.Close()
 	g.reader.Memory.Close()
 }
 

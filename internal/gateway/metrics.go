@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/readmeter"
@@ -96,8 +97,7 @@ func newMetrics(g *Gateway) *metrics {
 		fetches: fetch.Metrics{
 			Successes: fetches.WithLabelValues("success"), Failures: fetches.WithLabelValues("failure"), Cancellations: fetches.WithLabelValues("cancelled"),
 			LatencyHedges: hedges.WithLabelValues("latency"), StallHedges: hedges.WithLabelValues("stall"),
-			Bytes:    fetchedBytes,
-			Refusals: addCounter("uplink_refusals_total", "Fetches that were refused because their holders' uplinks were saturated."),
+			Bytes: fetchedBytes,
 		},
 		probes:         addCounter("peer_probes_total", "Liveness probes sent to silent peers."),
 		reports:        addVector("copy_reports_total", "Copy reports queued for shard leaders, by kind.", "kind"),
@@ -111,10 +111,15 @@ func newMetrics(g *Gateway) *metrics {
 		},
 		copiedBytes: &byteCounter{Counter: addCounter("copied_bytes_total", "Bytes read from peers for repair and audits.")},
 	}
-	addGauge("admission_waiting_reads", "Uncached reads that wait for CPU.", g.admission.reads.CountWaiting)
-	addGauge("admission_waiting_uploads", "Received uploads that wait for a slot or for the peers' downlinks.", func() int64 {
-		return g.admission.uploads.CountWaiting() + g.admission.downlinks.CountWaiting()
-	})
+	for class := range admission.ClassCount {
+		addClassGauge := func(name, help string, getValue func(admission.Status) int64) {
+			options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help, ConstLabels: prometheus.Labels{"kind": class.String()}}
+			collectors = append(collectors, prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue(g.admission.GetStatus(class))) }))
+		}
+		addClassGauge("admission_waiting", "Requests that wait for admission.", func(s admission.Status) int64 { return s.WaitingCount })
+		addClassGauge("admission_in_flight_bytes", "Cost of the admitted requests in progress.", func(s admission.Status) int64 { return s.InFlightBytes })
+		addClassGauge("admission_limit_bytes", "Limit on the bytes in flight, or 0 without one.", func(s admission.Status) int64 { return s.LimitBytes })
+	}
 	addGauge("cache_bytes", "Bytes of the segments cached in memory.", func() int64 { return g.reader.Memory.GetBytes() })
 	addGauge("disk_cache_bytes", "Disk space of the cached segments.", func() int64 { return g.reader.Disk.GetCachedBytes() })
 	addGauge("disk_transfer_bytes", "Disk space of large responses, retries and read-ahead.", func() int64 { return g.reader.Disk.GetTransferBytes() })

@@ -99,7 +99,7 @@ func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
 			var lightOffered, lightTimely *atomic.Int64
 			l.offerReads(t.Context(), factor, 8*time.Second, &readers)
 			readers.Go(func() {
-				lightOffered, lightTimely = light.offerReads(admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}), 0.1, duration, &readers)
+				lightOffered, lightTimely = light.offerReads(admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, false), 0.1, duration, &readers)
 			})
 			_, timely := l.offerReads(t.Context(), factor, duration, &readers)
 			l.offerReads(t.Context(), 0.5, 10*time.Second, &readers)
@@ -132,8 +132,8 @@ func TestOverloadedDownlinksKeepTheirGoodputWithoutExtraCopies(t *testing.T) {
 					uploads.Go(func() {
 						if _, err := storeFile(t, g, c.generateFile(uint64(seed), size), size); err == nil && time.Now().Before(end) {
 							timelyCount.Add(1)
-						} else if err != nil && !errors.Is(err, errDownlinksSaturated) {
-							t.Errorf("an upload returned %v; expected %v", err, errDownlinksSaturated)
+						} else if err != nil && !errors.Is(err, ErrOverloaded) {
+							t.Errorf("an upload returned %v; expected %v", err, ErrOverloaded)
 						}
 					})
 					time.Sleep(time.Second / time.Duration(factor))

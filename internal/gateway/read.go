@@ -57,7 +57,7 @@ func describeFile(file *locate.Location, sha256 [32]byte) read.File {
 }
 
 // readContent limits request.Length to the file, once that is found.
-func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *read.Request) (content *Content, err error) {
+func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *read.Request) (*Content, error) {
 	file, err := g.resolveFile(ctx, sha256)
 	if err != nil {
 		return nil, err
@@ -68,11 +68,9 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *rea
 	if request.Length == -1 || request.Length > file.Size-request.Offset {
 		request.Length = file.Size - request.Offset
 	}
-	err = file.ReadWithRetries(ctx, func(current *locate.Location) (err error) {
-		content, err = g.reader.Read(ctx, describeFile(current, sha256), *request)
-		return err
+	return g.reader.Read(ctx, describeFile(file, sha256), *request, func(ctx context.Context, readFile func(read.File) error) error {
+		return file.ReadWithRetries(ctx, func(current *locate.Location) error { return readFile(describeFile(current, sha256)) })
 	})
-	return content, err
 }
 
 func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentRequest, _ []byte) (*wire.ReadSegmentResponse, []byte, error) {

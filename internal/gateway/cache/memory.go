@@ -47,6 +47,19 @@ func (m *Memory) Get(id crypt.FileID, fileSize int64, chunks crypt.ChunkRange) *
 	return buffer
 }
 
+// Contains reports whether Get would find chunks. It counts as no access.
+func (m *Memory) Contains(id crypt.FileID, fileSize int64, chunks crypt.ChunkRange) bool {
+	if m == nil {
+		return false
+	}
+	whole := chunks.ExtendTo(SegmentChunks, fileSize)
+	_, ok := m.buffers.GetEntryQuietly(memoryKey{id, whole})
+	if !ok && chunks != whole {
+		_, ok = m.buffers.GetEntryQuietly(memoryKey{id, chunks})
+	}
+	return ok
+}
+
 // Put adds a buffer within one segment. The caller keeps its own reference.
 func (m *Memory) Put(id crypt.FileID, buffer *Buffer) {
 	if m != nil && buffer.TryRetain() {

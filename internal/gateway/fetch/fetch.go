@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -21,9 +22,7 @@ import (
 // Errors for errors.Is.
 var (
 	ErrUnavailable = errors.New("unavailable")
-	ErrOverloaded  = errors.New("gateway overloaded")
-	// ErrSaturated accompanies ErrOverloaded when the gateway itself is not the cause.
-	ErrSaturated   = errors.New("the uplinks of the file's holders are saturated")
+	ErrOverloaded  = admission.ErrOverloaded
 	ErrCorruptCopy = link.Errorf(link.CodeCorrupt, "the copy failed verification")
 )
 
@@ -55,13 +54,12 @@ type Sink interface {
 
 // Terms say how a range competes for the holders' uplinks.
 type Terms struct {
-	// Deadline orders the requests. A range that is late continues, unless the uplinks are overloaded.
+	// Deadline orders the requests. A range that is late continues.
 	Deadline time.Time
 	// IsBulk marks a part of a long download, which yields to other reads.
 	IsBulk bool
-	// IsContinuation lets a range wait longer for admission, because a refusal would waste the parts before it.
+	// IsContinuation marks a later part of a transfer, whose failure would waste the parts before it.
 	IsContinuation bool
-	ClientID       uint32
 }
 
 // Range is the argument of Fetch.
@@ -79,7 +77,7 @@ type Range struct {
 
 // Metrics are the counters of a Fetcher.
 type Metrics struct {
-	Successes, Failures, Cancellations, Bytes, LatencyHedges, StallHedges, Refusals prometheus.Counter
+	Successes, Failures, Cancellations, Bytes, LatencyHedges, StallHedges prometheus.Counter
 }
 
 // Fetcher is safe for concurrent use once its exported fields are set.
@@ -89,20 +87,15 @@ type Fetcher struct {
 	StartGoroutine func(func())
 	// ReportDamage receives the first error for which IsDamaged holds, of each recorded holder of a File.
 	ReportDamage func(file *File, peerID uint64, err error)
-	// IsShortOfCPU reports whether the gateway itself is delaying responses.
-	IsShortOfCPU func() bool
 	Metrics      Metrics
 
-	// Downloads can overload the uplinks while every photo is still in time.
-	urgentGate, bulkGate gate
 	// hedgeDebt is the bytes of hedges that later fetches have not yet earned.
 	hedgeDebt atomic.Int64
 }
 
-// Fetch passes every needed chunk to the sink, or fails with ErrUnavailable or ErrOverloaded.
+// Fetch passes every needed chunk to the sink, or fails with ErrUnavailable.
 func (f *Fetcher) Fetch(ctx context.Context, target Range) error {
 	t := newTransfer(f, target)
-	t.enterGate()
 	if t.refreshHolders(t.startedAt); target.OnCapacity != nil {
 		target.OnCapacity(t.sumCapacity())
 	}

@@ -28,7 +28,7 @@ const (
 // estimates say, if the last request has taken a third of the time that it had.
 func (t *transfer) hedgeLateChunks(now time.Time) {
 	minGainSeconds, maxRequestAge := minDeferredGainSeconds, responseTimeout
-	if t.getTimeLeft(now) < link.DeferredDeadline && !t.isOverloaded {
+	if t.getTimeLeft(now) < link.DeferredDeadline {
 		minGainSeconds, maxRequestAge = minUrgentGainSeconds, t.Deadline.Sub(now)/2
 	}
 	minGainSeconds *= math.Exp2(float64(max(t.hedgeDebt.Load(), 0)) / gainDoublingDebt)

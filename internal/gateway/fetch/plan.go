@@ -109,7 +109,6 @@ func (t *transfer) computeCost(now time.Time, h *holder, length int64) float64 {
 
 // planRequests starts the requests that are due. It returns false if no holder can still deliver some chunk.
 func (t *transfer) planRequests(now time.Time) bool {
-	t.cancelEntryRequests()
 	t.countCovers()
 	openCount := 0
 	for index := t.Chunks.First; index < t.Chunks.End; index++ {

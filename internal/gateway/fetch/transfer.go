@@ -40,20 +40,14 @@ var errNoResponse = errors.New("no response")
 type transfer struct {
 	*Fetcher
 	Range
-	// progressAt is when the last chunk arrived, or else startedAt.
-	startedAt, progressAt time.Time
-	// checkedAt is the time of the last check for starvation, and delayedAt that of the last one to find the gateway late.
-	checkedAt, delayedAt time.Time
+	startedAt time.Time
 	// chunks[i] is the state of chunk Chunks.First+i.
 	chunks       []chunkState
 	missingCount int
 	holders      []holder
 	results      chan *request
-	gate         *gate
-	// isOverloaded is the gate's state at startedAt.
-	isOverloaded, hasBegun, wasStarved bool
-	// entryDeadline, if not 0, is that of the requests before the first chunk.
-	entryDeadline time.Duration
+	// hasBegun is set once a chunk has arrived.
+	hasBegun bool
 	// failure is the most informative error so far.
 	failure        error
 	successorCount int
@@ -107,9 +101,8 @@ type request struct {
 }
 
 func newTransfer(f *Fetcher, target Range) *transfer {
-	now := time.Now()
 	t := &transfer{
-		Fetcher: f, Range: target, startedAt: now, progressAt: now, checkedAt: now, results: make(chan *request, 1),
+		Fetcher: f, Range: target, startedAt: time.Now(), results: make(chan *request, 1),
 		chunks: make([]chunkState, target.Chunks.CountChunks()),
 	}
 	for index := target.Chunks.First; index < target.Chunks.End; index++ {
@@ -149,7 +142,6 @@ func (t *transfer) run(ctx context.Context) error {
 		select {
 		case finished := <-t.results:
 			if t.finishRequest(finished); t.missingCount == 0 {
-				t.recordCompletion()
 				return nil
 			}
 			now = time.Now()
@@ -159,9 +151,6 @@ func (t *transfer) run(ctx context.Context) error {
 			timer.Reset(min(max(now.Sub(answeredAt)/4, t.Health.GetTailLatency()/8, minPlanInterval), maxPlanInterval))
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-		}
-		if err := t.checkStarvation(now); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -274,7 +263,7 @@ func (t *transfer) acceptPayload(now time.Time, r *request) (err error) {
 			r.holder.peer.Penalize(corruptionPenalty)
 			continue
 		}
-		chunk.isDone, r.holder.failureCount, t.hasBegun, t.progressAt = true, 0, true, now
+		chunk.isDone, r.holder.failureCount, t.hasBegun = true, 0, true
 		r.holder.peer.RecordServedChunk(now)
 		t.missingCount--
 		t.Sink.FinishChunk(index)

@@ -23,8 +23,6 @@ const (
 	// A reported queue is believed for queueReportLifetime, and up to maxQueueSeconds.
 	queueReportLifetime = 2 * time.Second
 	maxQueueSeconds     = 10
-	// A response that shows a queue marks its peer as busy for busyLifetime.
-	busyLifetime = 30 * time.Second
 )
 
 // Tier orders holders before their speed does.
@@ -69,7 +67,7 @@ type readState struct {
 	pending []*Read
 	// At reportedAt the peer had queuedBytes for other gateways, of which deferredBytes yield to urgent requests.
 	queuedBytes, deferredBytes int64
-	reportedAt, busyUntil      time.Time
+	reportedAt                 time.Time
 	count, bytes               int64
 }
 
@@ -77,8 +75,6 @@ type readState struct {
 type Estimate struct {
 	Tier    Tier
 	IsLocal bool
-	// IsBusy means that a recent response showed a queue on the uplink.
-	IsBusy bool
 	// Rate is what this gateway has recently obtained, and Capacity what the idle uplink gives, in bytes per second.
 	Rate, Capacity float64
 	LatencySeconds float64
@@ -108,7 +104,7 @@ func (p *Peer) EstimateRead(now time.Time, timeLeft time.Duration) Estimate {
 	p.mutex.Lock()
 	p.refreshPresence(now)
 	reads, state, isPenalized := &p.reads, p.presence.state, now.Before(p.penalizedUntil)
-	e := Estimate{IsLocal: p.presence.isLocal, IsBusy: now.Before(reads.busyUntil), Rate: p.getReadRate(now), LatencySeconds: reads.latencySeconds}
+	e := Estimate{IsLocal: p.presence.isLocal, Rate: p.getReadRate(now), LatencySeconds: reads.latencySeconds}
 	if e.Capacity = cmp.Or(p.presence.capacity, e.Rate); reads.count == 0 {
 		e.LatencySeconds = p.table.GetTailLatency().Seconds() / 2
 	}

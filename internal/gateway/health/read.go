@@ -78,9 +78,6 @@ func (r *Read) Finish(now time.Time, response *wire.ReadResponse) {
 	defer p.mutex.Unlock()
 	reads.queuedBytes, reads.deferredBytes = max(response.QueuedBytes, r.ownBytes)-r.ownBytes, max(response.DeferredBytes, r.ownDeferredBytes)-r.ownDeferredBytes
 	reads.reportedAt, p.answeredAt = now, now
-	if response.QueuedBytes > 0 || r.hasWaited {
-		reads.busyUntil = now.Add(busyLifetime)
-	}
 	p.silentSince.Store(nil)
 	index := slices.Index(reads.pending, r)
 	reads.pending = slices.Delete(reads.pending, index, index+1)

@@ -51,7 +51,6 @@ type Table struct {
 	// fetchTail is the time that fetches take beyond their transfer time; probeTail is the round trip of probes.
 	fetchTail, probeTail TailEstimator
 	latePeers            latePeerSet
-	recentTargets        targetRing
 }
 
 // NewTable returns an empty table.

@@ -2,7 +2,6 @@ package health
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -71,34 +70,4 @@ func (p *Peer) isBacklogged(now time.Time) bool {
 	defer p.mutex.Unlock()
 	rate := p.writes.meter.getRate(now, capacitySampleLifetime, downlinkFactor*defaultBytesPerSecond)
 	return float64(p.writes.queuedBytes-writeWindowBytes) > maxBacklogSeconds*rate
-}
-
-// targetRing holds the targets of the latest uploads.
-type targetRing struct {
-	mutex sync.Mutex
-	peers [64]*Peer
-	count int
-}
-
-// RecordUpload notes that the peer is a target of a new upload.
-func (p *Peer) RecordUpload() {
-	ring := &p.table.recentTargets
-	ring.mutex.Lock()
-	defer ring.mutex.Unlock()
-	ring.peers[ring.count%len(ring.peers)] = p
-	ring.count++
-}
-
-// AreDownlinksSaturated reports whether most targets of the latest uploads are backlogged.
-func (t *Table) AreDownlinksSaturated() bool {
-	ring, now, backloggedCount := &t.recentTargets, time.Now(), 0
-	ring.mutex.Lock()
-	defer ring.mutex.Unlock()
-	peers := ring.peers[:min(ring.count, len(ring.peers))]
-	for _, peer := range peers {
-		if peer.isBacklogged(now) {
-			backloggedCount++
-		}
-	}
-	return 2*backloggedCount > len(peers)
 }

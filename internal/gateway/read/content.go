@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -26,6 +26,8 @@ type Content struct {
 	pieces        []piece
 	inlinePieces  [2]piece
 	reservedBytes int64
+	// permit is nil for another gateway's request.
+	permit *admission.Permit
 	// cipher is set once the response uses the disk.
 	cipher *crypt.FileCipher
 	// hasFailedWrite prevents recycling: a failed HTTP/2 write can return while the server still reads its bytes.
@@ -56,17 +58,6 @@ func releaseBuffers(pieces []piece) {
 		if p.buffer != nil {
 			p.buffer.Release()
 		}
-	}
-}
-
-// startDeadline reads the clock only for a response that is not in memory.
-func (c *Content) startDeadline() {
-	length := c.Length
-	if c.IsPlayer {
-		length = min(length, cache.SegmentBytes)
-	}
-	if c.Deadline.IsZero() {
-		c.Deadline = time.Now().Add(c.reader.ComputeDeadline(length))
 	}
 }
 
@@ -138,7 +129,11 @@ func (c *Content) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 }
 
 // Close releases the response's memory and disk space. A second call does nothing.
-func (c *Content) Close() { c.releasePieces(c.hasFailedWrite) }
+func (c *Content) Close() {
+	if c.releasePieces(c.hasFailedWrite); c.permit != nil {
+		c.permit.Close()
+	}
+}
 
 // releasePieces keeps the segments on disk for a retry if isUnfinished.
 func (c *Content) releasePieces(isUnfinished bool) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
-	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -30,7 +29,6 @@ type job struct {
 	isOwned, isReadAhead bool
 	ctx                  context.Context
 	cancel               context.CancelFunc
-	ticket               admission.Ticket
 	// flights are in the order of their chunks.
 	flights []*flight
 	// readerCount is guarded by the flight table's mutex.
@@ -77,9 +75,6 @@ func (j *job) run() {
 }
 
 func (j *job) loadFlights() error {
-	if err := j.reader.Admit(j.ctx, &j.ticket, &j.request); err != nil {
-		return err
-	}
 	j.cipher = j.reader.Key.NewFileCipher(j.file.ID, j.file.Size)
 	pending := j.loadFromDisk()
 	if len(pending) == 0 {

@@ -42,7 +42,6 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 	if c.IsPlayer {
 		c.Length, c.IsPlayer = getFirstPlayerLength(&c.Request), false
 	}
-	c.startDeadline()
 	r, digest := c.reader, sha256.New()
 	rest := crypt.CoverBytes(c.Offset, c.Length).ExtendTo(cache.SegmentChunks, c.FileSize)
 	if err := c.checkSpace(rest); err != nil {
@@ -76,6 +75,8 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 		}
 		if oldest.pool.Release(oldest.reservedBytes); err != nil {
 			cancel()
+		} else {
+			c.permit.AddProgress(oldest.reservedBytes)
 		}
 	}
 	if err != nil || c.Length < c.FileSize {
@@ -144,7 +145,7 @@ func (c *Content) readPinned(p piece) (*cache.Buffer, error) {
 		return buffer, nil
 	}
 	for startedAt := time.Now(); ; {
-		c.Terms = fetch.Terms{Deadline: time.Now().Add(deadlineBase), IsContinuation: true, ClientID: c.ClientID}
+		c.Terms = fetch.Terms{Deadline: time.Now().Add(deadlineBase), IsContinuation: true}
 		pieces, err := c.appendRange(c.reader.Context, nil, p.chunks)
 		if err == nil {
 			return pieces[0].buffer, nil

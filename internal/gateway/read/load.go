@@ -2,15 +2,12 @@ package read
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
-	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -87,7 +84,6 @@ func (c *Content) appendBlock(ctx context.Context, pieces []piece, chunks crypt.
 	if isComplete {
 		return pieces, nil
 	}
-	c.startDeadline()
 	request := c.Request
 	request.Offset, request.Length, request.IsPlayer = chunks.GetPlainOffset(), chunks.GetPlainLength(file.Size), false
 	isOwned := r.findOwner(file, &request) == nil
@@ -100,13 +96,7 @@ func (c *Content) appendBlock(ctx context.Context, pieces []piece, chunks crypt.
 		}
 		isOwned = true
 	}
-	for {
-		err := r.awaitFlights(ctx, r.joinFlights(file, &request, pieces[start:], isOwned, false), pieces[start:])
-		// A shared job that another gateway started is refused early, while this read still has time.
-		if request.IsForwarded || !errors.Is(err, admission.ErrDeadline) || time.Until(c.Deadline) < deadlineBase/2 {
-			return pieces, err
-		}
-	}
+	return pieces, r.awaitFlights(ctx, r.joinFlights(file, &request, pieces[start:], isOwned, false), pieces[start:])
 }
 
 // joinFlights returns a flight for each piece without a buffer, and nil for the others. It starts one job for the new
@@ -142,9 +132,7 @@ func (r *Reader) joinFlights(file *File, request *Request, pieces []piece, isOwn
 	}
 	r.flights.mutex.Unlock()
 	if joined != nil {
-		// One fetch now serves several reads, and the newest has a later deadline.
 		r.CoalescedReads.Inc()
-		r.Expedite(&joined.ticket)
 	}
 	if created != nil {
 		r.StartGoroutine(created.run)

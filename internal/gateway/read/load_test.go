@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -16,7 +15,7 @@ import (
 func TestReadJoinsOnlyTheFinishedFlightsOfACancelledJob(t *testing.T) {
 	// No job runs, so a cancelled one keeps its flights in the table.
 	r := NewReader(Config{
-		Context: t.Context(), StartGoroutine: func(func()) {}, Expedite: func(*admission.Ticket) {},
+		Context: t.Context(), StartGoroutine: func(func()) {},
 		CoalescedReads: prometheus.NewCounter(prometheus.CounterOpts{Name: "coalesced_reads_total"}),
 	})
 	file := &File{File: &fetch.File{Size: 2 * cache.SegmentBytes}}

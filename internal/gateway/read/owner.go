@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -54,7 +53,7 @@ func (r *Reader) findOwner(file *File, request *Request) link.Caller {
 
 func encodeRequest(file *File, request *Request) *wire.ReadSegmentRequest {
 	message := &wire.ReadSegmentRequest{
-		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, IsContinuation: request.IsContinuation, ClientId: request.ClientID,
+		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, IsContinuation: request.IsContinuation,
 		ReadDeadlineMs: int32(min(max(time.Until(request.Deadline), -time.Second), maxForwardedDeadline).Milliseconds()) | 1,
 	}
 	if request.IsBulk {
@@ -84,8 +83,6 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 			return cache.NewBuffer(crypt.CoverBytes(request.Offset, length), data), nil
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
-		case link.GetCode(err) == link.CodeFull:
-			return nil, fmt.Errorf("%w: %w", fetch.ErrOverloaded, fetch.ErrSaturated)
 		case !link.IsTransportError(err) && link.GetCode(err) != link.CodeUnavailable:
 			return nil, nil
 		}
@@ -94,23 +91,21 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 }
 
 // ServeSegment answers another gateway's request for a range that lies within the file and one block.
-// link.CodeFull means that the holders are saturated, so that asking them from another gateway would not help.
 func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.ReadSegmentRequest) (*wire.ReadSegmentResponse, []byte, error) {
 	request := Request{
 		Offset: message.Offset, Length: message.Length, IsForwarded: true, IsPlayer: message.Kind == wire.ReadSegmentRequest_KIND_PLAYER,
-		Terms: fetch.Terms{IsBulk: message.Kind == wire.ReadSegmentRequest_KIND_BULK, IsContinuation: message.IsContinuation, ClientID: message.ClientId},
+		Terms: fetch.Terms{IsBulk: message.Kind == wire.ReadSegmentRequest_KIND_BULK, IsContinuation: message.IsContinuation},
 	}
-	if message.ReadDeadlineMs != 0 {
-		request.Deadline = time.Now().Add(time.Duration(message.ReadDeadlineMs) * time.Millisecond)
-	}
+	request.Deadline = time.Now().Add(time.Duration(message.ReadDeadlineMs) * time.Millisecond)
 	if message.Kind == wire.ReadSegmentRequest_KIND_READ_AHEAD {
 		r.startReadAhead(file, request)
 		return nil, nil, nil
 	}
-	content, err := r.Read(ctx, file, request)
-	if errors.Is(err, fetch.ErrSaturated) {
-		return nil, nil, link.Errorf(link.CodeFull, "%w", err)
-	} else if err != nil {
+	if message.Kind == wire.ReadSegmentRequest_KIND_CACHE_QUERY {
+		return &wire.ReadSegmentResponse{IsCached: r.containsChunks(&file, crypt.CoverBytes(request.Offset, request.Length))}, nil, nil
+	}
+	content, err := r.buildContent(ctx, file, request, nil)
+	if err != nil {
 		return nil, nil, link.Errorf(link.CodeAborted, "%w", err)
 	}
 	defer content.Close()

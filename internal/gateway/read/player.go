@@ -39,7 +39,6 @@ func getFirstPlayerLength(request *Request) int64 {
 // loadForPlayer loads a prefix of the range, and shortens the response to it. The block's owner does the read-ahead,
 // so a player's requests may arrive at any gateways.
 func (c *Content) loadForPlayer(ctx context.Context) (err error) {
-	c.startDeadline()
 	r, file, limit := c.reader, &c.file, c.Offset+c.Length
 	forwarded := c.Request
 	forwarded.Offset = c.Offset - c.Offset%crypt.ChunkSize
@@ -86,7 +85,7 @@ func (c *Content) readAheadFrom(firstChunk int64) {
 	for unit := range (crypt.ChunkRange{First: firstChunk, End: end}).SplitAt(readAheadChunks) {
 		deadline := time.Now().Add(r.ComputeDeadline((unit.End - firstChunk + cache.SegmentChunks) * crypt.ChunkSize))
 		request := Request{
-			Offset: unit.GetPlainOffset(), Length: unit.GetPlainLength(file.Size), Terms: fetch.Terms{Deadline: deadline, IsContinuation: true, ClientID: c.ClientID},
+			Offset: unit.GetPlainOffset(), Length: unit.GetPlainLength(file.Size), Terms: fetch.Terms{Deadline: deadline, IsContinuation: true},
 			// A gateway that serves a block in place of its owner also reads it ahead.
 			skipsOwner: (c.IsForwarded || c.skipsOwner) && unit.First/blockChunks == c.Offset/owner.BlockBytes,
 		}

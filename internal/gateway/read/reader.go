@@ -50,7 +50,7 @@ type Request struct {
 	IsForwarded bool
 	// skipsOwner is set once the owner has failed. Unlike a forwarded request, this one has no other gateway to turn to.
 	skipsOwner bool
-	// Terms are derived from the range if Deadline is zero.
+	// Read derives Terms from the range.
 	fetch.Terms
 }
 
@@ -61,10 +61,8 @@ type Config struct {
 	Disk    *cache.Disk
 	Fetcher *fetch.Fetcher
 	// GetOwner, if not nil, returns the gateway that owns the block with a key, or nil for this one.
-	GetOwner func(key uint64) link.Caller
-	// Admit returns when the gateway has the CPU time for a request. Expedite moves a waiting ticket forward.
-	Admit    func(ctx context.Context, ticket *admission.Ticket, request *Request) error
-	Expedite func(*admission.Ticket)
+	GetOwner  func(key uint64) link.Caller
+	Admission *admission.Controller
 	// Context ends the work that runs through StartGoroutine.
 	Context        context.Context
 	StartGoroutine func(func())
@@ -98,17 +96,12 @@ func (r *Reader) ComputeDeadline(length int64) time.Duration {
 	return time.Duration(min(float64(deadlineBase)+float64(length)/r.SizeScale*float64(deadlinePerByte), float64(maxDeadline)))
 }
 
-// Read returns the verified bytes of a range that lies within the file.
-func (r *Reader) Read(ctx context.Context, file File, request Request) (*Content, error) {
-	if request.Deadline.IsZero() {
-		request.ClientID = admission.GetClientID(ctx)
-		request.IsBulk = !request.IsPlayer && file.Size > MaxBufferedBytes && request.Length >= minBulkBytes
-		request.IsContinuation = (request.IsBulk || request.IsPlayer) && request.Offset > 0
-	}
+// buildContent returns the verified bytes of a range that lies within the file. They take over permit.
+func (r *Reader) buildContent(ctx context.Context, file File, request Request, permit *admission.Permit) (*Content, error) {
 	if request.IsPlayer {
 		request.Length = selectPlayerLength(&request)
 	}
-	c := &Content{FileSize: file.Size, CacheHit: true, reader: r, file: file, Request: request}
+	c := &Content{FileSize: file.Size, CacheHit: true, reader: r, file: file, Request: request, permit: permit}
 	c.pieces = c.inlinePieces[:0]
 	if err := c.build(ctx); err != nil {
 		c.releasePieces(true)

@@ -62,7 +62,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		writer.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	request = request.WithContext(admission.WithClient(request.Context(), net.TCPAddrFromAddrPort(client)))
+	request = request.WithContext(admission.WithClient(request.Context(), net.TCPAddrFromAddrPort(client), false))
 	request.RemoteAddr = client.String()
 	handler.ServeHTTP(writer, request)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
@@ -59,11 +60,12 @@ func (u *Uploader) newStoredSession(ctx context.Context, hash [32]byte) (*upload
 //
 // With no body to compare, each holder returns a random chunk, and all must give equal proofs of the whole copy.
 func (u *Uploader) Confirm(ctx context.Context, hash [32]byte) error {
-	release, err := u.config.Admit(ctx, 0)
-	if err != nil {
+	permit := u.config.Admission.NewPermit(0)
+	defer permit.Close()
+	if err := permit.Admit(ctx, admission.ClassUpload, false); err != nil {
+		u.config.Metrics.CountRefusal(ctx, err)
 		return err
 	}
-	defer release()
 	s, copies, err := u.newStoredSession(ctx, hash)
 	if err != nil {
 		return err

@@ -11,11 +11,19 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/asynchash"
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 )
 
-// InitialBodyBytes is the first buffer for a body of unknown length.
-const InitialBodyBytes = 32 << 10
+const (
+	// InitialBodyBytes is the first buffer for a body of unknown length.
+	InitialBodyBytes = 32 << 10
+	// assumedBodyBytes is the length with which such a body is admitted.
+	assumedBodyBytes = 1 << 20
+	// A body on its way to the spool gets a buffer of minSpoolBufferBytes if UploadMemory has no room for a block.
+	// admission.MaxRequestCount bounds those.
+	minSpoolBufferBytes = 8 << 10
+)
 
 // Upload is a received body. The caller closes it, and may do so as soon as Store returns.
 type Upload struct {
@@ -23,6 +31,7 @@ type Upload struct {
 	Size   int64
 
 	uploader *Uploader
+	permit   admission.Permit
 	// FoundGeneration is that of wire.CommitUploadRequest.
 	FoundGeneration uint64
 	// The bytes are in data or in spooled.
@@ -40,6 +49,7 @@ type Upload struct {
 // Close releases the caller's reference. The data remains until the background writes end.
 func (u *Upload) Close() {
 	if !u.isClosed.Swap(true) {
+		u.permit.Close()
 		u.releaseReference()
 	}
 }
@@ -88,15 +98,15 @@ func (u *Upload) releaseMemory() {
 	u.data, u.buffers, u.reservedBytes = nil, nil, 0
 }
 
-// Receive reads and hashes a body. sizeHint is its exact length, or -1 if that is unknown.
+// Receive admits an upload, and reads and hashes its body. sizeHint is its exact length, or -1 if that is unknown.
 func (u *Uploader) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*Upload, error) {
-	if err := u.config.CheckBacklog(ctx, sizeHint); err != nil {
-		u.config.Metrics.CountRefusal(ctx, err)
-		return nil, err
-	}
 	upload := &Upload{uploader: u}
 	upload.referenceCount.Store(1)
-	if err := upload.readBody(ctx, body, sizeHint); err != nil {
+	err := upload.admitBody(ctx, sizeHint)
+	if err == nil {
+		err = upload.readBody(ctx, body, sizeHint)
+	}
+	if err != nil {
 		upload.Close()
 		u.config.Metrics.CountRefusal(ctx, err)
 		return nil, err
@@ -104,11 +114,24 @@ func (u *Uploader) Receive(ctx context.Context, body io.Reader, sizeHint int64) 
 	return upload, nil
 }
 
-func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) error {
-	maxFileBytes := u.uploader.config.MaxFileBytes
-	if sizeHint > maxFileBytes {
-		return fmt.Errorf("%w: the body has %d bytes; the limit is %d", ErrTooLarge, sizeHint, maxFileBytes)
+// admitBody precedes the body, so a refusal costs neither side its transfer.
+func (u *Upload) admitBody(ctx context.Context, sizeHint int64) error {
+	config := &u.uploader.config
+	if sizeHint > config.MaxFileBytes {
+		return fmt.Errorf("%w: the body has %d bytes; the limit is %d", ErrTooLarge, sizeHint, config.MaxFileBytes)
 	}
+	if sizeHint < 0 {
+		sizeHint = assumedBodyBytes
+	}
+	u.permit = config.Admission.NewPermit(sizeHint)
+	err := u.permit.Admit(ctx, admission.ClassUpload, false)
+	if err != nil && !errors.Is(err, admission.ErrOverloaded) {
+		return fmt.Errorf("%w: after 0 bytes: %w", ErrIncompleteBody, err)
+	}
+	return err
+}
+
+func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) error {
 	digest := sha256.New()
 	defer digest.Sum(u.SHA256[:0])
 	hashInput := io.Writer(digest)
@@ -121,7 +144,8 @@ func (u *Upload) readBody(ctx context.Context, body io.Reader, sizeHint int64) e
 			// Hashing takes about as long as receiving and spooling, so it gets its own core.
 			background := asynchash.NewWriter(digest)
 			defer background.Flush()
-			hashInput, spoolBuffer = background, make([]byte, spoolBlockBytes)
+			defer u.releaseMemory()
+			hashInput, spoolBuffer = background, u.allocateSpoolBuffer()
 		}
 		buffer := spoolBuffer
 		if u.spooled == nil {
@@ -158,6 +182,16 @@ func (u *Upload) growBuffer(sizeHint int64) bool {
 	buffer := bufferpool.Get(int(capacity))
 	u.data, u.buffers = append(buffer[:0:capacity], u.data...), append(u.buffers[:0], buffer)
 	return true
+}
+
+// allocateSpoolBuffer returns a buffer that lasts until releaseMemory.
+func (u *Upload) allocateSpoolBuffer() []byte {
+	if !u.uploader.UploadMemory.TryAcquire(spoolBlockBytes) {
+		return make([]byte, minSpoolBufferBytes)
+	}
+	// A write that has stalled may still read the buffer, so it is not recycled.
+	u.reservedBytes = spoolBlockBytes
+	return make([]byte, spoolBlockBytes)
 }
 
 func (u *Upload) moveToSpool(sizeHint int64) (err error) {

@@ -41,7 +41,6 @@ type uploadTarget struct {
 
 func (t *uploadTarget) markRunning() {
 	t.startedAt = time.Now()
-	t.peer.RecordUpload()
 	t.expectProgress(writeStallTimeout)
 	t.state.Store(targetRunning)
 }

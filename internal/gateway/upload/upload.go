@@ -60,11 +60,8 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 		return false, errors.New("upload is closed")
 	}
 	startedAt, id := time.Now(), u.config.Key.ComputeFileID(upload.SHA256)
-	release, err := u.config.Admit(ctx, upload.Size)
-	if err != nil {
-		return false, err
-	}
-	defer release()
+	upload.permit.BeginStore(upload.Size)
+	defer func() { upload.permit.Finish(err == nil) }()
 	shard, err := u.config.Shards.GetFileShard(ctx, id)
 	if err == nil {
 		sealer := newSealer(upload, id)

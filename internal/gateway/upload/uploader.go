@@ -58,9 +58,7 @@ type Config struct {
 	SpoolDirectory string
 	Disk           *cache.Disk
 	MaxFileBytes   int64
-	// CheckBacklog may refuse an upload before its body. Admit returns when a received one may be stored.
-	CheckBacklog func(ctx context.Context, sizeHint int64) error
-	Admit        func(ctx context.Context, size int64) (release func(), err error)
+	Admission      *admission.Controller
 	// Context ends the work that runs through StartGoroutine.
 	Context        context.Context
 	StartGoroutine func(func())

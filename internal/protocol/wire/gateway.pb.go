@@ -33,21 +33,25 @@ const (
 	ReadSegmentRequest_KIND_PLAYER ReadSegmentRequest_Kind = 2
 	// The owner only starts to read the range. The response has no payload.
 	ReadSegmentRequest_KIND_READ_AHEAD ReadSegmentRequest_Kind = 3
+	// The owner only reports whether it has the range in its caches. The response has no payload.
+	ReadSegmentRequest_KIND_CACHE_QUERY ReadSegmentRequest_Kind = 220
 )
 
 // Enum value maps for ReadSegmentRequest_Kind.
 var (
 	ReadSegmentRequest_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_BULK",
-		2: "KIND_PLAYER",
-		3: "KIND_READ_AHEAD",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_BULK",
+		2:   "KIND_PLAYER",
+		3:   "KIND_READ_AHEAD",
+		220: "KIND_CACHE_QUERY",
 	}
 	ReadSegmentRequest_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_BULK":        1,
 		"KIND_PLAYER":      2,
 		"KIND_READ_AHEAD":  3,
+		"KIND_CACHE_QUERY": 220,
 	}
 )
 
@@ -830,12 +834,10 @@ type ReadSegmentRequest struct {
 	// ReadRequest.deadline_ms of the client's read, of which the segment is a part.
 	ReadDeadlineMs int32                   `protobuf:"zigzag32,4,opt,name=read_deadline_ms,json=readDeadlineMs,proto3" json:"read_deadline_ms,omitempty"`
 	Kind           ReadSegmentRequest_Kind `protobuf:"varint,5,opt,name=kind,proto3,enum=holdfast.wire.ReadSegmentRequest_Kind" json:"kind,omitempty"`
-	// True if earlier parts of the read were fetched, so that it is not refused.
+	// True if earlier parts of the read were fetched, so that it waits for a holder that is reconnecting.
 	IsContinuation bool `protobuf:"varint,6,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
-	// A hash of the client's address.
-	ClientId      uint32 `protobuf:"fixed32,7,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadSegmentRequest) Reset() {
@@ -910,17 +912,12 @@ func (x *ReadSegmentRequest) GetIsContinuation() bool {
 	return false
 }
 
-func (x *ReadSegmentRequest) GetClientId() uint32 {
-	if x != nil {
-		return x.ClientId
-	}
-	return 0
-}
-
 type ReadSegmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if the payload is the whole file, and its SHA-256 was checked.
-	IsHashed      bool `protobuf:"varint,1,opt,name=is_hashed,json=isHashed,proto3" json:"is_hashed,omitempty"`
+	IsHashed bool `protobuf:"varint,1,opt,name=is_hashed,json=isHashed,proto3" json:"is_hashed,omitempty"`
+	// The answer to KIND_CACHE_QUERY.
+	IsCached      bool `protobuf:"varint,220,opt,name=is_cached,json=isCached,proto3" json:"is_cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +955,13 @@ func (*ReadSegmentResponse) Descriptor() ([]byte, []int) {
 func (x *ReadSegmentResponse) GetIsHashed() bool {
 	if x != nil {
 		return x.IsHashed
+	}
+	return false
+}
+
+func (x *ReadSegmentResponse) GetIsCached() bool {
+	if x != nil {
+		return x.IsCached
 	}
 	return false
 }
@@ -1035,15 +1039,16 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12(\n" +
 	"\x10read_deadline_ms\x18\x04 \x01(\x11R\x0ereadDeadlineMs\x12:\n" +
 	"\x04kind\x18\x05 \x01(\x0e2&.holdfast.wire.ReadSegmentRequest.KindR\x04kind\x12'\n" +
-	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\x12\x1b\n" +
-	"\tclient_id\x18\a \x01(\aR\bclientId\"Q\n" +
+	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\"h\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_BULK\x10\x01\x12\x0f\n" +
 	"\vKIND_PLAYER\x10\x02\x12\x13\n" +
-	"\x0fKIND_READ_AHEAD\x10\x03\"2\n" +
+	"\x0fKIND_READ_AHEAD\x10\x03\x12\x15\n" +
+	"\x10KIND_CACHE_QUERY\x10\xdc\x01J\x04\b\a\x10\b\"P\n" +
 	"\x13ReadSegmentResponse\x12\x1b\n" +
-	"\tis_hashed\x18\x01 \x01(\bR\bisHashedB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\tis_hashed\x18\x01 \x01(\bR\bisHashed\x12\x1c\n" +
+	"\tis_cached\x18\xdc\x01 \x01(\bR\bisCachedB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_gateway_proto_rawDescOnce sync.Once

@@ -21,7 +21,7 @@ const (
 // Send writes the status and the body, which the client must receive at the minimum rate for stallTimeout. After an error, the
 // client sees an aborted response.
 func (b *Body) Send(ctx context.Context, writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) error {
-	output := httpbody.NewWriter(writer, stallTimeout)
+	output := httpbody.NewWriter(writer, request, stallTimeout)
 	if b.part.Body == nil {
 		output.WriteHeader(b.Status)
 		return nil

@@ -1,5 +1,6 @@
 // Package httpbody enforces a minimum rate on the bodies of HTTP requests and responses, which have no overall timeout.
-// A client must transfer MinProgressBytes in each stall timeout; for a response, on average.
+// A client must transfer MinProgressBytes in each stall timeout; for a response, on average. The streams of a
+// SharedConnection meet that rate together.
 //
 // A Reader or Writer belongs to one request. Errors of setting a deadline are ignored: they occur only on a closed
 // connection, which the next read or write reports.
@@ -40,6 +41,7 @@ func LimitUnreadBody(writer http.ResponseWriter, request *http.Request, stallTim
 type Reader struct {
 	writer       http.ResponseWriter
 	request      *http.Request
+	shared       *SharedConnection
 	stallTimeout time.Duration
 	// waitTime and progressBytes are counted since the last multiple of MinProgressBytes.
 	waitTime      time.Duration
@@ -49,7 +51,7 @@ type Reader struct {
 
 // NewReader returns a reader of the request's body. Finish must be called before the response starts.
 func NewReader(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) *Reader {
-	return &Reader{writer: writer, request: request, stallTimeout: stallTimeout}
+	return &Reader{writer: writer, request: request, shared: getSharedConnection(request.Context()), stallTimeout: stallTimeout}
 }
 
 // Read implements io.Reader.
@@ -58,8 +60,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		return 0, r.err
 	}
 	controller, startTime := http.NewResponseController(r.writer), time.Now()
-	_ = controller.SetReadDeadline(startTime.Add(r.stallTimeout - r.waitTime))
-	count, err := r.request.Body.Read(buffer)
+	count, err := r.readBefore(startTime.Add(r.stallTimeout-r.waitTime), controller, buffer)
 	r.err = err
 	r.waitTime += time.Since(startTime)
 	if r.progressBytes += count; r.progressBytes >= MinProgressBytes {
@@ -70,6 +71,15 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		_ = controller.SetReadDeadline(time.Time{})
 	}
 	return count, err
+}
+
+func (r *Reader) readBefore(deadline time.Time, controller *http.ResponseController, buffer []byte) (int, error) {
+	if r.shared == nil {
+		_ = controller.SetReadDeadline(deadline)
+	} else {
+		defer r.shared.received.watchCall(deadline, controller.SetReadDeadline)()
+	}
+	return r.request.Body.Read(buffer)
 }
 
 // Finish keeps the connection open if the body was read to its end, and otherwise bounds the wait for the rest.
@@ -90,34 +100,54 @@ func (r *Reader) HasTimedOut() bool { return errors.Is(r.err, os.ErrDeadlineExce
 // of earlier writes from the socket buffers, so its deadline allows for those too; see journal/http-timeouts.md.
 type Writer struct {
 	writer       http.ResponseWriter
+	shared       *SharedConnection
 	stallTimeout time.Duration
 	// drainTime is when a client at the minimum rate has read all that was written.
 	drainTime time.Time
 }
 
 // NewWriter returns a writer of the response's body.
-func NewWriter(writer http.ResponseWriter, stallTimeout time.Duration) *Writer {
-	return &Writer{writer: writer, stallTimeout: stallTimeout}
+func NewWriter(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) *Writer {
+	return &Writer{writer: writer, shared: getSharedConnection(request.Context()), stallTimeout: stallTimeout}
 }
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (writtenBytes int, err error) {
 	for err == nil && writtenBytes < len(data) {
 		part := data[writtenBytes:min(len(data), writtenBytes+MaxWriteBytes)]
-		w.ExtendDeadline(len(part))
 		var count int
-		count, err = w.writer.Write(part)
+		count, err = w.writePart(part)
 		writtenBytes += count
 	}
 	return writtenBytes, err
 }
 
-// ExtendDeadline allows the time that byteCount bytes take at the minimum rate.
-func (w *Writer) ExtendDeadline(byteCount int) {
+func (w *Writer) writePart(part []byte) (int, error) {
+	if w.shared == nil {
+		w.ExtendDeadline(len(part))
+	} else {
+		// The server may still have to flush the end of the part.
+		defer w.ExtendDeadline(0)
+		defer w.shared.sent.watchCall(w.addBacklog(len(part)), http.NewResponseController(w.writer).SetWriteDeadline)()
+	}
+	return w.writer.Write(part)
+}
+
+// addBacklog returns the deadline of a write of byteCount bytes.
+func (w *Writer) addBacklog(byteCount int) time.Time {
 	now := time.Now()
 	backlog := max(w.drainTime.Sub(now), 0) + w.stallTimeout/MinProgressBytes*time.Duration(byteCount)
 	w.drainTime = now.Add(min(backlog, w.stallTimeout*(maxBacklogBytes/MinProgressBytes)))
-	_ = http.NewResponseController(w.writer).SetWriteDeadline(w.drainTime.Add(w.stallTimeout))
+	return w.drainTime.Add(w.stallTimeout)
+}
+
+// ExtendDeadline allows the time that byteCount bytes take at the minimum rate.
+func (w *Writer) ExtendDeadline(byteCount int) {
+	deadline := w.addBacklog(byteCount)
+	if w.shared != nil {
+		deadline = w.shared.sent.getDeadline(deadline)
+	}
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(deadline)
 }
 
 // ClearDeadline ends the timeout until the next write. Over HTTP/2, it would reset the stream even between writes.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
 const heldBufferBytes = 128 << 10
@@ -24,12 +25,14 @@ type coalescingConn struct {
 	// processedBytes is readBytes at the start of the latest Read. TLS and the HTTP/2 server read only once they have
 	// applied every complete frame that they hold.
 	readBytes, processedBytes atomic.Uint64
+	progress                  httpbody.SharedConnection
 }
 
 func (c *coalescingConn) Read(buffer []byte) (int, error) {
 	c.processedBytes.Store(c.readBytes.Load())
 	count, err := c.Conn.Read(buffer)
 	c.readBytes.Add(uint64(count))
+	c.progress.AddReceivedBytes(count)
 	return count, err
 }
 
@@ -65,7 +68,9 @@ func (c *coalescingConn) Write(data []byte) (int, error) {
 		}
 	}
 	if len(data) > cap(c.held) {
-		return c.Conn.Write(data)
+		count, err := c.Conn.Write(data)
+		c.progress.AddSentBytes(count)
+		return count, err
 	}
 	c.held = append(c.held, data...)
 	return len(data), nil

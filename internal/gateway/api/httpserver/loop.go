@@ -65,7 +65,7 @@ func (l *readLoop) serveRequests(first *http.Request) {
 
 // serveRequest reports whether the connection can serve another request.
 func (l *readLoop) serveRequest(request *http.Request) bool {
-	ctx, cancel := context.WithCancel(admission.WithClient(context.Background(), l.conn.RemoteAddr()))
+	ctx, cancel := context.WithCancel(admission.WithClient(context.Background(), l.conn.RemoteAddr(), false))
 	defer cancel()
 	*request, l.cancelRequest = *request.WithContext(ctx), cancel
 	l.response.reset(request.Method == http.MethodHead)

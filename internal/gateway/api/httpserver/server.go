@@ -86,10 +86,12 @@ func New(config Config) *Server {
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			connection := changeguard.Connection{Socket: getEntry(conn).socket}
-			if secure, isHTTP2 := conn.(*tls.Conn); isHTTP2 {
-				connection.ProcessedBytes = &secure.NetConn().(*coalescingConn).processedBytes
+			secure, isHTTP2 := conn.(*tls.Conn)
+			if isHTTP2 {
+				shared := secure.NetConn().(*coalescingConn)
+				connection.ProcessedBytes, ctx = &shared.processedBytes, httpbody.WithSharedConnection(ctx, &shared.progress)
 			}
-			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr()), connection)
+			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr(), isHTTP2), connection)
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),

@@ -128,7 +128,7 @@ func (e *exchange) getBodyReader() io.Reader {
 }
 
 func (e *exchange) newBodyWriter() *httpbody.Writer {
-	return httpbody.NewWriter(e.writer, httpbody.DefaultStallTimeout)
+	return httpbody.NewWriter(e.writer, e.request, httpbody.DefaultStallTimeout)
 }
 
 // writeEmpty answers without a body.

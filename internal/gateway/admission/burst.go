@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// A burst takes the reads that arrive within burstTime of its first, so a proxy's steady stream forms many.
+	burstTime = 500 * time.Millisecond
+	// burstWindowBytes bounds the reads of a burst that are being loaded or sent.
+	burstWindowBytes = 16 << 20
+)
+
+// burst is the reads that a visitor sends at once, such as a page's photos. They are due when all of their bytes are, and
+// are admitted or refused together. The controller's mutex guards its fields, and its methods accept nil.
+type burst struct {
+	key         uint64
+	startedAt   time.Time
+	length      int64
+	memberCount int
+	window      *semaphore.Weighted
+	// admittedCount excludes hits. hasBegun is set with the first, and hasRefusal if a refusal came before it.
+	admittedCount        int
+	hasBegun, hasRefusal bool
+}
+
+func (b *burst) isRefused() bool { return b != nil && b.hasRefusal && !b.hasBegun }
+
+func (b *burst) recordAdmission() {
+	if b != nil {
+		b.admittedCount, b.hasBegun = b.admittedCount+1, true
+	}
+}
+
+func (b *burst) recordRefusal() {
+	if b != nil {
+		b.hasRefusal = true
+	}
+}
+
+// JoinBurst waits for room in the window of the visitor's burst, and fails only with the error of ctx. The wait ends when
+// the request must start to be in time, so a response that the client does not read blocks no other.
+func (p *Permit) JoinBurst(ctx context.Context) error {
+	c, key := p.controller, getClient(ctx).burstKey
+	if key == 0 {
+		return nil
+	}
+	now := time.Now()
+	c.mutex.Lock()
+	b := c.bursts[key]
+	if b == nil || now.Sub(b.startedAt) > burstTime {
+		b = &burst{key: key, startedAt: now, window: semaphore.NewWeighted(burstWindowBytes)}
+		c.bursts[key] = b
+	}
+	b.memberCount, b.length, p.burst = b.memberCount+1, b.length+p.sampleLength, b
+	p.Deadline = now.Add(c.config.ComputeTimeout(b.length))
+	c.mutex.Unlock()
+	if !b.window.TryAcquire(p.costBytes) {
+		waitCtx, cancel := context.WithDeadline(ctx, p.Deadline.Add(-p.timeout))
+		defer cancel()
+		if b.window.Acquire(waitCtx, p.costBytes) != nil {
+			return ctx.Err()
+		}
+	}
+	p.windowBytes = p.costBytes
+	return nil
+}
+
+func (p *Permit) leaveBurst() {
+	c, b := p.controller, p.burst
+	b.window.Release(p.windowBytes)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if b.memberCount--; b.memberCount == 0 && c.bursts[b.key] == b {
+		delete(c.bursts, b.key)
+	}
+	p.burst = nil
+}

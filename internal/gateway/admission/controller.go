@@ -1,0 +1,370 @@
+// Package admission decides once, at the gateway that a client asks, whether a request starts, waits or is refused.
+//
+// A request starts when the process has CPU time for it, and its class has room for its bytes:
+//
+//   - One window of bytes starts for each round trip of a Marker, which waits behind the process's pending work. An idle
+//     process returns it within microseconds.
+//   - Each class has a limit on its bytes in flight. That falls while many admitted requests finish slowly, whatever
+//     delays them, and is lifted when they no longer do.
+//
+// A wait never ends in a refusal by itself. Only a class that is overloaded refuses: one with many requests, and a
+// backlog that it cannot start in time. journal/admission.md has the measurements behind the constants.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// ErrOverloaded is wrapped by every refusal.
+var ErrOverloaded = errors.New("gateway overloaded")
+
+// Class groups the requests that need the same resources. Earlier classes get CPU time first.
+type Class uint8
+
+// The classes.
+const (
+	// ClassHit is a read that a cache can answer. It has no limit on its bytes in flight.
+	ClassHit Class = iota
+	ClassRead
+	ClassUpload
+	// ClassDownload yields to ClassRead at the peers, so it can be overloaded alone.
+	ClassDownload
+	ClassCount
+)
+
+// String returns the value of a metric's label.
+func (c Class) String() string { return classConfigs[c].name }
+
+type classConfig struct {
+	name     string
+	minLimit int64
+	// slowFraction is the part of its timeout after which a request counts as slow.
+	slowFraction float64
+}
+
+var classConfigs = [ClassCount]classConfig{
+	ClassHit:      {name: "hit"},
+	ClassRead:     {name: "read", minLimit: 4 << 20, slowFraction: 0.5},
+	ClassUpload:   {name: "upload", minLimit: 8 << 20, slowFraction: 0.5},
+	ClassDownload: {name: "download", minLimit: 64 << 20, slowFraction: 1},
+}
+
+const (
+	// A request costs its length, up to maxCostBytes, plus requestCostBytes. A longer transfer has no more in flight.
+	maxCostBytes     = 8 << 20
+	requestCostBytes = 64 << 10
+	// An upload spends uploadCPUFactor times the credit of a read.
+	uploadCPUFactor = 4
+	// Each class can spend the window divided by reserveDivisor before the earlier ones, so that none starves.
+	reserveDivisor = 8
+	// Light clients can always have the limit divided by lightDivisor in flight.
+	lightDivisor = 2
+
+	// A class becomes overloaded when it has over minOverloadCount requests, which one client's parallel transfers do not
+	// reach, and needs over maxBacklogTime to start those that wait. It stays so for overloadTime after each refusal.
+	minOverloadCount = 64
+	maxBacklogTime   = 1500 * time.Millisecond
+	overloadTime     = 2 * time.Second
+	// A waiting request is checked every checkInterval. An overloaded class refuses it at its first check.
+	checkInterval = 400 * time.Millisecond
+	// continuationGrace is how much longer a continuation may take, because a refusal would waste the requests before it.
+	continuationGrace = 15 * time.Second
+	// maxStartDelay bounds the wait of a long transfer in a class that is not overloaded.
+	maxStartDelay = 10 * time.Second
+	// maxBodyTime is how long an upload counts as in flight while its body arrives. A slow client so holds no part of the limit.
+	maxBodyTime = time.Second
+	// MaxRequestCount bounds a class's requests that wait or are in flight.
+	MaxRequestCount = 16384
+)
+
+// Results of a request that waited or was refused, for Config.CountResult.
+const (
+	ResultAdmitted  = "admitted"
+	ResultRefused   = "refused"
+	ResultDropped   = "dropped"
+	ResultCancelled = "cancelled"
+)
+
+// Config configures a Controller.
+type Config struct {
+	// WindowBytes is the cost that starts for each call of AwaitMarker, which returns after one round trip.
+	WindowBytes int64
+	AwaitMarker func()
+	// ComputeTimeout returns the time within which a request for length bytes should finish.
+	ComputeTimeout func(length int64) time.Duration
+	CountResult    func(class Class, result string)
+}
+
+// Controller is safe for concurrent use. It has a goroutine only while the marker is in flight.
+type Controller struct {
+	config Config
+
+	mutex sync.Mutex
+	// credit is what remains of the marker's window. It is positive only while no request waits in a class that has room.
+	credit           int64
+	isMarkerInFlight bool
+	// storeBeganAt is the time of the latest BeginStore.
+	storeBeganAt time.Time
+	classes      [ClassCount]classState
+	bursts       map[uint64]*burst
+}
+
+// priority indexes a class's queues.
+type priority uint8
+
+const (
+	// priorityLight is that of a client that asks for much less than the others.
+	priorityLight priority = iota
+	priorityContinuation
+	priorityOrdinary
+	priorityCount
+)
+
+type classState struct {
+	limit limit
+	// queues hold *Permit, in arrival order.
+	queues                      [priorityCount]list.List
+	shares                      shares
+	waitingCount, inFlightCount int
+	// startedBytes counts the cost of the requests that have left the queues in their turn.
+	waitingBytes, startedBytes int64
+	// lightBytes is the part of limit.usedBytes that was admitted with priorityLight.
+	lightBytes      int64
+	overloadedUntil time.Time
+	// reservedCredit is what the class can still spend before earlier classes.
+	reservedCredit int64
+}
+
+// NewController returns a controller without requests.
+func NewController(config Config) *Controller {
+	c := &Controller{config: config, credit: config.WindowBytes, bursts: map[uint64]*burst{}}
+	for class := range c.classes {
+		c.classes[class].limit.minBytes = classConfigs[class].minLimit
+	}
+	return c
+}
+
+// Status describes a class.
+type Status struct {
+	WaitingCount, InFlightBytes int64
+	// LimitBytes is 0 while the class has no limit.
+	LimitBytes int64
+}
+
+// GetStatus returns the state of a class.
+func (c *Controller) GetStatus(class Class) Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := &c.classes[class]
+	return Status{WaitingCount: int64(state.waitingCount), InFlightBytes: state.limit.usedBytes, LimitBytes: state.limit.maxBytes}
+}
+
+// IsFull reports whether a class has reached its limit.
+func (c *Controller) IsFull(class Class) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.classes[class].limit.hasRoom()
+}
+
+// Admit returns nil when the request may start, or else an error that wraps ErrOverloaded or that of ctx.
+// isContinuation marks a later part of a transfer. It may be called once.
+func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) error {
+	c, state := p.controller, &p.controller.classes[class]
+	c.mutex.Lock()
+	p.class, p.isContinuation, p.priority = class, isContinuation, priorityOrdinary
+	switch {
+	case class != ClassHit && p.burst.isRefused() || state.waitingCount+state.inFlightCount >= MaxRequestCount:
+		c.mutex.Unlock()
+		c.config.CountResult(class, ResultRefused)
+		return fmt.Errorf("%w: too many %ss are in progress", ErrOverloaded, class)
+	case c.credit > 0 && state.limit.hasRoom():
+		c.startRequest(p)
+		c.mutex.Unlock()
+		return nil
+	}
+	p.queuedAt, p.startedBytes, p.result = time.Now(), state.startedBytes, make(chan error, 1)
+	switch isLight := state.shares.addDemand(getClient(ctx).addressHash, p.costBytes); {
+	case isLight:
+		state.enqueue(p, priorityLight)
+	case p.continuesTransfer():
+		state.enqueue(p, priorityContinuation)
+	default:
+		state.enqueue(p, priorityOrdinary)
+	}
+	c.startWaiters()
+	c.mutex.Unlock()
+
+	err, result := p.waitForResult(ctx), ResultAdmitted
+	if errors.Is(err, ErrOverloaded) {
+		result = ResultRefused
+	} else if err != nil {
+		result = ResultCancelled
+	}
+	c.config.CountResult(class, result)
+	return err
+}
+
+func (p *Permit) waitForResult(ctx context.Context) error {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-p.result:
+			return err
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+		p.controller.checkWaiter(p, ctx.Err())
+	}
+}
+
+// checkWaiter refuses a waiting request if its class is overloaded. Otherwise it starts one that could not wait for another
+// check, unless that would only add to a congestion. Requests that hang because of their own holders so make no other late.
+func (c *Controller) checkWaiter(p *Permit, cancellation error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p.element == nil {
+		return
+	}
+	state, now := &c.classes[p.class], time.Now()
+	isOverloaded, latestStart := now.Before(state.overloadedUntil) || state.isBacklogged(p, now), p.getLatestStart()
+	switch {
+	case cancellation != nil:
+		state.finishWait(p, cancellation)
+	case isOverloaded && (!p.continuesTransfer() || now.Sub(latestStart) > continuationGrace):
+		state.overloadedUntil = now.Add(overloadTime)
+		p.burst.recordRefusal()
+		state.finishWait(p, fmt.Errorf("%w: %s", ErrOverloaded, state.describeShortage(p.class)))
+	case !isOverloaded && now.Add(checkInterval).After(latestStart) && (!state.limit.isCongested() || now.Sub(latestStart) > continuationGrace):
+		c.startRequest(p)
+		state.finishWait(p, nil)
+	case p.priority == priorityOrdinary && p.continuesTransfer():
+		state.dequeue(p)
+		state.enqueue(p, priorityContinuation)
+	}
+}
+
+// isBacklogged uses the rate at which requests have started while p waited.
+func (s *classState) isBacklogged(p *Permit, now time.Time) bool {
+	return s.waitingCount+s.inFlightCount > minOverloadCount &&
+		float64(s.waitingBytes)*now.Sub(p.queuedAt).Seconds() > float64(s.startedBytes-p.startedBytes)*maxBacklogTime.Seconds()
+}
+
+func (s *classState) describeShortage(class Class) string {
+	if s.limit.hasRoom() {
+		return "it has no CPU time for further requests"
+	}
+	return fmt.Sprintf("%ss are finishing slowly, and %d bytes of them are in flight", class, s.limit.usedBytes)
+}
+
+func (s *classState) enqueue(p *Permit, rank priority) {
+	p.priority, p.element = rank, s.queues[rank].PushBack(p)
+	s.waitingCount, s.waitingBytes = s.waitingCount+1, s.waitingBytes+p.costBytes
+}
+
+func (s *classState) dequeue(p *Permit) {
+	s.queues[p.priority].Remove(p.element)
+	p.element, s.waitingCount, s.waitingBytes = nil, s.waitingCount-1, s.waitingBytes-p.costBytes
+}
+
+func (s *classState) finishWait(p *Permit, err error) {
+	s.dequeue(p)
+	p.result <- err
+}
+
+// canStartWaiter gives light clients room beside the limit, so that they need not wait for a heavy one's backlog to drain.
+func (s *classState) canStartWaiter() bool {
+	return s.waitingCount > 0 && s.limit.hasRoom() || s.queues[priorityLight].Len() > 0 && s.lightBytes < s.limit.maxBytes/lightDivisor
+}
+
+// selectWaiter requires a waiting request. During an overload the newest goes first, because in arrival order every
+// admitted one would have waited until just before its refusal.
+func (s *classState) selectWaiter() *Permit {
+	for rank := range priorityOrdinary {
+		if element := s.queues[rank].Front(); element != nil {
+			return element.Value.(*Permit)
+		}
+	}
+	if time.Now().Before(s.overloadedUntil) {
+		return s.queues[priorityOrdinary].Back().Value.(*Permit)
+	}
+	return s.queues[priorityOrdinary].Front().Value.(*Permit)
+}
+
+// selectClass returns nil if no request can start.
+func (c *Controller) selectClass() (selected *classState) {
+	for class := range c.classes {
+		switch state := &c.classes[class]; {
+		case !state.canStartWaiter():
+		case selected == nil || state.reservedCredit > 0:
+			selected = state
+		}
+	}
+	return selected
+}
+
+// startWaiters requires the mutex, as does startRequest.
+func (c *Controller) startWaiters() {
+	for c.credit > 0 {
+		state := c.selectClass()
+		if state == nil {
+			return
+		}
+		p := state.selectWaiter()
+		if state.startedBytes += p.costBytes; state.reservedCredit > 0 {
+			state.reservedCredit -= p.getStartCredit()
+		}
+		c.startRequest(p)
+		state.finishWait(p, nil)
+	}
+}
+
+func (c *Controller) startRequest(p *Permit) {
+	if c.spendCredit(p.getStartCredit()); p.class == ClassHit {
+		return
+	}
+	c.classes[p.class].inFlightCount++
+	p.setCounted(true)
+	p.isInFlight, p.startedAt = true, time.Now()
+	if p.burst.recordAdmission(); p.class == ClassUpload {
+		p.timer = time.AfterFunc(maxBodyTime, p.excludeSlowBody)
+	}
+}
+
+// getStartCredit leaves an upload's bytes to BeginStore. Uploads whose bodies do not arrive use little CPU time, so they
+// are paced only while others are being stored.
+func (p *Permit) getStartCredit() int64 {
+	switch {
+	case p.class != ClassUpload:
+		return p.costBytes
+	case time.Since(p.controller.storeBeganAt) < maxBodyTime:
+		return uploadCPUFactor * requestCostBytes
+	}
+	return 0
+}
+
+// spendCredit sends the marker when half of the window is used, so that an idle process never runs out of credit.
+func (c *Controller) spendCredit(credit int64) {
+	if c.credit -= credit; !c.isMarkerInFlight && c.credit <= c.config.WindowBytes/2 {
+		c.isMarkerInFlight = true
+		go c.renewWindow()
+	}
+}
+
+func (c *Controller) renewWindow() {
+	c.config.AwaitMarker()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.credit, c.isMarkerInFlight = min(c.credit, 0)+c.config.WindowBytes, false
+	for class := range c.classes {
+		state := &c.classes[class]
+		state.reservedCredit = min(state.reservedCredit, 0) + c.config.WindowBytes/reserveDivisor
+	}
+	c.startWaiters()
+	c.spendCredit(0)
+}

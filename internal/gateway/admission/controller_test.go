@@ -1,0 +1,265 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+const photoBytes = 1500_000
+
+func computeTimeout(length int64) time.Duration {
+	return time.Second + 2*time.Microsecond*time.Duration(length)
+}
+
+func newTestController(awaitMarker func()) *Controller {
+	return NewController(Config{WindowBytes: 2 << 20, AwaitMarker: awaitMarker, ComputeTimeout: computeTimeout, CountResult: func(Class, string) {}})
+}
+
+// fifoServer is a resource that serves one call at a time, in arrival order.
+type fifoServer struct {
+	mutex  sync.Mutex
+	freeAt time.Time
+}
+
+func (s *fifoServer) consumeTime(duration time.Duration) {
+	s.mutex.Lock()
+	s.freeAt = time.Now().Add(max(time.Until(s.freeAt), 0) + duration)
+	delay := time.Until(s.freeAt)
+	s.mutex.Unlock()
+	time.Sleep(delay)
+}
+
+// outcomes counts the requests of one phase.
+type outcomes struct{ offered, timely, late, refusedLate atomic.Int64 }
+
+// runRequest is a request for length bytes, whose work is serve.
+func (o *outcomes) runRequest(ctx context.Context, c *Controller, class Class, length int64, serve func()) {
+	o.offered.Add(1)
+	startedAt, permit := time.Now(), c.NewPermit(length)
+	defer permit.Close()
+	err := permit.JoinBurst(ctx)
+	if err == nil {
+		err = permit.Admit(ctx, class, false)
+	}
+	if err != nil {
+		if time.Since(startedAt) > time.Second {
+			o.refusedLate.Add(1)
+		}
+		return
+	}
+	if class == ClassUpload {
+		permit.BeginStore(length)
+	}
+	serve()
+	if permit.Finish(true); time.Now().After(permit.Deadline) {
+		o.late.Add(1)
+	} else {
+		o.timely.Add(1)
+	}
+}
+
+// offerRequests starts run at random times, rate times a second.
+func offerRequests(requests *sync.WaitGroup, rate float64, duration time.Duration, run func()) {
+	random := rand.New(rand.NewPCG(1, uint64(rate)))
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		requests.Go(run)
+		time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+	}
+}
+
+func TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		class        Class
+		length       int64
+		capacity     float64
+		isBoundByCPU bool
+	}{
+		{"hits on a saturated CPU", ClassHit, photoBytes, 200, true},
+		{"small reads on a saturated CPU", ClassRead, 10_000, 500, true},
+		{"uploads on a saturated CPU", ClassUpload, photoBytes, 50, true},
+		{"reads on a saturated link", ClassRead, photoBytes, 50, false},
+		{"small uploads on a saturated catalog", ClassUpload, 10_000, 500, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const seconds = 20
+				var resource fifoServer
+				c := newTestController(func() {
+					// Like the poller, the marker comes after the goroutines that are already runnable.
+					if time.Sleep(time.Nanosecond); test.isBoundByCPU {
+						resource.consumeTime(0)
+					}
+				})
+				var requests sync.WaitGroup
+				// The second and the fourth phase are the transitions.
+				var phases [5]outcomes
+				for index, factor := range []float64{0.7, 3, 3, 0.7, 0.7} {
+					offerRequests(&requests, factor*test.capacity, seconds*time.Second/time.Duration(1+index%2), func() {
+						phases[index].runRequest(t.Context(), c, test.class, test.length, func() {
+							resource.consumeTime(time.Duration(float64(time.Second) / test.capacity))
+						})
+					})
+				}
+				requests.Wait()
+				for _, index := range []int{0, 4} {
+					if phase := &phases[index]; phase.timely.Load() != phase.offered.Load() {
+						t.Errorf("phase %d: %d of %d requests were in time; expected all", index, phase.timely.Load(), phase.offered.Load())
+					}
+				}
+				onset, phase := &phases[1], &phases[2]
+				t.Logf("of the first %d requests of the overload, %d were late and %d refused late", onset.offered.Load(), onset.late.Load(), onset.refusedLate.Load())
+				if float64(phase.timely.Load()) < 0.9*seconds*test.capacity || 100*phase.late.Load() > phase.timely.Load() || phase.refusedLate.Load() > 0 {
+					t.Errorf("%d requests were in time, %d late and %d refused after 1 s; expected 90%% of %v, 1%% of those and 0",
+						phase.timely.Load(), phase.late.Load(), phase.refusedLate.Load(), seconds*test.capacity)
+				}
+			})
+		})
+	}
+}
+
+func TestParallelTransfersOfOneClientAreNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var link fifoServer
+		var results outcomes
+		var workers sync.WaitGroup
+		c := newTestController(func() {})
+		for range minOverloadCount {
+			workers.Go(func() {
+				for range 5 {
+					results.runRequest(t.Context(), c, ClassUpload, maxCostBytes, func() { link.consumeTime(time.Second) })
+				}
+			})
+		}
+		workers.Wait()
+		if count := results.timely.Load() + results.late.Load(); count != results.offered.Load() || c.GetStatus(ClassUpload).LimitBytes == 0 {
+			t.Errorf("%d of %d uploads ran, with status %+v; expected all, under a limit", count, results.offered.Load(), c.GetStatus(ClassUpload))
+		}
+	})
+}
+
+func TestFailedRequestsLowerNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController(func() {})
+		var requests sync.WaitGroup
+		offerRequests(&requests, 100, 10*time.Second, func() {
+			permit := c.NewPermit(photoBytes)
+			defer permit.Close()
+			if err := permit.Admit(t.Context(), ClassRead, false); err != nil {
+				t.Error(err)
+			}
+			_, cancel := permit.DropWhenLate(t.Context())
+			defer cancel()
+			time.Sleep(5 * time.Second)
+		})
+		if requests.Wait(); c.GetStatus(ClassRead) != (Status{}) {
+			t.Errorf("the status is %+v; expected no limit and no request", c.GetStatus(ClassRead))
+		}
+	})
+}
+
+func connectClient(ctx context.Context, index byte) context.Context {
+	return WithClient(ctx, &net.TCPAddr{IP: net.IPv4(192, 0, 2, index)}, true)
+}
+
+func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const photoCount = 50
+		var link fifoServer
+		var pages sync.WaitGroup
+		var loadedCount, refusedCount atomic.Int64
+		c := newTestController(func() {})
+		// The link carries a page in 2.5 s, and three times as many arrive.
+		offerRequests(&pages, 1.2, 2*time.Minute, func() {
+			var page outcomes
+			var photos sync.WaitGroup
+			ctx := connectClient(t.Context(), 1)
+			for range photoCount {
+				photos.Go(func() {
+					page.runRequest(ctx, c, ClassRead, photoBytes, func() { link.consumeTime(50 * time.Millisecond) })
+				})
+			}
+			switch photos.Wait(); page.timely.Load() + page.late.Load() {
+			case photoCount:
+				loadedCount.Add(1)
+			case 0:
+				refusedCount.Add(1)
+			default:
+				t.Errorf("a page had %d photos in time and %d late; expected %d or 0 together", page.timely.Load(), page.late.Load(), photoCount)
+			}
+		})
+		if pages.Wait(); loadedCount.Load() < 44 || refusedCount.Load() < loadedCount.Load() || len(c.bursts) > 0 {
+			t.Errorf("%d pages loaded, %d were refused and %d bursts remain; expected at least 44, more than that and 0", loadedCount.Load(), refusedCount.Load(), len(c.bursts))
+		}
+	})
+}
+
+func TestUnreadResponsesDelayTheirBurstOnlyUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, ctx, startedAt := newTestController(func() {}), connectClient(t.Context(), 1), time.Now()
+		const windowCount = burstWindowBytes / (photoBytes + requestCostBytes)
+		for index := range windowCount + 1 {
+			permit := c.NewPermit(photoBytes)
+			defer permit.Close()
+			testutil.RequireNoError(t, permit.JoinBurst(ctx))
+			if expected := time.Duration(index/windowCount) * (computeTimeout(windowCount*photoBytes) - time.Second); time.Since(startedAt) != expected {
+				t.Fatalf("read %d started after %v; expected %v", index, time.Since(startedAt), expected)
+			}
+		}
+	})
+}
+
+func TestLateReadIsDroppedOnlyInAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		marker := make(chan struct{})
+		defer close(marker)
+		c := newTestController(func() { <-marker })
+		permit := c.NewPermit(maxCostBytes)
+		defer permit.Close()
+		testutil.RequireNoError(t, permit.Admit(t.Context(), ClassRead, false))
+		ctx, cancel := permit.DropWhenLate(t.Context())
+		defer cancel()
+		if time.Sleep(time.Minute); ctx.Err() != nil {
+			t.Fatal("a late read was dropped by an idle gateway")
+		}
+		var requests sync.WaitGroup
+		offerRequests(&requests, 1000, time.Second, func() { new(outcomes).runRequest(t.Context(), c, ClassRead, photoBytes, func() {}) })
+		if requests.Wait(); !errors.Is(context.Cause(ctx), ErrOverloaded) {
+			t.Errorf("the late read's context has the cause %v; expected %v", context.Cause(ctx), ErrOverloaded)
+		}
+	})
+}
+
+func TestRequestsBeyondTheMaximumAreRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController(func() {})
+		for index := range MaxRequestCount + 1 {
+			permit := c.NewPermit(0)
+			if err := permit.Admit(t.Context(), ClassUpload, false); errors.Is(err, ErrOverloaded) != (index == MaxRequestCount) {
+				t.Fatalf("request %d returned %v", index, err)
+			}
+		}
+	})
+}
+
+func TestMarkerAdmitsManyWindowsAndSurvivesClose(t *testing.T) {
+	marker, err := NewMarker()
+	testutil.RequireNoError(t, err)
+	c := newTestController(marker.AwaitRoundTrip)
+	for index := range 200 {
+		if index == 100 {
+			marker.Close()
+		}
+		permit := c.NewPermit(maxCostBytes)
+		testutil.RequireNoError(t, permit.Admit(t.Context(), ClassHit, false))
+	}
+}

@@ -1,0 +1,183 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"time"
+)
+
+// Permit is one request's state. One goroutine at a time calls its methods: JoinBurst if the request is one of a page's,
+// Admit, Finish when the gateway's work has ended, and Close when the response has been sent.
+type Permit struct {
+	controller *Controller
+	costBytes  int64
+	// timeout is the time that the request would have by itself.
+	timeout time.Duration
+	// Deadline is when the request is due. JoinBurst can postpone it.
+	Deadline time.Time
+	burst    *burst
+	// windowBytes are held of the burst's window.
+	windowBytes int64
+
+	// The current sample began at startedAt. It has sampleLength bytes, of which progressBytes are done.
+	startedAt                   time.Time
+	sampleLength, progressBytes int64
+
+	// The controller's mutex guards the remaining fields.
+	class                                 Class
+	isContinuation, isInFlight, isStoring bool
+	// isCounted means that the limit includes costBytes.
+	isCounted bool
+	timer     *time.Timer
+	// element is not nil while the request waits. startedBytes is that of its class at queuedAt.
+	element      *list.Element
+	priority     priority
+	queuedAt     time.Time
+	startedBytes int64
+	result       chan error
+}
+
+// NewPermit returns the state of a request for length bytes that has just arrived. The caller closes it.
+func (c *Controller) NewPermit(length int64) Permit {
+	timeout := c.config.ComputeTimeout(length)
+	return Permit{
+		controller: c, costBytes: min(length, maxCostBytes) + requestCostBytes, timeout: timeout, Deadline: time.Now().Add(timeout), sampleLength: length,
+	}
+}
+
+func (p *Permit) continuesTransfer() bool {
+	return p.isContinuation || p.burst != nil && p.burst.hasBegun
+}
+
+// getLatestStart leaves a request half of its timeout.
+func (p *Permit) getLatestStart() time.Time {
+	return p.Deadline.Add(min(p.timeout/2, maxStartDelay) - p.timeout)
+}
+
+// DropWhenLate returns a context that is cancelled, with a cause that wraps ErrOverloaded, if an admitted read is past
+// its deadline while its class is overloaded. The caller calls cancel.
+func (p *Permit) DropWhenLate(parent context.Context) (ctx context.Context, cancel func()) {
+	ctx, cancelWithCause := context.WithCancelCause(parent)
+	p.controller.mutex.Lock()
+	defer p.controller.mutex.Unlock()
+	p.timer = time.AfterFunc(min(p.timeout, time.Until(p.Deadline)), func() {
+		if p.checkLateRead() {
+			p.controller.config.CountResult(p.class, ResultDropped)
+			cancelWithCause(fmt.Errorf("%w: the %s passed its deadline", ErrOverloaded, p.class))
+		}
+	})
+	return ctx, func() { cancelWithCause(nil) }
+}
+
+// checkLateRead runs on the permit's timer, and restarts it unless the read has ended or must be dropped.
+func (p *Permit) checkLateRead() (mustDrop bool) {
+	c, now := p.controller, time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !p.isInFlight {
+		return false
+	}
+	state, dropAt := &c.classes[p.class], p.Deadline
+	if p.isContinuation || p.burst != nil && p.burst.admittedCount > 1 {
+		dropAt = dropAt.Add(continuationGrace)
+	}
+	if !now.Before(dropAt) && now.Before(state.overloadedUntil) {
+		return true
+	}
+	// The holders send a late read's bytes last, so it delays no other.
+	if p.class == ClassRead && now.Sub(p.startedAt) >= p.timeout {
+		p.setCounted(false)
+		c.startWaiters()
+	}
+	p.timer.Reset(checkInterval)
+	return false
+}
+
+// BeginStore reports that an admitted upload's body has arrived, with length bytes. The time before that was the client's,
+// and most of the upload's CPU time follows.
+func (p *Permit) BeginStore(length int64) {
+	c := p.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.spendCredit(uploadCPUFactor * min(length, maxCostBytes))
+	p.startedAt, p.sampleLength, p.isStoring = time.Now(), length, true
+	c.storeBeganAt = p.startedAt
+	p.setCounted(p.isInFlight)
+}
+
+func (p *Permit) excludeSlowBody() {
+	c := p.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !p.isStoring {
+		p.setCounted(false)
+		c.startWaiters()
+	}
+}
+
+// setCounted requires the controller's mutex.
+func (p *Permit) setCounted(isCounted bool) {
+	if p.isCounted == isCounted {
+		return
+	}
+	state, delta := &p.controller.classes[p.class], p.costBytes
+	if p.isCounted = isCounted; !isCounted {
+		delta = -delta
+	}
+	if state.limit.addBytes(delta); p.priority == priorityLight {
+		state.lightBytes += delta
+	}
+}
+
+// AddProgress reports length bytes of a long transfer, so that its speed counts before it ends.
+func (p *Permit) AddProgress(length int64) {
+	if p.progressBytes += length; p.progressBytes < maxCostBytes {
+		return
+	}
+	c := p.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p.isInFlight {
+		p.addSample(p.progressBytes)
+		c.startWaiters()
+	}
+	p.startedAt, p.sampleLength, p.progressBytes = time.Now(), p.sampleLength-p.progressBytes, 0
+}
+
+// addSample requires the controller's mutex.
+func (p *Permit) addSample(length int64) {
+	c, now := p.controller, time.Now()
+	slowTime := time.Duration(classConfigs[p.class].slowFraction * float64(c.config.ComputeTimeout(length)))
+	c.classes[p.class].limit.addSample(now, p.costBytes, now.Sub(p.startedAt), slowTime)
+}
+
+// Finish ends the request's time in flight. Only the first call counts.
+func (p *Permit) Finish(isSuccess bool) {
+	if p.class == ClassHit {
+		return
+	}
+	c, state := p.controller, &p.controller.classes[p.class]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !p.isInFlight {
+		return
+	}
+	if isSuccess && p.sampleLength > 0 {
+		p.addSample(p.sampleLength)
+	}
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	p.isInFlight = false
+	p.setCounted(false)
+	state.inFlightCount--
+	c.startWaiters()
+}
+
+// Close finishes the request if necessary, and leaves its burst. It may be called repeatedly, and on the zero Permit.
+func (p *Permit) Close() {
+	if p.Finish(false); p.burst != nil {
+		p.leaveBurst()
+	}
+}

@@ -1,0 +1,115 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// cacheQueryTimeout bounds the wait for an owner to say whether it has a range.
+const cacheQueryTimeout = 200 * time.Millisecond
+
+// TryLocations calls read with each location of a file, until that succeeds or no other location can be found.
+type TryLocations func(ctx context.Context, read func(File) error) error
+
+// Read admits a client's request for a range that lies within the file, and returns the verified bytes. This is the only
+// admission of a read: the owners of its blocks refuse nothing.
+func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocations TryLocations) (content *Content, err error) {
+	request.IsBulk = !request.IsPlayer && file.Size > MaxBufferedBytes && request.Length >= minBulkBytes
+	request.IsContinuation = (request.IsBulk || request.IsPlayer) && request.Offset > 0
+	needed := request
+	if request.IsPlayer {
+		needed.Length = selectPlayerLength(&needed)
+		needed.Length = getFirstPlayerLength(&needed)
+	}
+	permit := r.Admission.NewPermit(needed.Length)
+	class, err := r.admitRequest(ctx, &file, &needed, &permit)
+	if err == nil {
+		loadCtx := ctx
+		if class != admission.ClassHit {
+			var cancel func()
+			loadCtx, cancel = permit.DropWhenLate(ctx)
+			defer cancel()
+		}
+		// The holders order a burst's reads like others, because few of them are in flight at once.
+		request.Deadline = time.Now().Add(min(r.ComputeDeadline(needed.Length), time.Until(permit.Deadline)))
+		err = tryLocations(loadCtx, func(current File) (err error) {
+			content, err = r.buildContent(loadCtx, current, request, &permit)
+			return err
+		})
+		if cause := context.Cause(loadCtx); err != nil && errors.Is(cause, admission.ErrOverloaded) {
+			err = cause
+		}
+	}
+	if permit.Finish(err == nil); err != nil {
+		permit.Close()
+	}
+	return content, err
+}
+
+// admitRequest takes the part of a request that its response must have.
+func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request, permit *admission.Permit) (class admission.Class, err error) {
+	if class = admission.ClassRead; request.IsBulk {
+		class = admission.ClassDownload
+	} else if !request.IsPlayer {
+		err = permit.JoinBurst(ctx)
+	}
+	if err == nil {
+		if r.isCached(ctx, file, request, class) {
+			class = admission.ClassHit
+		}
+		err = permit.Admit(ctx, class, request.IsContinuation)
+	}
+	if err != nil && !errors.Is(err, admission.ErrOverloaded) {
+		err = fmt.Errorf("%w: %w", fetch.ErrUnavailable, err)
+	}
+	return class, err
+}
+
+// isCached reports whether this gateway has a range, or, while class is at its limit, the owners have it. The first
+// and the last block stand for those between them.
+func (r *Reader) isCached(ctx context.Context, file *File, request *Request, class admission.Class) bool {
+	chunks := crypt.CoverBytes(request.Offset, request.Length)
+	for block := range chunks.SplitAt(blockChunks) {
+		if block.First != chunks.First && block.End != chunks.End || r.containsChunks(file, block) {
+			continue
+		}
+		query := Request{Offset: block.GetPlainOffset(), Length: block.GetPlainLength(file.Size)}
+		if r.GetOwner == nil || !r.Admission.IsFull(class) || !r.queryOwnerCache(ctx, file, &query) {
+			return false
+		}
+	}
+	return true
+}
+
+// containsChunks counts as no access to the caches.
+func (r *Reader) containsChunks(file *File, chunks crypt.ChunkRange) bool {
+	for segment := range chunks.SplitAt(cache.SegmentChunks) {
+		if !r.Memory.Contains(file.ID, file.Size, segment) && !r.Disk.Contains(cache.GetKey(file.ID, segment)) {
+			return false
+		}
+	}
+	return true
+}
+
+// queryOwnerCache reports whether another gateway owns a range within one block, and has it.
+func (r *Reader) queryOwnerCache(ctx context.Context, file *File, request *Request) bool {
+	caller := r.GetOwner(owner.ComputeKey(file.SHA256, request.Offset))
+	if caller == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, cacheQueryTimeout)
+	defer cancel()
+	response, err := wire.ReadSegment.Call(ctx, caller, &wire.ReadSegmentRequest{
+		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, Kind: wire.ReadSegmentRequest_KIND_CACHE_QUERY,
+	})
+	return err == nil && response.IsCached
+}
