@@ -159,7 +159,9 @@ type History struct {
 	Probes         []Probe
 	Samples        []Sample
 	Listings       []Listing
-	Faults         []Fault
+	// Receipts has the holders that were yet to confirm a takedown which only the last audit lifts.
+	Receipts []Listing
+	Faults   []Fault
 }
 
 func (h *History) merge(part *History) {
@@ -175,6 +177,7 @@ func (h *History) merge(part *History) {
 	h.Probes = append(h.Probes, part.Probes...)
 	h.Samples = append(h.Samples, part.Samples...)
 	h.Listings = append(h.Listings, part.Listings...)
+	h.Receipts = append(h.Receipts, part.Receipts...)
 	h.Faults = append(h.Faults, part.Faults...)
 }
 

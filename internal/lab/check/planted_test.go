@@ -222,6 +222,16 @@ var plantedBugs = []struct {
 	{"ColdStartNeedsEveryVoter", RuleAvailability, defaultCluster, readNamesAfterPowerCut, []SourceEdit{
 		{recoveryDirectory + "coldstart.go", "len(silent) > 0 && len(counted) <= len(voters)/2", "len(silent) > 0"},
 	}},
+	{"TakedownBlocksNoUpload", RuleTakedown, smallCluster, takeContentDown, []SourceEdit{
+		{"internal/coordinator/catalog/files.go", "t.checkNotBlocked(command.FileId)", "error(nil)"},
+	}},
+	{"TakedownKeepsVersions", RuleTakedown, smallCluster, takeContentDown, []SourceEdit{
+		{"internal/coordinator/catalog/takedown.go", "names = append(names, version.MakeFileName())", ""},
+		{"internal/coordinator/catalog/takedown.go", " || hasEntry(wire.NameTable_NAME_TABLE_FILE_VERSIONS)", ""},
+	}},
+	{"ReceiptOmitsHolders", RuleTakedown, smallCluster, takeContentDownWithoutHolder, []SourceEdit{
+		{"internal/coordinator/shardleader/takedown.go", "response.PendingCopies = s.listPendingCopies(record)", ""},
+	}},
 	{"NothingIsRetained", RuleVersions, smallCluster, changeVersions, []SourceEdit{
 		{"internal/gateway/names/commit.go", "s.getDirectory().GetRetention(change.Bucket).Milliseconds()", "int64(0)"},
 	}},

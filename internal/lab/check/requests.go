@@ -24,6 +24,8 @@ type file struct {
 	key     FileKey
 	sha256  string
 	content []byte
+	// mayBeBlocked is set by the sequence that takes the file down, and read once that has ended.
+	mayBeBlocked bool
 }
 
 // request describes one operation. A range covers length bytes from offset.

@@ -28,6 +28,7 @@ const (
 	RuleConvergence     = "convergence"
 	RuleAvailability    = "availability"
 	RuleVersions        = "versions"
+	RuleTakedown        = "takedown"
 	RuleNameOrder       = "name-order"
 	RuleNameDecided     = "name-decided"
 	RuleListing         = "listing"
@@ -174,6 +175,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	}
 	v.checkFinalUploads(history.Operations)
 	v.checkNames(history.NameOperations, options.ClockError)
+	v.checkReceipts(history.Receipts)
 	v.checkProbes(history.Probes)
 	return v.report, nil
 }

@@ -220,6 +220,7 @@ func (w *Workload) Run(ctx context.Context) {
 		startSequences(w.options.WriteRate/25, func(random *rand.Rand) { w.runUploadLifecycle(ctx, random) })
 	}
 	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runVersionSequence(ctx, random, maxFaultDuration/2) })
+	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runTakedownSequence(ctx, random, maxFaultDuration/2) })
 	startWorkers(2, w.options.ReadRate/50, w.revalidateFile)
 	startWorkers(1, w.options.WriteRate/25, w.createKeyTwice)
 	startWorkers(2, w.options.WriteRate/50, w.runConditionalSequence)
@@ -371,7 +372,7 @@ func (w *Workload) recordListings(ctx context.Context) {
 func (w *Workload) uploadFiles(ctx context.Context, files []*file) []*file {
 	failed := slices.Clone(files)
 	runInParallel(ctx, len(files), func(index int) {
-		if isSuccess(w.sendFileRequest(request{method: MethodPut, file: files[index], gatewayIndex: index % len(w.options.Gateways), isAudit: true})) {
+		if w.liftAnyTakedown(files[index], index%len(w.options.Gateways)) && isSuccess(w.sendFileRequest(request{method: MethodPut, file: files[index], gatewayIndex: index % len(w.options.Gateways), isAudit: true})) {
 			failed[index] = nil
 		}
 	})
