@@ -15,6 +15,11 @@ import (
 // maxDeleteMarkers bounds the consecutive markers of a key. The earliest ones are dropped.
 const maxDeleteMarkers = 16
 
+// newDeleteMarkers returns the one marker of a delete. Every end of an object without a successor needs it, except in removeVersion.
+func (t *shardTransaction) newDeleteMarkers(timeMs int64) []*wire.DeleteMarker {
+	return []*wire.DeleteMarker{{VersionId: t.issueVersionID(timeMs), CreatedMs: timeMs}}
+}
+
 // findVersion returns the key's retained version with the highest ID up to maxID, or nil.
 func (t *shardTransaction) findVersion(bucket, key string, maxID uint64) *wire.ObjectRecord {
 	if t.meta.Versions.GetCount() == 0 {

@@ -105,3 +105,14 @@ func TestVersionsAndDeleteMarkersFormTheStackOfS3(t *testing.T) {
 		}
 	}
 }
+
+func TestTakedownLeavesDeleteMarkerAboveEarlierVersion(t *testing.T) {
+	shard := openFencedShard(t)
+	shard.applyChange(newVersionedChange("key", 2, 1, 0))
+	shard.applyChange(newVersionedChange("key", 1, 1, 0))
+	shard.setTakedown(1, wire.Takedown_STAGE_STARTED)
+	shard.removeBlockedNames(true)
+	if stack := shard.listStack(""); len(stack) != 2 || stack[0].contentNumber != 0 || stack[1].contentNumber != 2 {
+		t.Errorf("the stack is %v; expected a marker above content 2", stack)
+	}
+}

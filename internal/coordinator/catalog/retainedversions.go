@@ -57,7 +57,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 		next.VersionId, next.CurrentSinceMs, result.VersionId = current.VersionId, current.GetStartMs(), current.VersionId
 		return false
 	case next != nil:
-		result.VersionId = t.issueVersionID(change)
+		result.VersionId = t.issueVersionID(change.ProposedMs)
 		next.VersionId, next.CurrentSinceMs = result.VersionId, change.ProposedMs
 		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.Count > 0 && t.readObject(deletedKey) != nil {
 			t.remove(deletedKey)
@@ -68,7 +68,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 	}
 	var markers []*wire.DeleteMarker
 	if next == nil {
-		markers = []*wire.DeleteMarker{{VersionId: t.issueVersionID(change), CreatedMs: change.ProposedMs}}
+		markers = t.newDeleteMarkers(change.ProposedMs)
 	}
 	isRetained = *change.RetentionMs > 0
 	if isRetained {
@@ -81,9 +81,9 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 }
 
 // issueVersionID puts the time in an ID, so that it is not issued again after the restore of a backup.
-func (t *shardTransaction) issueVersionID(change *wire.ChangeName) uint64 {
-	state := t.meta.Versions
-	state.LastVersionId = max(state.LastVersionId+1, uint64(max(change.ProposedMs, 0))<<16)
+func (t *shardTransaction) issueVersionID(timeMs int64) uint64 {
+	state := t.raiseRetentionClock(0)
+	state.LastVersionId = max(state.LastVersionId+1, uint64(max(timeMs, 0))<<16)
 	return state.LastVersionId
 }
 

@@ -154,7 +154,7 @@ func (t *shardTransaction) removeBlockedNames(command *wire.RemoveBlockedNames, 
 	}
 	number := binary.BigEndian.AppendUint32(nil, record.Takedown.Number)
 	for _, name := range names {
-		reference := t.removeName(name, result)
+		reference := t.removeName(name, command.TimeMs, result)
 		name.RemovedMs = command.TimeMs
 		t.write(wire.MakeFileKey(wire.NameTable_NAME_TABLE_REMOVED_NAMES, fileID, number, encodeName(name), reference), name)
 	}
@@ -164,7 +164,7 @@ func (t *shardTransaction) removeBlockedNames(command *wire.RemoveBlockedNames, 
 }
 
 // removeName removes an existing record without retaining it, and returns its reference.
-func (t *shardTransaction) removeName(name *wire.FileName, result *wire.NameResult) []byte {
+func (t *shardTransaction) removeName(name *wire.FileName, timeMs int64, result *wire.NameResult) []byte {
 	key := name.MakeRecordKey()
 	removed := t.readObject(key)
 	if name.Kind == wire.FileName_KIND_VERSION {
@@ -176,6 +176,7 @@ func (t *shardTransaction) removeName(name *wire.FileName, result *wire.NameResu
 		log, change := t.openChangeLog(true), &wire.ChangeName{Bucket: name.Bucket, Key: name.Key, OperationId: removed.Reference}
 		log.recordChange(key, change, result, max(removed.ModifiedMs, removed.EarlierModifiedMs))
 		log.passDateToUploads(change)
+		t.passDeleteMarkers(name.Bucket, name.Key, t.newDeleteMarkers(timeMs))
 	}
 	t.releaseReference(removed, result)
 	t.replaceObject(name, removed, nil)

@@ -1,0 +1,17 @@
+# CORS, forms and default requests
+
+Browsers could not upload or read a link from a script, and sites' default requests got 501.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Where a gateway finds CORS rules | A read of shard 0 for each request | Anyone could load the coordinators with preflights. |
+| | The snapshot of buckets that public reads use | Chosen. Only a request with an `Origin` waits for it, and a change takes the same 2.2 s. Every gateway holds all rules, so a bucket's limit is 16 KiB instead of S3's 64 KB. |
+| `Vary: Origin` | Only when a rule matches, as in S3 | A browser answers a script's request with the response that it cached for an `<img>`, which has no CORS headers. |
+| | On every response, except the constant `*` of a public bucket | Chosen. It needs no lookup. |
+| PostObject | A write path of its own | It would repeat the checks of headers, ACLs, checksums and limits. |
+| | Convert the verified fields to the headers of a PutObject | Chosen. The file streams, and its reader ends only after the closing boundary, so a cut form stores nothing. |
+| Unknown parameters of a public URL | A list of ignored ones | It missed `t`, `_` and `ver`. Now only the parameters that select an operation on an object count. |
+
+Wrong guesses: the first policy parser decoded `null` as an empty prefix, which matches everything. Uppy's uploads hung in a network namespace with only loopback, because it waits while `navigator.onLine` is false; that was the test's set-up.
+
+`private` in a public bucket stays refused, so PeerTube cannot keep private videos beside public ones. Accepting it would publish them.
