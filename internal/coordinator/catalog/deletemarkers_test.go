@@ -108,6 +108,7 @@ func TestVersionsAndDeleteMarkersFormTheStackOfS3(t *testing.T) {
 
 func TestTakedownLeavesDeleteMarkerAboveEarlierVersion(t *testing.T) {
 	shard := openFencedShard(t)
+	shard.extendNameIndex()
 	shard.applyChange(newVersionedChange("key", 2, 1, 0))
 	shard.applyChange(newVersionedChange("key", 1, 1, 0))
 	shard.setTakedown(1, wire.Takedown_STAGE_STARTED)
