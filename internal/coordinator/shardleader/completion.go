@@ -56,7 +56,8 @@ func (r *repairScheduler) deliverUndelivered(ctx context.Context, state *volumeS
 	volume, slot := state.volume, &state.work.completion
 	cancellation := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID}
 	unreserved := files.Intersect(holder.Unreserved)
-	if complete := unreserved.Intersect(state.counted.listAtLeast(int(r.Settings.Target))); !complete.IsEmpty() {
+	// A late write to a replacement holder, or a repair, may have completed the file.
+	if complete := files.Intersect(state.counted.listAtLeast(int(r.Settings.Target))); !complete.IsEmpty() {
 		cancellation.Cancelled = []byte(complete)
 		return r.runner.startTask(ctx, taskCompletion, slot, func(ctx context.Context) error { return r.updateHolder(ctx, cancellation) }, nil)
 	}

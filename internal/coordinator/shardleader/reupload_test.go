@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,5 +92,23 @@ func TestUploadBesideStagedHolderGetsTargetCopies(t *testing.T) {
 		s.setOnline(true, 1, 2)
 		time.Sleep(policyDay)
 		s.requireTargetCopies(file)
+	})
+}
+
+func TestUndeliveredCopyIsCancelledOnceFileHasTargetCopies(t *testing.T) {
+	runSimulation(t, layout{12, 12, 4, 2}, func(s *simulation) {
+		file, err := s.storeFile(nil, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(file))
+		holders := s.group.shard.GetVolume(file.volumeID).Holders
+		owingID := holders[slices.IndexFunc(holders, func(holder catalog.Holder) bool { return !holder.Undelivered.IsEmpty() })].PeerID
+		s.setOnline(false, owingID, s.listDiskCopies(file)[0])
+		time.Sleep(policyHour)
+		copies := s.listDiskCopies(file)
+		s.setOnline(true, append(copies, owingID)...)
+		time.Sleep(policyDay)
+		if s.requireTargetCopies(file); slices.Contains(copies, owingID) {
+			s.t.Errorf("peer %d got its copy before it departed", owingID)
+		}
 	})
 }

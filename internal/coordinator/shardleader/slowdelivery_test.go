@@ -28,7 +28,10 @@ func TestSlowDeliveryOfUndeliveredCopyDoesNotBlockRepair(t *testing.T) {
 				s.requireReadable(3, file)
 				s.setOnline(true, holders...)
 				time.Sleep(time.Duration(undeliveredCount) * 15 * time.Minute)
-				s.requireReadable(5+undeliveredCount, file)
+				// The running delivery ends. The file then has more than target copies, so no further one begins.
+				if copies := s.listReadableCopies(file); len(copies) != 6 {
+					s.t.Errorf("the file is readable on %v; expected 3 holders, 2 repairs and 1 delivery", copies)
+				}
 			})
 		})
 	}
