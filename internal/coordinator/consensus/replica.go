@@ -16,7 +16,7 @@ import (
 const (
 	tickInterval   = 25 * time.Millisecond
 	heartbeatTicks = 4
-	// electionTicks makes a follower campaign after 700 to 1,400 ms without a leader.
+	// electionTicks makes a follower campaign after 700 ms without a leader, and again every 700 to 1,400 ms.
 	electionTicks = 28
 
 	maxAppendMessageBytes = 1 << 20
@@ -44,6 +44,7 @@ type replica struct {
 	gate         *gate // nil unless the replica is Raft's leader
 	destroyed    destroyedStores
 	storeProbe   storeProbe
+	leaderWatch  leaderWatch
 	leadership   *leadership // nil unless the replica leads and has applied an entry of its term
 	// commitHistory has the commit index at the latest heartbeats, oldest first.
 	commitHistory [maxLagHeartbeats]uint64
@@ -193,6 +194,7 @@ func (r *replica) handleTick() {
 		// Raft ignores vote requests until electionTicks after the leader's last message, so its clock must still advance.
 		r.node.TickQuiesced()
 	}
+	r.watchLeader()
 	r.startAttemptIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
 		r.checkStorage()
