@@ -100,8 +100,8 @@ func TestStoppingGatewayFinishesDownload(t *testing.T) {
 	c.Require(syscall.Kill(c.GetNode("gateway-0").PID, syscall.SIGTERM))
 	for _, url := range slices.Concat(c.Manifest().Gateways, c.Manifest().S3.Endpoints) {
 		c.WaitUntil(func() error {
-			if body, err := sendRequest(t.Context(), http.DefaultClient, "GET", url+"/healthz", "", nil); err == nil || !bytes.Contains(body, []byte(`"unavailable"`)) {
-				return fmt.Errorf("/healthz answers %q; expected 503", body)
+			if body, err := sendRequest(t.Context(), http.DefaultClient, "GET", url+"/healthz", "", nil); err == nil || !bytes.Contains(body, []byte(`"stopping"`)) {
+				return fmt.Errorf("/healthz answers %q; expected the code stopping", body)
 			}
 			return nil
 		})

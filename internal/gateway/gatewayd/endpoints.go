@@ -48,7 +48,7 @@ func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listen
 func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Registry) http.Handler {
 	d.peers.RegisterMetrics(metrics)
 	return d.dashboard.Wrap(httpapi.NewHandler(httpapi.Config{
-		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, IsReady: func() bool { return d.checkHealth() == nil }, Metrics: metrics,
+		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, CheckHealth: d.checkHealth, Metrics: metrics,
 		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
 		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress),

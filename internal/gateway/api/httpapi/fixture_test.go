@@ -128,8 +128,8 @@ func newTestHandler(config Config) *Handler {
 		config.Keyring = auth.NewKeyring(testAuthority)
 		config.Keyring.SetDirectory(&wire.Directory{Credentials: []*wire.Credential{{AccessKey: "WRITER"}, {AccessKey: "READER", ReadOnly: true}}})
 	}
-	if config.IsReady == nil {
-		config.IsReady = func() bool { return true }
+	if config.CheckHealth == nil {
+		config.CheckHealth = func() error { return nil }
 	}
 	config.Metrics, config.MaxFileBytes = prometheus.NewRegistry(), 64<<20
 	return NewHandler(config)

@@ -35,8 +35,8 @@ type Config struct {
 	// Names may be nil.
 	Names   *NamesConfig
 	Keyring *auth.Keyring
-	// IsReady decides the answer of /healthz.
-	IsReady func() bool
+	// CheckHealth returns the error of /healthz, or nil.
+	CheckHealth func() error
 	// IsSlow, which may be nil, reports whether clients and load balancers should use other gateways.
 	IsSlow func() bool
 	// GatewayID is sent with every response, so that clients can find the owners of blocks.

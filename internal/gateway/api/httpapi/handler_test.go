@@ -136,7 +136,7 @@ func TestAuthorization(t *testing.T) {
 }
 
 func TestUnavailableBeforeFirstDirectory(t *testing.T) {
-	server := startServer(t, Config{Backend: &memoryBackend{}, Keyring: auth.NewKeyring(testAuthority), IsReady: func() bool { return false }})
+	server := startServer(t, Config{Backend: &memoryBackend{}, Keyring: auth.NewKeyring(testAuthority), CheckHealth: func() error { return auth.ErrNotReady }})
 	server.send("GET", "/v1/status", "", 503)
 	server.send("GET", "/healthz", "", 503)
 }

@@ -49,8 +49,8 @@ func (h *Handler) serveCopies(current exchange) (int, error) {
 }
 
 func (h *Handler) serveHealth(current exchange) (int, error) {
-	if !h.config.IsReady() {
-		return 0, newError(http.StatusServiceUnavailable, "unavailable", "the gateway is waiting for the cluster's directory or for peers to connect")
+	if err := h.config.CheckHealth(); err != nil {
+		return 0, err
 	}
 	if h.isSlow() {
 		return 0, newSlowError(http.StatusServiceUnavailable)
