@@ -188,6 +188,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
 	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the cache in memory; 0 also disables the disk cache, unless its size is given")
 	flags.Var((*cliutil.ByteSize)(&config.DiskCacheBytes), "disk-cache-bytes", "size of the cache in the data directory; 0 disables it")
+	config.LocationIndexBytes = gatewayd.DefaultLocationIndexBytes
+	flags.Var((*cliutil.ByteSize)(&config.LocationIndexBytes), "location-index-bytes", "memory for the locations of files, which reads use while no coordinator answers")
 	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "cache each block on one gateway, which the others ask before the peers")
 	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
 	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")

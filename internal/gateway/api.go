@@ -79,6 +79,8 @@ type Config struct {
 	// CacheBytes bounds the segments and locations in memory, and DiskCacheBytes the cached segments on disk.
 	// Zero disables each.
 	CacheBytes, DiskCacheBytes int64
+	// LocationIndexBytes is locate.Config.IndexBytes.
+	LocationIndexBytes int64
 	// GetCacheOwner, if not nil, partitions the gateways' caches. It returns the gateway that owns the block with a
 	// key, or nil for this one.
 	GetCacheOwner func(key uint64) link.Caller

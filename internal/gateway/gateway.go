@@ -110,7 +110,7 @@ func New(config Config) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
-	g.resolverConfig = g.newResolverConfig(config.CacheBytes / locationShare)
+	g.resolverConfig = g.newResolverConfig(config.CacheBytes/locationShare, config.LocationIndexBytes)
 	g.startGoroutine(func() { disk.Run(g.ctx.Done()) })
 	return g, nil
 }
@@ -132,6 +132,7 @@ func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
 	wire.FindTombstones.Handle(mux, g.findTombstones)
+	wire.FindLocations.Handle(mux, g.findLocations)
 	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)
 }
 

@@ -92,6 +92,8 @@ func newMetrics(g *Gateway) *metrics {
 			Hedges:             addCounter("lookup_hedges_total", "Lookup requests sent to a replica because the leader was slow or failed."),
 			UnconfirmedLookups: addCounter("unconfirmed_lookups_total", "Lookups that ended without a current answer from the catalog."),
 			SearchRounds:       addCounter("locate_rounds_total", "Batched queries of all online peers."),
+			SearchCalls:        addCounter("locate_calls_total", "Calls to peers that those queries made."),
+			IndexedLookups:     addCounter("indexed_lookups_total", "Files that a location index returned, because the shard's leader was slow or failed."),
 		},
 		forwardedBytes: addCounter("owner_fetched_bytes_total", "Bytes received from the gateways that own them."),
 		fetches: fetch.Metrics{
@@ -133,6 +135,8 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", func() int64 { return g.CountBackgroundUploads() })
 	addGauge("leased_shards", "Shards whose cache lease is valid.", g.newShardGauge((*locate.Resolver).CountLeases))
 	addGauge("confirmed_shards", "Shards whose deletes the gateway has loaded, so that it serves their files.", g.newShardGauge((*locate.Resolver).CountConfirmedShards))
+	addGauge("indexed_files", "Files in this gateway's location index.", g.newShardGauge((*locate.Resolver).CountIndexedFiles))
+	addGauge("location_index_bytes", "Memory of this gateway's location index.", g.newShardGauge((*locate.Resolver).GetIndexBytes))
 	collectors = append(collectors, m.reads)
 	m.collectors = collectors
 	return m

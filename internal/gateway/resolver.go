@@ -15,11 +15,11 @@ const locationShare = 8
 
 var errNotRegistered = fmt.Errorf("%w: this gateway has not registered since its start, because %w", ErrUnavailable, locate.ErrNoCatalogAnswer)
 
-func (g *Gateway) newResolverConfig(cacheBytes int64) locate.Config {
+func (g *Gateway) newResolverConfig(cacheBytes, indexBytes int64) locate.Config {
 	return locate.Config{
 		Key: g.key, Peers: g.peers, Cluster: g.cluster, Address: g.address, GetGateway: g.getGateway,
 		Fetch: g.reader.Fetcher.Fetch, CountFetches: g.reader.CountFlights, OnDelete: g.dropSegments,
-		CacheBytes: cacheBytes, StartGoroutine: g.startGoroutine, Metrics: g.metrics.lookups, Logger: g.logger,
+		CacheBytes: cacheBytes, IndexBytes: indexBytes, StartGoroutine: g.startGoroutine, Metrics: g.metrics.lookups, Logger: g.logger,
 	}
 }
 
@@ -79,6 +79,13 @@ func (g *Gateway) confirmDelete(ctx context.Context, request *wire.ConfirmDelete
 func (g *Gateway) findTombstones(_ context.Context, request *wire.FindTombstonesRequest) (*wire.FindTombstonesResponse, error) {
 	if resolver := g.resolver.Load(); resolver != nil {
 		return resolver.FindTombstones(request)
+	}
+	return nil, link.Errorf(link.CodeUnavailable, "%w", errNotRegistered)
+}
+
+func (g *Gateway) findLocations(_ context.Context, request *wire.FindLocationsRequest) (*wire.FindLocationsResponse, error) {
+	if resolver := g.resolver.Load(); resolver != nil {
+		return resolver.FindLocations(request)
 	}
 	return nil, link.Errorf(link.CodeUnavailable, "%w", errNotRegistered)
 }

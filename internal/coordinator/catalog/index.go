@@ -11,12 +11,10 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
-	// indexKeyBytes of a file ID identify it. The ID is a keyed hash, so no client can construct a collision, and the
-	// chance of one among a billion files is below 1e-11.
-	indexKeyBytes = 12
 	// An entry has sizeBits for the sealed size, and the rest of 64 bits for the generation. Other files are not indexed.
 	sizeBits = 40
 	// indexPageRecords bounds how long Fill keeps one view of the database.
@@ -54,9 +52,9 @@ type FileIndex struct {
 	deleteCount uint64
 }
 
-type indexKey [indexKeyBytes]byte
+type indexKey [wire.FileKeyBytes]byte
 
-func makeIndexKey(fileID []byte) indexKey { return indexKey(fileID[len(fileID)-indexKeyBytes:]) }
+func makeIndexKey(fileID []byte) indexKey { return indexKey(wire.GetFileKey(fileID)) }
 
 // indexEntry consists of 32-bit words, so that no padding follows its key.
 type indexEntry struct{ volumeID, generationAndSize [2]uint32 }

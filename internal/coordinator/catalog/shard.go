@@ -29,6 +29,7 @@ type Shard struct {
 	meta          *catalogpb.ShardMeta
 	volumes       map[uint64]*Volume
 	purgedVolumes seqset.Set
+	volumeLog     volumeLog
 	onChange      func(id uint64, volume *Volume)
 }
 
@@ -95,6 +96,7 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
+	s.volumeLog = newVolumeLog()
 	return nil
 }
 
@@ -179,7 +181,7 @@ func (s *Shard) Publish() {
 		if s.volumes[id] = volume; volume == nil {
 			delete(s.volumes, id)
 		}
-		if s.onChange != nil {
+		if s.volumeLog.addChange(id); s.onChange != nil {
 			s.onChange(id, volume)
 		}
 	}

@@ -47,6 +47,8 @@ const (
 	DefaultCacheBytes = 256 << 20
 	// DefaultDiskCacheBytes is the default of --disk-cache-bytes.
 	DefaultDiskCacheBytes = 16 << 30
+	// DefaultLocationIndexBytes is the default of --location-index-bytes. It holds four shards of 12 million files.
+	DefaultLocationIndexBytes = 1 << 30
 	// DefaultMaxFileBytes is the largest upload when Config.MaxFileBytes is zero.
 	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
 
@@ -73,6 +75,8 @@ type Config struct {
 	Cluster            *identity.ClusterFile
 	// CacheBytes and DiskCacheBytes are the sizes of the caches in memory and on disk. Zero disables each.
 	CacheBytes, DiskCacheBytes int64
+	// LocationIndexBytes is gateway.Config.LocationIndexBytes.
+	LocationIndexBytes int64
 	// PartitionCache caches each block on one gateway, so that the caches add up. Without it, no byte passes between
 	// gateways, and peers send more. Turn it off only if each cache holds the popular files; see journal/gateway-topology.md.
 	PartitionCache bool
@@ -243,7 +247,7 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, spoolDirectoryName),
 		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway,
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
-		MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
+		LocationIndexBytes: d.config.LocationIndexBytes, MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
 	}
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway

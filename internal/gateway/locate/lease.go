@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locationindex"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -39,19 +41,28 @@ type shard struct {
 	// gapCount counts the renewals that omitted deletes. A load has followed the first loadedGapCount of them.
 	gapCount, loadedGapCount atomic.Uint64
 
+	indexAssignment atomic.Pointer[indexAssignment]
+	// indexTable is nil unless this gateway indexes the shard.
+	indexTable   atomic.Pointer[locationindex.Table]
+	indexLookups batch.Batcher[crypt.FileID, indexAnswer]
+
 	// mutex orders cache fills with deletes.
 	mutex sync.Mutex
 	// epoch, deleteCount and tombstoneVersion are those of the last wire.WatchDeletesResponse. epoch is zero before the first.
 	epoch                         uint32
 	deleteCount, tombstoneVersion uint64
+	recentDeletes                 recentDeletes
 	lookups                       map[lookupKey]*pendingLookup
 }
 
 func newShard(r *Resolver, index uint32) *shard {
-	return &shard{
+	s := &shard{
 		resolver: r, index: index, lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1),
 		tombstones: newTombstoneTable(retainedTombstoneCount / uint64(r.registration.ShardCount)),
 	}
+	b := &s.indexLookups
+	b.Call, b.Go, b.MaxSize, b.MaxDelay = s.queryIndex, r.config.StartGoroutine, wire.MaxLookupBatchSize, lookupHedgeDelay
+	return s
 }
 
 func (s *shard) getLeader() link.Caller {
@@ -62,6 +73,9 @@ func (s *shard) getLeader() link.Caller {
 func (s *shard) hasLease() bool { return s.hasLeaseAt(time.Now()) }
 
 func (s *shard) hasLeaseAt(now time.Time) bool { return s.lease.IsValidAt(now) }
+
+// isInOutage reports whether the lease has ended and cannot be renewed.
+func (s *shard) isInOutage() bool { return s.hasRenewalFailed.Load() && !s.hasLease() }
 
 // watchDeletes applies the shard's deletes and renews the lease until the Resolver closes.
 func (s *shard) watchDeletes() {
@@ -109,9 +123,11 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 			continue
 		}
 		s.tombstones.add(id, tombstone{volumeID: deleted.VolumeId, generation: deleted.File.GetGeneration()})
+		s.recentDeletes.addDelete(id, answer.DeleteCount)
 		s.resolver.dropFile(id)
 	}
 	if shouldDropAll {
+		s.recentDeletes = recentDeletes{firstCount: answer.DeleteCount}
 		s.gapCount.Add(1)
 		s.cacheVersion.Add(1)
 	}

@@ -1,9 +1,11 @@
 package locate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -16,12 +18,13 @@ const (
 	// lookupHedgeDelay is the time after which a lookup asks one more replica.
 	lookupHedgeDelay = 30 * time.Millisecond
 	// A lookup waits confirmationTimeout for a current answer when it has an unconfirmed one, and lookupTimeout when
-	// it has none. The outage values apply once the leader is known to be unreachable.
-	confirmationTimeout       = 500 * time.Millisecond
-	outageConfirmationTimeout = 60 * time.Millisecond
-	lookupTimeout             = 2500 * time.Millisecond
-	outageLookupTimeout       = 400 * time.Millisecond
+	// it has none. outageLookupTimeout applies once the leader is known to be unreachable.
+	confirmationTimeout = 500 * time.Millisecond
+	lookupTimeout       = 2500 * time.Millisecond
+	outageLookupTimeout = 400 * time.Millisecond
 )
+
+var errOutage = errors.New("the shard's leader is unreachable")
 
 // resolution is the result of a lookup.
 type resolution struct {
@@ -111,7 +114,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 	r := s.resolver
 	r.config.Metrics.Lookups.Inc()
 	if key.mode == lookupPeers {
-		return s.resolveWithoutCatalog(key, nil)
+		return s.resolveWithoutCatalog(key, nil, false)
 	}
 	query := catalogQuery{shard: s, id: key.id, cacheVersion: s.cacheVersion.Load()}
 	if key.mode == lookupFast {
@@ -127,7 +130,7 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 		return resolution{}, err
 	}
 	r.config.Metrics.UnconfirmedLookups.Inc()
-	resolved, fallbackErr := s.resolveWithoutCatalog(key, query.unconfirmed)
+	resolved, fallbackErr := s.resolveWithoutCatalog(key, query.unconfirmed, query.isAbsentFromIndex)
 	if fallbackErr != nil {
 		return resolution{}, fmt.Errorf("%w, and %w: %w", fallbackErr, ErrNoCatalogAnswer, err)
 	}
@@ -135,12 +138,15 @@ func (s *shard) runLookup(key lookupKey) (resolution, error) {
 }
 
 // resolveWithoutCatalog returns file or, if that is nil or may be deleted, the location that the peers report.
-func (s *shard) resolveWithoutCatalog(key lookupKey, file *Location) (resolution, error) {
+func (s *shard) resolveWithoutCatalog(key lookupKey, file *Location, isAbsentFromIndex bool) (resolution, error) {
 	r := s.resolver
 	if !s.hasLease() {
 		r.otherGateways.copyTombstones(key.id)
 	}
-	if file == nil || s.isDeleted(file) || s.mayPredateDelete(file) {
+	switch {
+	case file == nil && isAbsentFromIndex && key.mode == lookupFast:
+		file = r.pacedLocator.locateFile(s, key, new(atomic.Bool))
+	case file == nil || s.isDeleted(file) || s.mayPredateDelete(file):
 		file = r.searchPeers(s, key)
 	}
 	if file == nil {
@@ -161,29 +167,37 @@ func (s *shard) cacheUnconfirmedLocation(mode lookupMode, file *Location) *Locat
 	return file
 }
 
-// catalogQuery is one lookup's requests to a shard's leader and replicas.
+// catalogQuery is one lookup's requests to a shard's leader, its replicas and its location index.
 type catalogQuery struct {
 	shard        *shard
 	id           crypt.FileID
 	cacheVersion uint64
 	// unconfirmed is the best location so far that may predate a delete.
-	unconfirmed *Location
+	unconfirmed       *Location
+	isAbsentFromIndex bool
 
-	answers      chan lookupAnswer
-	pendingCount int
-	replicas     []link.Caller
-	replicaCount int
+	answers       chan lookupAnswer
+	pendingCount  int
+	replicas      []link.Caller
+	replicaCount  int
+	hasAskedIndex bool
 }
 
 type lookupAnswer struct {
-	response                   *wire.LookupResponse
-	err                        error
+	response *wire.LookupResponse
+	err      error
+	// indexed replaces response and err.
+	indexed                    *indexAnswer
 	isFromLeader, isLinearized bool
 }
 
 // run returns a current location, ErrNotFound, or the leader's failure.
 func (q *catalogQuery) run(mode lookupMode) (*Location, error) {
-	s, startedAt := q.shard, time.Now()
+	s := q.shard
+	if s.isInOutage() && q.findFallback(mode) {
+		return nil, errOutage
+	}
+	startedAt := time.Now()
 	ctx, cancel := context.WithCancel(s.resolver.ctx)
 	defer cancel()
 	q.answers = make(chan lookupAnswer)
@@ -226,6 +240,19 @@ func (q *catalogQuery) run(mode lookupMode) (*Location, error) {
 	return nil, fmt.Errorf("%s on the leader of shard %d: %w", wire.Lookup.Name, s.index, failure)
 }
 
+// findFallback reports whether a fast lookup has a location that spares it the wait for an unreachable leader.
+func (q *catalogQuery) findFallback(mode lookupMode) bool {
+	if mode == lookupFast && !q.hasFallback() {
+		answer := q.shard.lookUpInIndex(q.shard.resolver.ctx, q.id)
+		q.unconfirmed, q.isAbsentFromIndex, q.hasAskedIndex = cmp.Or(answer.file, q.unconfirmed), answer.isAbsent, true
+	}
+	return mode == lookupFast && q.hasFallback()
+}
+
+func (q *catalogQuery) hasFallback() bool {
+	return q.unconfirmed != nil && !q.shard.isDeleted(q.unconfirmed)
+}
+
 // isBetterFallback reports whether a replica's answer replaces q.unconfirmed. A location that peers reported stays,
 // because the search may have followed the failure of this same answer.
 func (q *catalogQuery) isBetterFallback(file *Location) bool {
@@ -235,10 +262,10 @@ func (q *catalogQuery) isBetterFallback(file *Location) bool {
 
 func (q *catalogQuery) getTimeout() time.Duration {
 	isOutage := q.shard.isLeaderUnreachable.Load()
-	hasFallback := q.unconfirmed != nil && !q.shard.isDeleted(q.unconfirmed)
+	hasFallback := q.hasFallback()
 	switch {
-	case hasFallback && q.shard.hasRenewalFailed.Load() && !q.shard.hasLease():
-		return outageConfirmationTimeout
+	case hasFallback && q.shard.isInOutage():
+		return 0
 	case hasFallback:
 		return confirmationTimeout
 	case isOutage:
@@ -260,9 +287,19 @@ func (q *catalogQuery) sendRequest(ctx context.Context, caller link.Caller, answ
 	})
 }
 
-// askNextReplica asks the presumed leader last: without a quorum it still reports the files that it has.
+// askNextReplica asks the presumed leader last: without a quorum it still reports the files that it has. It asks the
+// location index together with the first replica.
 func (q *catalogQuery) askNextReplica(ctx context.Context) {
 	r := q.shard.resolver
+	if !q.hasAskedIndex {
+		q.hasAskedIndex, q.pendingCount = true, q.pendingCount+1
+		r.config.StartGoroutine(func() {
+			select {
+			case q.answers <- lookupAnswer{indexed: new(q.shard.lookUpInIndex(ctx, q.id))}:
+			case <-ctx.Done():
+			}
+		})
+	}
 	if q.replicas == nil {
 		q.replicas = r.config.Cluster.ListReplicas(wire.GetShardGroup(q.shard.index))
 	}
@@ -274,6 +311,12 @@ func (q *catalogQuery) askNextReplica(ctx context.Context) {
 }
 
 func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*Location, error) {
+	if indexed := answer.indexed; indexed != nil {
+		if q.isAbsentFromIndex = indexed.isAbsent; indexed.file == nil {
+			return nil, ErrNotFound
+		}
+		return indexed.file, nil
+	}
 	if answer.err != nil {
 		return nil, answer.err
 	}

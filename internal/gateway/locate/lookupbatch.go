@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -111,44 +112,47 @@ func (q *batchQuery) askReplica(ctx context.Context, replica link.Caller) []*Loc
 	return files
 }
 
-// askFollowers asks the other replicas of the batch's shards, and merges their answers. It returns once a replica of
-// each shard has answered, or when ctx ends or the deadline passes.
+// askFollowers asks the other replicas of the batch's shards and the location index, and merges their answers. It returns
+// once each file is found or a replica of its shard has answered, or when ctx ends or the deadline passes.
 func (q *batchQuery) askFollowers(ctx context.Context, deadline time.Time) []*Location {
 	r := q.resolver
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	unanswered, shardsByReplica := map[*shard]bool{}, map[link.Caller][]*shard{}
-	for _, id := range q.ids {
-		if s := q.resolver.getShard(id); !unanswered[s] {
-			unanswered[s] = true
-			replicas := r.config.Cluster.ListReplicas(wire.GetShardGroup(s.index))
-			for _, replica := range replicas[min(1, len(replicas)):] {
-				shardsByReplica[replica] = append(shardsByReplica[replica], s)
-			}
+	indexesByShard, indexesByReplica := map[*shard][]int{}, map[link.Caller][]int{}
+	for index, id := range q.ids {
+		indexesByShard[r.getShard(id)] = append(indexesByShard[r.getShard(id)], index)
+	}
+	for s, indexes := range indexesByShard {
+		replicas := r.config.Cluster.ListReplicas(wire.GetShardGroup(s.index))
+		for _, replica := range replicas[min(1, len(replicas)):] {
+			indexesByReplica[replica] = append(indexesByReplica[replica], indexes...)
 		}
 	}
 	var mutex sync.Mutex
+	merged, answered := make([]*Location, len(q.ids)), map[int]bool{}
+	recordAnswer := func(index int, file *Location) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if merged[index], answered[index] = cmp.Or(merged[index], file), true; len(answered) == len(q.ids) {
+			cancel()
+		}
+	}
 	var calls sync.WaitGroup
-	merged := make([]*Location, len(q.ids))
-	for replica, shards := range shardsByReplica {
+	for replica, indexes := range indexesByReplica {
 		r.config.Metrics.Hedges.Inc()
 		calls.Go(func() {
-			files := q.askReplica(ctx, replica)
-			if files == nil {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for index, file := range files {
-				if file != nil {
-					merged[index] = file
+			if files := q.askReplica(ctx, replica); files != nil {
+				for _, index := range indexes {
+					recordAnswer(index, files[index])
 				}
 			}
-			for _, s := range shards {
-				delete(unanswered, s)
-			}
-			if len(unanswered) == 0 {
-				cancel()
+		})
+	}
+	for index, id := range q.ids {
+		calls.Go(func() {
+			s := r.getShard(id)
+			if answer := s.lookUpInIndex(ctx, id); answer.file != nil && s.recordIfCurrent(answer.file, time.Now()) {
+				recordAnswer(index, answer.file)
 			}
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -60,6 +61,8 @@ func newModel(seed uint64) *model {
 	m.handleLookups(m.replica, &m.replicated)
 	wire.WatchDeletes.Handle(m.leader, m.watchDeletes)
 	wire.ListDeadCopies.Handle(m.leader, m.listDeadCopies)
+	wire.ListChangedVolumes.Handle(m.leader, m.listVolume)
+	wire.ListVolumeFiles.Handle(m.leader, m.listFiles)
 	wire.Locate.Handle(m.holder, func(context.Context, *wire.LocateRequest) (*wire.LocateResponse, error) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -136,6 +139,33 @@ func (m *model) watchDeletes(ctx context.Context, request *wire.WatchDeletesRequ
 		response.Files = slices.Clone(m.deletes[request.DeleteCount:])
 	}
 	return response, nil
+}
+
+// listVolume sometimes answers as a deposed leader would.
+func (m *model) listVolume(context.Context, *wire.ListChangedVolumesRequest) (*wire.ListChangedVolumesResponse, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.current
+	if m.random.IntN(4) == 0 {
+		state = m.replicated
+	}
+	live := seqset.Of(slices.Collect(maps.Values(state.liveGenerations))...).Subtract(seqset.Of(0))
+	return &wire.ListChangedVolumesResponse{Epoch: modelEpoch, IsComplete: true, DeleteCount: state.deleteCount, Volumes: []*wire.IndexedVolume{
+		{VolumeId: modelVolumeID, LiveGenerations: []byte(live), Holders: []*wire.IndexedHolder{{PeerId: 1}}},
+	}}, nil
+}
+
+func (m *model) listFiles(_ context.Context, request *wire.ListVolumeFilesRequest) (*wire.ListVolumeFilesResponse, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	files := &wire.VolumeFiles{VolumeId: modelVolumeID}
+	for _, issued := range slices.Concat(m.deletes, slices.DeleteFunc(slices.Clone(m.copies), m.isDead)) {
+		if seqset.Set(request.Volumes[0].Generations).Contains(issued.File.Generation) {
+			files.FileKeys, files.Generations = append(files.FileKeys, wire.GetFileKey(issued.File.FileId)...), append(files.Generations, issued.File.Generation)
+			files.SealedSizes = append(files.SealedSizes, issued.File.SealedSize)
+		}
+	}
+	return &wire.ListVolumeFilesResponse{Epoch: modelEpoch, Volumes: []*wire.VolumeFiles{files}}, nil
 }
 
 // isDead requires m.mutex.

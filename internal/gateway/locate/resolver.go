@@ -5,9 +5,9 @@
 // precedes those reads, or awaits ConfirmDelete. So once such a delete has succeeded, Resolve never returns its generation.
 //
 // A location comes from the first of these that applies:
-//   - the cache or a replica, if it reflects the deletes of a valid lease;
+//   - the cache, a replica or the location index, if it reflects the deletes of a valid lease;
 //   - a linearizable lookup;
-//   - without a leader, the cache or a replica, if it reflects the deletes of the last lease and no tombstone covers it;
+//   - without a leader, any of the first, if it reflects the deletes of the last lease and no tombstone covers it;
 //   - a peer that returns an authentic chunk of a generation which no tombstone covers.
 //
 // Cached content is never evidence that a file exists. All methods are safe for concurrent use.
@@ -73,7 +73,7 @@ type Registration struct {
 
 // Metrics counts a Resolver's calls.
 type Metrics struct {
-	Lookups, Hedges, UnconfirmedLookups, SearchRounds prometheus.Counter
+	Lookups, Hedges, UnconfirmedLookups, IndexedLookups, SearchRounds, SearchCalls prometheus.Counter
 }
 
 // Config is what a Resolver depends on.
@@ -91,7 +91,9 @@ type Config struct {
 	// cached is the location that the Resolver had, or nil.
 	OnDelete func(id crypt.FileID, cached *Location)
 	// CacheBytes bounds the cached locations. Zero disables that cache.
-	CacheBytes     int64
+	CacheBytes int64
+	// IndexBytes bounds the location index of the shards that are assigned to this gateway. With zero, it indexes none.
+	IndexBytes     int64
 	StartGoroutine func(func())
 	Metrics        Metrics
 	Logger         *slog.Logger
@@ -104,11 +106,12 @@ type Resolver struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 
-	shards               []*shard
-	loadedShardCount     atomic.Uint32
-	cache                *locationCache
-	locator, slowLocator *locator
-	otherGateways        *tombstoneExchange
+	shards                             []*shard
+	loadedShardCount                   atomic.Uint32
+	cache                              *locationCache
+	freeIndexBytes                     atomic.Int64
+	locator, slowLocator, pacedLocator *locator
+	otherGateways                      *tombstoneExchange
 	// lookupBatchers maps a coordinator's address to its *lookupBatcher.
 	lookupBatchers sync.Map
 }
@@ -120,10 +123,15 @@ func Start(ctx context.Context, config Config, registration Registration) *Resol
 	for index := range registration.ShardCount {
 		r.shards = append(r.shards, newShard(r, index))
 	}
-	r.locator, r.slowLocator, r.otherGateways = startLocator(r, locateCallTimeout), startLocator(r, slowLocateCallTimeout), newTombstoneExchange(r)
+	r.locator, r.slowLocator, r.pacedLocator = startLocator(r, fastSearch), startLocator(r, slowSearch), startLocator(r, pacedSearch)
+	r.otherGateways = newTombstoneExchange(r)
+	r.freeIndexBytes.Store(config.IndexBytes)
 	for _, s := range r.shards {
 		config.StartGoroutine(s.watchDeletes)
 		config.StartGoroutine(s.keepTombstonesLoaded)
+		if config.IndexBytes > 0 {
+			config.StartGoroutine(s.keepIndexUpdated)
+		}
 	}
 	return r
 }

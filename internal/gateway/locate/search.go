@@ -19,30 +19,42 @@ import (
 const (
 	maxQueuedSearches = 4096
 	maxLocateBatch    = 512
-	// locateCallsPerSecond limits a gateway's queries over all peers; minLocateInterval limits them for each peer.
-	locateCallsPerSecond = 20000
-	minLocateInterval    = 25 * time.Millisecond
-	maxLocateRounds      = 64
-	maxLocateCalls       = 512
-	locateCallTimeout    = time.Second
-	searchTimeout        = 5 * time.Second
+	maxLocateRounds   = 64
+	maxLocateCalls    = 512
+	locateCallTimeout = time.Second
+	searchTimeout     = 5 * time.Second
 	// slowLocateCallTimeout applies to the search that follows one in which a peer did not answer. It is below searchTimeout.
 	slowLocateCallTimeout = 4500 * time.Millisecond
 	// While a check of claims is running, those that arrived since get their own after claimHedgeDelay.
 	claimHedgeDelay = 100 * time.Millisecond
 	// A slow fetch from the holders that a search found repeats the search every searchRefreshInterval.
 	searchRefreshInterval = 5 * time.Second
-	// searchTimeout ends the wait for claims. Their checks end when a fetch gives up, or after claimCheckTimeout.
+	// The checks of claims end when a fetch gives up, or after claimCheckTimeout.
 	claimCheckTimeout = time.Minute
 	// maxClaims bounds the peers that are heard about one file.
 	maxClaims = 128
 )
 
+// searchTerms limit a locator's rounds. Each starts peerInterval for each peer after the last, within the other two intervals.
+type searchTerms struct {
+	callTimeout, peerInterval, minInterval, maxInterval time.Duration
+	// arrivalTimeout ends the wait for claims.
+	arrivalTimeout time.Duration
+}
+
+var (
+	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout}
+	// Longer rounds start less often, so that no more of them overlap.
+	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout}
+	// pacedSearch is for files that the location index lacks. Nearly all of those do not exist, and any client can ask for them.
+	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout}
+)
+
 // locator finds files by asking every online peer, for use when the catalog gives no current answer.
 type locator struct {
-	resolver    *Resolver
-	searches    chan *search
-	callTimeout time.Duration
+	resolver *Resolver
+	searches chan *search
+	searchTerms
 }
 
 // search receives the claims about one file. The round closes claims when every peer has answered or timed out.
@@ -60,8 +72,8 @@ type claim struct {
 }
 
 // startLocator returns a locator that runs until the Resolver closes.
-func startLocator(r *Resolver, callTimeout time.Duration) *locator {
-	l := &locator{resolver: r, searches: make(chan *search, maxQueuedSearches), callTimeout: callTimeout}
+func startLocator(r *Resolver, terms searchTerms) *locator {
+	l := &locator{resolver: r, searches: make(chan *search, maxQueuedSearches), searchTerms: terms}
 	r.config.StartGoroutine(l.runRounds)
 	return l
 }
@@ -108,7 +120,7 @@ func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Boo
 	// Checks run beside each other, so that no slow claimant holds up another's claim.
 	results, hedges := make(chan *Location, maxClaims), time.NewTicker(claimHedgeDelay)
 	defer hedges.Stop()
-	arrivalTimer := time.NewTimer(searchTimeout)
+	arrivalTimer := time.NewTimer(l.arrivalTimeout)
 	defer arrivalTimer.Stop()
 	checkedCount, runningCount, isHedgeDue := 0, 0, false
 	for ctx.Err() == nil && (verified == nil || arrivals != nil && (key.mode != lookupFast || len(arrivals) > 0)) {
@@ -139,7 +151,7 @@ func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Boo
 			// Later reads share this search, so it must find a holder that connects during a slow check.
 			if arrivals = nil; verified == nil && runningCount > 0 {
 				arrivals = l.startSearch(key.id, hasTimeout)
-				arrivalTimer.Reset(searchTimeout)
+				arrivalTimer.Reset(l.arrivalTimeout)
 			}
 		case <-hedges.C:
 			isHedgeDue = true
@@ -215,14 +227,13 @@ func (l *locator) runRounds() {
 			l.runRound(batch, peerIDs)
 			return nil
 		})
-		// Longer rounds start less often, so that no more of them overlap.
-		interval := max(minLocateInterval, time.Duration(len(peerIDs))*time.Second/locateCallsPerSecond)
-		syncutil.Sleep(r.ctx, time.Duration(float64(interval)*l.callTimeout.Seconds()/locateCallTimeout.Seconds()))
+		syncutil.Sleep(r.ctx, min(max(time.Duration(len(peerIDs))*l.peerInterval, l.minInterval), l.maxInterval))
 	}
 }
 
 func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
 	l.resolver.config.Metrics.SearchRounds.Inc()
+	l.resolver.config.Metrics.SearchCalls.Add(float64(len(peerIDs)))
 	request := &wire.LocateRequest{}
 	for id := range batch {
 		request.FileIds = append(request.FileIds, id[:])

@@ -23,7 +23,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-var seedCount = flag.Uint64("seed-count", 60, "number of seeds of TestResolverServesExactlyWhatNoConfirmedDeleteEnded")
+var seedCount = flag.Uint64("seed-count", 90, "number of seeds of TestResolverServesExactlyWhatNoConfirmedDeleteEnded")
 
 // settlingTime outlasts a search, so that a later read shares none from before the upload.
 const settlingTime = 10 * time.Second
@@ -65,6 +65,8 @@ type simulation struct {
 	directory atomic.Pointer[wire.Directory]
 	gateways  map[string]*simulatedGateway
 	tasks     sync.WaitGroup
+	// These are fields of each Config.
+	cacheBytes, indexBytes int64
 }
 
 func (s *simulation) addGateway(address string) *simulatedGateway {
@@ -72,6 +74,12 @@ func (s *simulation) addGateway(address string) *simulatedGateway {
 	wire.FindTombstones.Handle(mux, func(_ context.Context, request *wire.FindTombstonesRequest) (*wire.FindTombstonesResponse, error) {
 		if resolver := g.resolver.Load(); resolver != nil {
 			return resolver.FindTombstones(request)
+		}
+		return nil, errRefused
+	})
+	wire.FindLocations.Handle(mux, func(_ context.Context, request *wire.FindLocationsRequest) (*wire.FindLocationsResponse, error) {
+		if resolver := g.resolver.Load(); resolver != nil {
+			return resolver.FindLocations(request)
 		}
 		return nil, errRefused
 	})
@@ -102,8 +110,9 @@ func (s *simulation) restartGateway(g *simulatedGateway) {
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "calls"})
 	g.resolver.Store(Start(s.ctx, Config{
 		Peers: g, Cluster: g, Address: g.address, GetGateway: func(address string) link.Caller { return s.gateways[address].tombstoneServer },
-		Fetch: s.fetchChunk, CountFetches: func() int64 { return 0 }, OnDelete: func(crypt.FileID, *Location) {}, CacheBytes: 64 * locationEntryBytes,
-		StartGoroutine: func(run func()) { go run() }, Metrics: Metrics{counter, counter, counter, counter}, Logger: slog.New(slog.DiscardHandler),
+		Fetch: s.fetchChunk, CountFetches: func() int64 { return 0 }, OnDelete: func(crypt.FileID, *Location) {},
+		CacheBytes: s.cacheBytes, IndexBytes: s.indexBytes,
+		StartGoroutine: func(run func()) { go run() }, Metrics: Metrics{counter, counter, counter, counter, counter, counter}, Logger: slog.New(slog.DiscardHandler),
 	}, Registration{Epoch: modelEpoch, ShardCount: 1, IncarnationID: previousID + 1}))
 }
 
@@ -207,7 +216,7 @@ func (s *simulation) runStep(random *rand.Rand, g *simulatedGateway, file *simul
 func runSimulation(t *testing.T, seed uint64, counts *outcomeCounts, run func(*simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		s := &simulation{model: newModel(seed), t: t, ctx: ctx, counts: counts, gateways: map[string]*simulatedGateway{}}
+		s := &simulation{model: newModel(seed), t: t, ctx: ctx, counts: counts, gateways: map[string]*simulatedGateway{}, cacheBytes: 64 * locationEntryBytes}
 		s.directory.Store(&wire.Directory{Epoch: modelEpoch})
 		run(s)
 		cancel()
@@ -227,6 +236,10 @@ func newSimulatedFile(number byte) *simulatedFile {
 func (s *simulation) runRandomSteps(seed uint64) {
 	gateways, files := []*simulatedGateway{s.addGateway("first"), s.addGateway("second")}, []*simulatedFile{newSimulatedFile(0), newSimulatedFile(1)}
 	random := rand.New(rand.NewPCG(seed, 0))
+	// A third of the seeds have no location index, and a third no cache in front of it.
+	if s.indexBytes = int64(seed%3) << 20; seed%3 == 2 {
+		s.cacheBytes = 0
+	}
 	for range 400 {
 		s.runStep(random, gateways[random.IntN(len(gateways))], files[random.IntN(len(files))])
 		g, file := gateways[random.IntN(len(gateways))], files[random.IntN(len(files))]

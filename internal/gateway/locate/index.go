@@ -1,0 +1,184 @@
+package locate
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
+	"github.com/selwyn-commons/holdfast/internal/gateway/locationindex"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// indexReplicaCount gateways index each shard, however many there are.
+	indexReplicaCount   = 3
+	indexUpdateInterval = 500 * time.Millisecond
+	indexTimeout        = time.Second
+)
+
+// indexAssignment names the gateways that index a shard according to one directory, in the order in which this one asks them.
+type indexAssignment struct {
+	directory *wire.Directory
+	addresses []string
+}
+
+// indexAnswer is the location index's answer about one file. The zero value stands for none.
+type indexAnswer struct {
+	file *Location
+	// isAbsent means that the file can exist only if it is newer than the index, or the catalog has forgotten it.
+	isAbsent bool
+}
+
+func (s *shard) listIndexGateways() []string {
+	r := s.resolver
+	directory := r.config.Cluster.GetDirectory()
+	if current := s.indexAssignment.Load(); current != nil && current.directory == directory {
+		return current.addresses
+	}
+	addresses := presence.RankGateways(uint64(s.index), directory.ListAwaitedGateways())
+	if addresses = addresses[:min(len(addresses), indexReplicaCount)]; len(addresses) > 0 {
+		first := slices.Index(addresses, r.config.Address)
+		if first < 0 {
+			first = int(r.registration.IncarnationID / 2 % uint64(len(addresses)))
+		}
+		addresses = slices.Concat(addresses[first:], addresses[:first])
+	}
+	s.indexAssignment.Store(&indexAssignment{directory, addresses})
+	return addresses
+}
+
+// keepIndexUpdated follows the shard's leader while this gateway is one of those that index the shard, until the Resolver closes.
+func (s *shard) keepIndexUpdated() {
+	r := s.resolver
+	for wasComplete := true; syncutil.Sleep(r.ctx, syncutil.GetTimeToTick(indexUpdateInterval)); {
+		table := s.indexTable.Load()
+		if !slices.Contains(s.listIndexGateways(), r.config.Address) {
+			if s.indexTable.Store(nil); table != nil {
+				table.Close()
+			}
+			continue
+		}
+		if table == nil {
+			table = locationindex.NewTable(&r.freeIndexBytes)
+			s.indexTable.Store(table)
+		}
+		if err := table.Update(r.ctx, locationindex.Source{Leader: s.getLeader(), Epoch: r.registration.Epoch, Shard: s.index}); err != nil {
+			r.config.Logger.Debug("the location index was not updated", "shard", s.index, "error", err)
+			continue
+		}
+		isComplete := table.GetState().IsComplete
+		if wasComplete && !isComplete {
+			r.config.Logger.Warn("the location index is full, so some reads without the catalog would ask every peer; add gateways, or raise --location-index-bytes",
+				"shard", s.index, "location_index_bytes", r.config.IndexBytes)
+		}
+		wasComplete = isComplete
+	}
+}
+
+// CountIndexedFiles returns the number of live files in this gateway's location index.
+func (r *Resolver) CountIndexedFiles() (count int64) {
+	for _, s := range r.shards {
+		if table := s.indexTable.Load(); table != nil {
+			count += table.GetState().FileCount
+		}
+	}
+	return count
+}
+
+// GetIndexBytes returns the memory of the location index.
+func (r *Resolver) GetIndexBytes() int64 { return r.config.IndexBytes - r.freeIndexBytes.Load() }
+
+// FindLocations serves wire.FindLocations.
+func (r *Resolver) FindLocations(request *wire.FindLocationsRequest) (*wire.FindLocationsResponse, error) {
+	if err := r.checkEpoch(request.Epoch); err != nil {
+		return nil, err
+	}
+	if request.Files == nil || request.Shard >= r.registration.ShardCount {
+		return nil, link.Errorf(link.CodeInvalid, "shard is %d; expected files, and a shard below %d", request.Shard, r.registration.ShardCount)
+	}
+	fileCount, err := request.Files.CountFiles()
+	if err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%w", err)
+	}
+	table := r.shards[request.Shard].indexTable.Load()
+	if table == nil || !table.GetState().IsLoaded {
+		return nil, link.Errorf(link.CodeUnavailable, "gateway %s has no location index of shard %d", r.config.Address, request.Shard)
+	}
+	response := &wire.FindLocationsResponse{Locations: &wire.LookupBatchResponse{}, IsComplete: table.GetState().IsComplete}
+	for index := range fileCount {
+		found := table.FindFile(*request.Files.GetFileID(index))
+		response.Locations.AddLocation(&found)
+	}
+	return response, nil
+}
+
+// lookUpInIndex shares a call with the shard's concurrent lookups.
+func (s *shard) lookUpInIndex(ctx context.Context, id crypt.FileID) indexAnswer {
+	answer, _ := s.indexLookups.Load(ctx, id)
+	return answer
+}
+
+// queryIndex returns an answer for each of the shard's files ids, or nil if no gateway has given one.
+func (s *shard) queryIndex(ids []crypt.FileID) []indexAnswer {
+	r, cacheVersion := s.resolver, s.cacheVersion.Load()
+	response := s.callIndexGateways(&wire.FindLocationsRequest{
+		Epoch: r.registration.Epoch, Shard: s.index, Files: wire.NewLookupBatchRequest(ids, r.registration.ShardCount),
+	})
+	if response.GetLocations() == nil {
+		return nil
+	}
+	answers, now := make([]indexAnswer, len(ids)), time.Now()
+	for index, found := range response.Locations.ListLocations(len(ids)) {
+		// A cached location must not retain the whole answer.
+		found.Holders, found.DeleteCount = slices.Clone(found.Holders), s.advanceDeleteCount(ids[index], found.DeleteCount)
+		answers[index].isAbsent = response.IsComplete && !found.IsFound()
+		if file, err := s.newLocation(ids[index], &found, cacheVersion, now); err == nil {
+			answers[index].file = file
+			r.config.Metrics.IndexedLookups.Inc()
+		}
+	}
+	return answers
+}
+
+// callIndexGateways returns the first response, or nil. It asks the next gateway when a call fails or takes lookupHedgeDelay.
+func (s *shard) callIndexGateways(request *wire.FindLocationsRequest) *wire.FindLocationsResponse {
+	r, addresses := s.resolver, s.listIndexGateways()
+	if len(addresses) > 0 && addresses[0] == r.config.Address {
+		if response, err := r.FindLocations(request); err == nil {
+			return response
+		}
+		addresses = addresses[1:]
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(r.ctx, indexTimeout)
+	defer cancel()
+	responses := make(chan *wire.FindLocationsResponse, len(addresses))
+	for pendingCount := 0; pendingCount > 0 || len(addresses) > 0; {
+		var hedge <-chan time.Time
+		if len(addresses) > 0 {
+			gateway := r.config.GetGateway(addresses[0])
+			addresses, pendingCount, hedge = addresses[1:], pendingCount+1, time.After(lookupHedgeDelay)
+			calls.Go(func() {
+				response, err := wire.FindLocations.Call(ctx, gateway, request)
+				if err != nil {
+					response = nil
+				}
+				responses <- response
+			})
+		}
+		select {
+		case response := <-responses:
+			if pendingCount--; response != nil {
+				return response
+			}
+		case <-hedge:
+		}
+	}
+	return nil
+}
