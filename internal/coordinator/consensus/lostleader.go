@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 )
 
 const (
@@ -54,7 +54,7 @@ func (r *replica) probeLeader(leader *contact) {
 	r.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, electionTicks*tickInterval)
 		defer cancel()
-		_, err := wire.Probe.Call(ctx, caller, nil)
+		_, err := deliverMethod.Call(ctx, caller, &consensuspb.DeliverRequest{Sender: r.address})
 		// An error here means that the replica has stopped.
 		_ = r.callInLoop(r.ctx, func(r *replica) error {
 			if r.leaderWatch.isProbing = false; errors.Is(err, syscall.ECONNREFUSED) && r.contacts[r.softState.Lead] == leader && leader.heardAt.Equal(heardAt) {
