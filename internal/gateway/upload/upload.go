@@ -64,12 +64,15 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 	defer func() { upload.permit.Finish(err == nil) }()
 	shard, err := u.config.Shards.GetFileShard(ctx, id)
 	if err == nil {
-		sealer := newSealer(upload, id)
+		sealer, key := newSealer(upload, id), newSessionKey(ctx, id, upload)
 		var probedAt time.Time
 		for range 1 + maxUploadRestarts {
-			session := u.newSession(shard, id, upload.Size)
-			session.sealer, session.requestKey, session.probedAt = sealer, requestKey, probedAt
-			if created, err = session.run(ctx, reference); link.GetCode(err) != link.CodeAborted {
+			session := u.attachSession(key)
+			if session == nil {
+				session = u.startSession(shard, id, sealer)
+			}
+			session.requestKey, session.probedAt = requestKey, probedAt
+			if created, err = session.run(ctx, key, reference); link.GetCode(err) != link.CodeAborted || ctx.Err() != nil {
 				break
 			}
 			probedAt = session.probedAt
@@ -93,7 +96,7 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 }
 
 // uploadSession establishes the copies of one generation. One goroutine at a time owns it: first the caller's, then the
-// background one.
+// background one. In between, it can pass to a retry; see detach.
 type uploadSession struct {
 	uploader *Uploader
 	shard    *shardclient.Shard
@@ -113,6 +116,8 @@ type uploadSession struct {
 	file     *wire.FileEntry
 	rule     spread
 	targets  []*uploadTarget
+	// hasMetRule is set before the commit, which a later attempt must not share.
+	hasMetRule bool
 	// failedPeerIDs lists the targets that the leader was told to replace.
 	failedPeerIDs []uint64
 	// sharedAppend, if set, writes to the first targets. batchNumber then names the batch that had the intent.
@@ -121,6 +126,8 @@ type uploadSession struct {
 
 	// transferContext outlives Store's context once the upload is acknowledged.
 	transferContext context.Context
+	cancelTransfers context.CancelFunc
+	startedAt       time.Time
 	transfers       sync.WaitGroup
 	changed         chan struct{}
 	syncedCount     atomic.Int64
@@ -134,34 +141,43 @@ func (u *Uploader) newSession(shard *shardclient.Shard, id crypt.FileID, size in
 	}
 }
 
-func (s *uploadSession) run(ctx context.Context, reference []byte) (created bool, err error) {
-	u, upload := s.uploader, s.sealer.upload
-	var cancel context.CancelFunc
-	s.transferContext, cancel = context.WithCancel(u.config.Context)
-	upload.referenceCount.Add(1)
-	finish := func() {
-		cancel()
-		if s.sharedAppend != nil {
-			s.sharedAppend.removeMember()
-		}
-		s.transfers.Wait()
-		upload.releaseReference()
+// startSession returns a session that writes sealer's upload, and holds a reference to it until finish.
+func (u *Uploader) startSession(shard *shardclient.Shard, id crypt.FileID, sealer *sealer) *uploadSession {
+	s := u.newSession(shard, id, sealer.upload.Size)
+	s.sealer, s.startedAt = sealer, time.Now()
+	s.transferContext, s.cancelTransfers = context.WithCancel(u.config.Context)
+	sealer.upload.referenceCount.Add(1)
+	return s
+}
+
+func (s *uploadSession) finish() {
+	s.cancelTransfers()
+	if s.sharedAppend != nil {
+		s.sharedAppend.removeMember()
 	}
+	s.transfers.Wait()
+	s.sealer.upload.releaseReference()
+}
+
+func (s *uploadSession) run(ctx context.Context, key sessionKey, reference []byte) (created bool, err error) {
+	u := s.uploader
 	if created, err = s.writeAndCommit(ctx, reference); err != nil {
-		finish()
+		if ctx.Err() == nil || s.hasMetRule || !s.detach(key) {
+			s.finish()
+		}
 		return false, err
 	}
 	if !s.reportSyncedTargets() {
-		finish()
+		s.finish()
 		return created, nil
 	}
-	remove, hasCancelled := u.backgroundUploads.addOperation(cancel)
+	remove, hasCancelled := u.backgroundUploads.addOperation(s.cancelTransfers)
 	if hasCancelled {
 		u.config.Metrics.AbandonedWrites.Inc()
 	}
 	u.config.StartGoroutine(func() {
 		s.awaitRemainingTargets()
-		finish()
+		s.finish()
 		remove()
 	})
 	return created, nil
@@ -178,6 +194,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 	if err != nil {
 		return false, err
 	}
+	s.hasMetRule = true
 	for _, target := range s.targets {
 		target.isYielding.Store(false)
 	}

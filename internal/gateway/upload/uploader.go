@@ -75,6 +75,7 @@ type Uploader struct {
 	config            Config
 	spool             *spool
 	backgroundUploads cancelQueue
+	detached          detachedTable
 	// writeQueues maps a *shardclient.Shard to its *writeQueue.
 	writeQueues sync.Map
 }
@@ -88,6 +89,7 @@ func New(config Config) (*Uploader, error) {
 	return &Uploader{
 		UploadMemory: admission.Budget{Limit: memoryBytes}, WriteBuffers: semaphore.NewWeighted(WriteBufferBytes),
 		config: config, spool: spool, backgroundUploads: cancelQueue{limit: maxBackgroundUploads},
+		detached: detachedTable{sessions: map[sessionKey]detachedSession{}},
 	}, nil
 }
 
