@@ -3,6 +3,7 @@ package reference
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 )
@@ -56,18 +57,44 @@ func (a *coreAssignment) getGatewayCores(gatewayIndex int, phase *Phase) []int {
 	return a.byGateway[gatewayIndex]
 }
 
-type coreTime struct{ busySeconds, totalSeconds float64 }
+// coreTime is in seconds. Busy includes Stolen, in which a hypervisor ran something else.
+type coreTime struct{ Busy, Stolen, Total float64 }
+
+func (t coreTime) subtract(other coreTime) coreTime {
+	return coreTime{t.Busy - other.Busy, t.Stolen - other.Stolen, t.Total - other.Total}
+}
+
+func (t coreTime) getBusyShare() float64 { return stats.DivideOrZero(t.Busy, t.Total) }
 
 type coreTimes map[int]coreTime
 
-// computeBusyShare returns the share of the time since before in which cores, or all if that is nil, were not idle.
-func (t coreTimes) computeBusyShare(before coreTimes, cores []int) float64 {
-	var busySeconds, totalSeconds float64
+// sumCores covers all cores if cores is nil.
+func (t coreTimes) sumCores(cores []int) (sum coreTime) {
 	for core, times := range t {
 		if cores == nil || slices.Contains(cores, core) {
-			busySeconds += times.busySeconds - before[core].busySeconds
-			totalSeconds += times.totalSeconds - before[core].totalSeconds
+			sum = coreTime{sum.Busy + times.Busy, sum.Stolen + times.Stolen, sum.Total + times.Total}
 		}
 	}
-	return stats.DivideOrZero(busySeconds, totalSeconds)
+	return sum
+}
+
+// CoreUsage describes a gateway's own cores during an interval.
+type CoreUsage struct {
+	BusyShare   float64 `json:"busy"`
+	StolenShare float64 `json:"stolen"`
+}
+
+func (u CoreUsage) String() string { return fmt.Sprintf("%.0f%%", 100*u.BusyShare) }
+
+// summarizeCores covers the samples from start to end, which are offsets from the first sample.
+func summarizeCores(samplesByGateway map[int][]coreTime, start, end time.Duration) map[int]CoreUsage {
+	usages := map[int]CoreUsage{}
+	for index, samples := range samplesByGateway {
+		first, last := int(max(start, 0)/coreSampleInterval), min(int(end/coreSampleInterval)+1, len(samples)-1)
+		if first < last {
+			elapsed := samples[last].subtract(samples[first])
+			usages[index] = CoreUsage{elapsed.getBusyShare(), stats.DivideOrZero(elapsed.Stolen, elapsed.Total)}
+		}
+	}
+	return usages
 }

@@ -70,7 +70,7 @@ func readCoreTimes() (coreTimes, error) {
 	times := coreTimes{}
 	for core, cpu := range stat.CPU {
 		busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-		times[int(core)] = coreTime{busy, busy + cpu.Idle + cpu.Iowait}
+		times[int(core)] = coreTime{busy, cpu.Steal, busy + cpu.Idle + cpu.Iowait}
 	}
 	return times, err
 }

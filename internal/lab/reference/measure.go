@@ -20,7 +20,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 )
 
-const sampleInterval = time.Second
+const sampleInterval, coreSampleInterval = time.Second, 250 * time.Millisecond
 
 // measurement is what one host observed during a phase.
 type measurement struct {
@@ -31,8 +31,8 @@ type measurement struct {
 	// Usage covers the servers. BusyShare covers the host's cores apart from those reserved for gateways.
 	Usage     usage.Report
 	BusyShare float64
-	// GatewayBusyShares is by index, for gateways with cores or a host of their own.
-	GatewayBusyShares map[int]float64
+	// GatewayCores has a sample for each coreSampleInterval, by index, for gateways with cores or a host of their own.
+	GatewayCores map[int][]coreTime
 	// KilledShardCount sums the shards that the killed coordinators led.
 	KilledShardCount  int
 	InterGatewayBytes int64
@@ -94,7 +94,7 @@ func (h *host) setClock(ctx context.Context, traceTime time.Duration, scale floa
 }
 
 func newMeasurement() *measurement {
-	return &measurement{Counters: map[string]float64{}, Homes: map[int]homeMeasurement{}, GatewayBusyShares: map[int]float64{}}
+	return &measurement{Counters: map[string]float64{}, Homes: map[int]homeMeasurement{}, GatewayCores: map[int][]coreTime{}}
 }
 
 func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload.Plan) (*measurement, error) {
@@ -120,7 +120,7 @@ func (h *host) measurePhase(parent context.Context, phase *Phase, plan *workload
 	window, cancel := context.WithDeadline(ctx, origin.Add(plan.Duration))
 	defer cancel()
 	syncutil.Sleep(ctx, time.Until(origin))
-	for _, meter := range []func(context.Context, *measurement) error{h.measureProcessors, h.measureHomes, h.measureGateways, h.sampleStatuses} {
+	for _, meter := range []func(context.Context, *measurement) error{h.measureProcessors, h.sampleGatewayCores, h.measureHomes, h.measureGateways, h.sampleStatuses} {
 		group.Go(func() error { return meter(window, m) })
 	}
 	return m, cmp.Or(group.Wait(), parent.Err())
@@ -143,13 +143,24 @@ func (h *host) measureProcessors(ctx context.Context, m *measurement) error {
 		return processes
 	})
 	after, err := readCoreTimes()
-	m.BusyShare = after.computeBusyShare(before, h.cores.shared)
-	for _, n := range h.gateways {
-		if n.cores != nil || !h.options.IsSingleHost() {
-			m.GatewayBusyShares[n.index] = after.computeBusyShare(before, n.cores)
+	m.BusyShare = after.sumCores(h.cores.shared).subtract(before.sumCores(h.cores.shared)).getBusyShare()
+	return errors.Join(errBefore, err)
+}
+
+func (h *host) sampleGatewayCores(ctx context.Context, m *measurement) error {
+	if h.options.IsSingleHost() && h.options.GatewayCoreCount == 0 {
+		return nil
+	}
+	for next := time.Now(); syncutil.Sleep(ctx, time.Until(next)); next = next.Add(coreSampleInterval) {
+		times, err := readCoreTimes()
+		if err != nil {
+			return err
+		}
+		for _, n := range h.gateways {
+			m.GatewayCores[n.index] = append(m.GatewayCores[n.index], times.sumCores(n.cores))
 		}
 	}
-	return errors.Join(errBefore, err)
+	return nil
 }
 
 func (h *host) measureHomes(ctx context.Context, m *measurement) error {
@@ -174,26 +185,41 @@ func (h *host) measureHomes(ctx context.Context, m *measurement) error {
 	return nil
 }
 
-// measureGateways omits the counters of a gateway that restarted or does not answer.
+// sumCounters returns the increase of a gateway's counters until ctx ends. A counter that falls was reset by a restart,
+// which loses its increase since the last sample.
+func (h *host) sumCounters(ctx context.Context, gatewayIndex int) map[string]float64 {
+	var previous map[string]float64
+	increases := map[string]float64{}
+	for isLast := false; !isLast; syncutil.Sleep(ctx, sampleInterval) {
+		isLast = ctx.Err() != nil
+		current, err := h.system.fetchCounters(context.WithoutCancel(ctx), gatewayIndex)
+		if err != nil {
+			continue
+		}
+		for name, value := range current {
+			if value >= previous[name] {
+				value -= previous[name]
+			}
+			if previous != nil && value > 0 {
+				increases[name] += value
+			}
+		}
+		previous = current
+	}
+	return increases
+}
+
 func (h *host) measureGateways(ctx context.Context, m *measurement) error {
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	defer group.Wait()
 	for _, n := range h.gateways {
 		group.Go(func() {
-			process := n.getProcess()
-			before, errBefore := h.system.fetchCounters(ctx, n.index)
-			<-ctx.Done()
-			after, err := h.system.fetchCounters(context.WithoutCancel(ctx), n.index)
-			if errBefore != nil || err != nil || n.getProcess() != process {
-				return
-			}
+			increases := h.sumCounters(ctx, n.index)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for name, value := range after {
-				if value != before[name] {
-					m.Counters[name] += value - before[name]
-				}
+			for name, value := range increases {
+				m.Counters[name] += value
 			}
 		})
 	}

@@ -31,7 +31,7 @@ func (m *measurement) add(other *measurement) error {
 	m.PooledUplinks.Add(&other.PooledUplinks)
 	m.KilledShardCount += other.KilledShardCount
 	maps.Copy(m.Homes, other.Homes)
-	maps.Copy(m.GatewayBusyShares, other.GatewayBusyShares)
+	maps.Copy(m.GatewayCores, other.GatewayCores)
 	for name, value := range other.Counters {
 		m.Counters[name] += value
 	}
@@ -58,7 +58,8 @@ func (h *host) buildPhaseReport(ctx context.Context, phase *Phase, plan *workloa
 	load := total.Load
 	report := &PhaseReport{
 		Name: phase.Name, Causes: load.Causes, Latencies: map[string]Latency{}, ViolationExamples: load.Violations,
-		Attribution: load.Attribution, Unfinished: load.Unfinished, KilledShardCount: total.KilledShardCount, GatewayBusyShares: total.GatewayBusyShares,
+		Attribution: load.Attribution, Unfinished: load.Unfinished, KilledShardCount: total.KilledShardCount,
+		GatewayCores:             summarizeCores(total.GatewayCores, 0, plan.Duration),
 		StalledShare:             stats.DivideOrZero(load.StalledTime.Seconds(), (load.StalledTime + load.PlayedTime).Seconds()),
 		ReadBytes:                load.ReceivedBytes,
 		ByteHitRate:              max(0, stats.DivideOrZero(float64(load.ReceivedBytes)-total.Counters[fetchedBytesCounter], float64(load.ReceivedBytes))),
@@ -177,6 +178,8 @@ func (h *host) describeMisses(ctx context.Context, phase *Phase, m *measurement)
 	rand.Shuffle(len(misses), func(i, j int) { misses[i], misses[j] = misses[j], misses[i] })
 	for _, miss := range misses[:min(len(misses), workload.MaxExampleCount)] {
 		example, before, online := MissExample{Miss: miss}, findOnline(miss.Seconds-recentInterval.Seconds()), findOnline(miss.Seconds+miss.LatencySeconds)
+		start := time.Duration(miss.Seconds * float64(time.Second))
+		example.GatewayCores = summarizeCores(m.GatewayCores, start, start+time.Duration(min(miss.LatencySeconds, miss.DeadlineSeconds)*float64(time.Second)))
 		holders, err := h.system.listHolders(ctx, h.files[miss.Rank])
 		if err != nil {
 			example.Holders = []string{err.Error()}

@@ -3,6 +3,9 @@ package reference
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/reference/workload"
 )
 
 func TestPhaseAddsToTheDefaults(t *testing.T) {
@@ -23,4 +26,17 @@ func FuzzParsePhase(f *testing.F) {
 			t.Errorf("accepted %+v", p)
 		}
 	})
+}
+
+func TestEachHourOfAnEveningHasAnOutage(t *testing.T) {
+	for text, expected := range map[string][]workload.Outage{
+		"evening,duration=60s":             {{Start: 10 * time.Second, End: 20 * time.Second}, {Start: 40 * time.Second, End: 50 * time.Second}},
+		"evening,duration=60s,fault=pause": {{Start: 20 * time.Second, End: 40 * time.Second}},
+		"evening,kills=false":              nil,
+		"steady":                           nil,
+	} {
+		if p, err := ParsePhase(text, NewDefaultPhase()); err != nil || !slices.Equal(p.listOutages(), expected) {
+			t.Errorf("outages of %q are %v, %v; expected %v", text, p.listOutages(), err, expected)
+		}
+	}
 }

@@ -77,13 +77,13 @@ type PhaseReport struct {
 	InterGatewayBytesPerByte float64 `json:"inter_gateway_bytes_per_byte_read"`
 	GatewaySecondsPerGB      float64 `json:"gateway_cpu_s_per_gb"`
 
-	Households        Households         `json:"households"`
-	Storage           Storage            `json:"storage"`
-	Churn             *replay.Report     `json:"churn,omitempty"`
-	Usage             usage.Report       `json:"usage"`
-	BusyShares        map[role]float64   `json:"busiest_host_cpu_share"`
-	GatewayBusyShares map[int]float64    `json:"gateway_busy_share"`
-	Counters          map[string]float64 `json:"gateway_counters"`
+	Households   Households         `json:"households"`
+	Storage      Storage            `json:"storage"`
+	Churn        *replay.Report     `json:"churn,omitempty"`
+	Usage        usage.Report       `json:"usage"`
+	BusyShares   map[role]float64   `json:"busiest_host_cpu_share"`
+	GatewayCores map[int]CoreUsage  `json:"gateway_cores"`
+	Counters     map[string]float64 `json:"gateway_counters"`
 
 	MissExamples      []MissExample `json:"miss_examples"`
 	ViolationExamples []string      `json:"violation_examples"`
@@ -117,6 +117,8 @@ type Storage struct {
 type MissExample struct {
 	workload.Miss
 	Holders []string `json:"holders"`
+	// GatewayCores covers the time from the read's start to its end or its deadline.
+	GatewayCores map[int]CoreUsage `json:"gateway_cores"`
 }
 
 // Err returns an error if any phase saw a violation.
@@ -190,8 +192,8 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 	// Usage is measured only on Linux.
 	if len(p.Usage) > 0 {
 		table.AddRow("  Gateways", "%.2f CPU seconds per GB; at most %.0f MB of memory", p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
-		if len(p.GatewayBusyShares) > 0 {
-			table.AddRow("", "busy share of their own cores: %s", formatMap("%d: %.2f", p.GatewayBusyShares))
+		if len(p.GatewayCores) > 0 {
+			table.AddRow("", "busy share of their own cores: %s", formatMap("%d: %v", p.GatewayCores))
 		}
 		table.AddRow("  Test bed", "schedule lag %v; busiest hosts' CPU share: %s", p.Latencies[workload.LatencyScheduleLag], formatMap("%s %.2f", p.BusyShares))
 	}
