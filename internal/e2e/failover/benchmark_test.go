@@ -54,7 +54,6 @@ func startOutageCluster(b *testing.B) *outageCluster {
 	c, directory := &outageCluster{b: b, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}}, b.TempDir()
 	launcher := exec.Command(cmp.Or(*outageExecutable, clustertest.Executable), "cluster", "up", "--directory", directory, fmt.Sprint("--peers=", *outagePeerCount), //nolint:noctx // The cleanup stops it.
 		"--gateways=4", "--coordinators=3", "--shards=4", "--heartbeat-interval=5s", "--gateway-cache-bytes=0")
-	launcher.Env = append(os.Environ(), "HOLDFAST_PEER_SEND_DELAY=60ms")
 	testutil.RequireNoError(b, launcher.Start())
 	b.Cleanup(func() { _, _ = launcher.Process.Signal(syscall.SIGTERM), launcher.Wait() })
 	testutil.RequireNoError(b, clustertest.Poll(5*time.Minute, func() error {
