@@ -193,8 +193,8 @@ func (p *Phase) listOutages() (outages []workload.Outage) {
 		return nil
 	}
 	third := p.Duration / time.Duration(3*count)
-	for index := range time.Duration(count) {
-		outages = append(outages, workload.Outage{Start: (3*index + 1) * third, End: (3*index + 2) * third})
+	for start := third; len(outages) < count; start += 3 * third {
+		outages = append(outages, workload.Outage{Start: start, End: start + third})
 	}
 	return outages
 }

@@ -125,7 +125,7 @@ func runTransfer(ctx context.Context, start time.Time, size int64, transfer func
 	if result.cause == causeConnection {
 		if !time.Now().Before(abandonAt) {
 			result.cause = causeTimeout
-		} else if end, _ := ctx.Deadline(); !time.Now().Before(end) {
+		} else if end, hasEnd := ctx.Deadline(); hasEnd && !time.Now().Before(end) {
 			result.cause = causeUnfinished
 		}
 	}
