@@ -45,7 +45,7 @@ The store announces itself to the coordinators, which prefer it to the gateways'
 
 func newLogStoresCommand() *cobra.Command {
 	list := newOperatorCommand(&cobra.Command{Use: "list", Short: "List each catalog group's log stores, and why it waits"}, printCatalogLog)
-	return newParentCommand("log-stores", "List and remove log stores, also while the catalog is stopped", list, newRemoveLogStoresCommand())
+	return newParentCommand("log-stores", "List, remove and refill log stores, also while the catalog is stopped", list, newRemoveLogStoresCommand(), newRefillLogStoresCommand())
 }
 
 func newRemoveLogStoresCommand() *cobra.Command {
@@ -75,6 +75,32 @@ and never start those stores from their old disks: together with old coordinator
 	})
 	command.Flags().BoolVar(&request.AreDestroyed, "confirm-destroyed", false, "confirm that the stores' disks are lost, so that the groups move without them")
 	command.Flags().DurationVar(&waitTimeout, "wait", time.Hour, "how long to wait for the groups to move")
+	return command
+}
+
+func newRefillLogStoresCommand() *cobra.Command {
+	var waitTimeout time.Duration
+	var isConfirmed bool
+	command := newOperatorCommand(&cobra.Command{
+		Use:   "refill",
+		Short: "Start the groups whose log stores are empty from the coordinators' disks",
+		Long: `Start the groups whose log stores are empty, or that have none yet, from the coordinators' disks, and fill the stores.
+
+Coordinators that start cannot tell that their disks are old, and an empty store cannot show it. First start every stopped
+gateway and log store, because one may have the log. With old disks, this command undoes the later changes.`,
+		Example: "  holdfast log-stores refill --cluster-file cluster-file.json --confirm-current",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, run *operatorRun) error {
+		if !isConfirmed {
+			return cliutil.UsageErrorf("pass --confirm-current if no coordinator's disk was restored from a snapshot or a copy; otherwise see 'holdfast restore --help'")
+		}
+		if err := run.RefillLogStores(ctx, waitTimeout); err != nil {
+			return err
+		}
+		return printCatalogLog(ctx, run)
+	})
+	command.Flags().BoolVar(&isConfirmed, "confirm-current", false, "confirm that the coordinators' disks are those on which they last ran")
+	command.Flags().DurationVar(&waitTimeout, "wait", time.Hour, "how long to wait for the groups to start")
 	return command
 }
 

@@ -133,6 +133,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
 		ListPossibleStores: c.listPossibleStores,
 		ListFilledStores:   c.listFilledStores,
+		MayLackStores:      c.mayLackStores,
 	}, mux)
 	if err != nil {
 		return err

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/lab/bigcatalog"
 	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
@@ -115,6 +117,9 @@ func startFilledCluster(t *testing.T, indexedFiles int64) (c *testCluster, ids [
 		testutil.RequireNoError(t, err)
 	}
 	c.start()
+	session := operator.NewSession(&identity.ClusterFile{Key: c.configs[0].Cluster.Key, CoordinatorAddresses: []string{c.configs[0].ListenAddress}}, time.Minute, c.configs[0].Logger)
+	defer session.Close()
+	testutil.RequireNoError(t, session.RefillLogStores(t.Context(), time.Minute))
 	c.waitForHealth(http.StatusOK)
 	var directory *wire.Directory
 	testutil.WaitUntil(t, "the directory is served", func() bool {

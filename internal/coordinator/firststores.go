@@ -31,6 +31,22 @@ func waitForLogStore(ctx context.Context, group *consensus.Group) bool {
 	return true
 }
 
+// mayLackStores implements consensus.Config.MayLackStores. A shard takes its first stores only after the root group has some. The
+// root group relies on its registered gateways, whose directories show a later history. Without one, its disk may be from
+// before the first gateway.
+func (c *coordinator) mayLackStores(groupID uint32) bool {
+	select {
+	case <-c.opened:
+	default:
+		return false
+	}
+	group, root := c.getRoot()
+	if groupID == wire.RootGroup {
+		return len(root.Directory.GetGatewayAddresses()) > 0
+	}
+	return group != nil && group.IsConfirmed() && len(group.GetStatus().Stores) == 0
+}
+
 // mayChooseFirstStores is false until every check for old disks has passed, because a store would keep their history.
 func (c *coordinator) mayChooseFirstStores(ctx context.Context, group *consensus.Group) bool {
 	root, _ := c.getRoot()
@@ -39,14 +55,14 @@ func (c *coordinator) mayChooseFirstStores(ctx context.Context, group *consensus
 		return false
 	case group != root:
 		return len(root.GetStatus().Stores) > 0
-	case root.GetStatus().TrustedBallot != 0:
-		return true
 	}
 	var gateways []string
 	for _, announcement := range c.logStores.ListAnnouncements(time.Now()) {
 		gateways = append(gateways, announcement.Address)
 	}
-	return len(gateways) > 0 && c.upgrader.CheckDirectories(ctx, root, gateways) == nil
+	// Once the root group has a store, a shard's cold start without one needs an operator.
+	return len(gateways) > 0 && (root.GetStatus().TrustedBallot != 0 || c.upgrader.CheckDirectories(ctx, root, gateways) == nil) &&
+		c.upgrader.CheckShardLeaders(ctx) == nil
 }
 
 // checkRootHasStore permits any change before the first gateway, which no client can have relied on. It also permits changes

@@ -19,6 +19,7 @@ const storeSelectionInterval = 100 * time.Millisecond
 func (c *coordinator) registerLogStoreMethods(mux *link.Mux) {
 	logstore.AnnounceMethod.Handle(mux, c.recordAnnouncement)
 	logstore.RetireMethod.Handle(mux, c.retireStores)
+	logstore.RefillMethod.Handle(mux, c.confirmCurrentDisks)
 	logstore.StatusMethod.Handle(mux, c.getLogStatus)
 }
 
@@ -43,6 +44,13 @@ func (c *coordinator) retireStores(_ context.Context, request *logstorepb.Retire
 		}
 	}
 	return &logstorepb.RetireResponse{}, nil
+}
+
+func (c *coordinator) confirmCurrentDisks(context.Context, *logstorepb.RefillRequest) (*logstorepb.RefillResponse, error) {
+	for _, group := range c.host.ListGroups() {
+		group.ConfirmCurrent()
+	}
+	return &logstorepb.RefillResponse{}, nil
 }
 
 // listPossibleStores implements consensus.Config.ListPossibleStores. Without a directory it names none, so a cold start waits.

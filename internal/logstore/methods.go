@@ -23,6 +23,7 @@ var (
 	AnnounceMethod = link.Method[logstorepb.Announcement, logstorepb.AnnouncementResponse]{ID: 330, Name: "LogAnnounce"}
 	RetireMethod   = link.Method[logstorepb.RetireRequest, logstorepb.RetireResponse]{ID: 331, Name: "LogRetire"}
 	StatusMethod   = link.Method[logstorepb.StatusRequest, logstorepb.StatusResponse]{ID: 332, Name: "LogStatus"}
+	RefillMethod   = link.Method[logstorepb.RefillRequest, logstorepb.RefillResponse]{ID: 333, Name: "LogRefill"}
 )
 
 // AnnouncementInterval is how long a coordinator waits before it answers an announcement.

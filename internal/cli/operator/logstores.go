@@ -62,16 +62,16 @@ func (s *Session) probeLogStore(ctx context.Context, address string) (isRunning,
 	return err == nil, slices.ContainsFunc(slices.Collect(maps.Values(report.GetStates())), logstore.IsFilled)
 }
 
-// RetireLogStores returns once every group serves without the stores of request. It needs no root group. Coordinators
-// keep a retirement only in memory, so it is repeated until then.
-func (s *Session) RetireLogStores(ctx context.Context, request *logstorepb.RetireRequest, timeout time.Duration) error {
+// repeatUntilServing makes call on every coordinator that answers, until every group serves and passes check. It needs no root
+// group. Coordinators keep the effects of such calls only in memory.
+func (s *Session) repeatUntilServing(ctx context.Context, timeout time.Duration, call func(link.Caller) error, check func(client.CatalogLog) error) error {
 	return s.waitUntil(ctx, timeout, func() error {
 		views := s.collectLogViews(ctx)
 		for address, view := range views {
 			if view == nil {
 				continue
 			}
-			if _, err := logstore.RetireMethod.Call(ctx, s.getServer(address), request); err != nil {
+			if err := call(s.getServer(address)); err != nil {
 				return fmt.Errorf("coordinator %s: %w", address, err)
 			}
 		}
@@ -79,10 +79,35 @@ func (s *Session) RetireLogStores(ctx context.Context, request *logstorepb.Retir
 		if log.IsStopped() {
 			return errors.New(strings.Join(log.Problems, "; "))
 		}
+		return check(log)
+	})
+}
+
+// RetireLogStores returns once every group serves without the stores of request.
+func (s *Session) RetireLogStores(ctx context.Context, request *logstorepb.RetireRequest, timeout time.Duration) error {
+	retireStores := func(coordinator link.Caller) error {
+		_, err := logstore.RetireMethod.Call(ctx, coordinator, request)
+		return err
+	}
+	return s.repeatUntilServing(ctx, timeout, retireStores, func(log client.CatalogLog) error {
 		for _, store := range log.Stores {
 			if store.GroupCount > 0 && slices.Contains(request.Addresses, store.Address) {
 				return fmt.Errorf("%d groups still use log store %s", store.GroupCount, store.Address)
 			}
+		}
+		return nil
+	})
+}
+
+// RefillLogStores confirms that the coordinators' disks are current, and returns once every group has stores and serves.
+func (s *Session) RefillLogStores(ctx context.Context, timeout time.Duration) error {
+	confirmDisks := func(coordinator link.Caller) error {
+		_, err := logstore.RefillMethod.Call(ctx, coordinator, &logstorepb.RefillRequest{})
+		return err
+	}
+	return s.repeatUntilServing(ctx, timeout, confirmDisks, func(log client.CatalogLog) error {
+		if slices.ContainsFunc(log.Groups, func(group client.LogGroup) bool { return len(group.Copies) == 0 }) {
+			return errors.New(strings.Join(log.Problems, "; "))
 		}
 		return nil
 	})

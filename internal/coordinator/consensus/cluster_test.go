@@ -75,9 +75,10 @@ type testCluster struct {
 	nodes                []*testNode
 	stores               []*testStore
 	// isProduction makes it count that all stores and voters share one host.
-	isProduction bool
-	retention    retentionPolicy
-	lead         func(context.Context, *Group)
+	isProduction  bool
+	mayLackStores bool
+	retention     retentionPolicy
+	lead          func(context.Context, *Group)
 
 	commandCount atomic.Uint64
 	mutex        sync.Mutex
@@ -226,6 +227,7 @@ func (n *testNode) openHost() error {
 		NewStateMachine:    func(uint32) StateMachine { return &testMachine{} },
 		ListPossibleStores: func(uint32) []string { return listStoreAddresses(c.stores) },
 		ListFilledStores:   c.listFilledStores,
+		MayLackStores:      func(uint32) bool { return c.mayLackStores },
 		filesystem:         n.filesystem, retention: c.retention,
 	}, mux)
 	if err != nil {

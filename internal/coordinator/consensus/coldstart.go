@@ -30,6 +30,7 @@ func (g *Group) runAttempt(options recovery.Options) *recovery.Attempt {
 	// The delay lets the stores that an old disk does not know announce themselves.
 	if !options.IsStoreless && (options.MayPreempt || options.Own.IsNew) {
 		options.PossibleStores, options.FilledStores = g.host.config.ListPossibleStores(g.id), g.host.config.ListFilledStores(g.id)
+		options.MayLackStores = g.host.config.MayLackStores(g.id)
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
 	replies, outstandingCount := make(chan recovery.Reply), 0

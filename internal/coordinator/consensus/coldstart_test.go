@@ -21,6 +21,7 @@ func TestColdStart(t *testing.T) {
 		"RetiredStoresAreGone":      testRetiredStoresAreGone,
 		"SharedHostIsDestroyed":     testSharedHostIsDestroyed,
 		"DisksFromBeforeStores":     testDisksFromBeforeStores,
+		"RestartBeforeFirstStores":  testRestartBeforeFirstStores,
 		"CrashesWithOneVoterDown":   testCrashesWithOneVoterDown,
 		"EmptyMembersNeedAll":       testEmptyMembersNeedAll,
 		"AllStoresWiped":            testAllStoresWiped,
@@ -86,7 +87,12 @@ func testRetiredStoresAreEmpty(t *testing.T) {
 	wipeStores(c.stores[:3]...)
 	stopStores(c.stores[3:]...)
 	restartOnDisks(c.nodes, disks)
-	c.requireWaitReason(c.nodes[0], "which may have a later log, did not answer")
+	c.requireWaitReason(c.nodes[0], "are empty")
+	testutil.WaitUntil(t, "the confirmed replica waits for the successors", func() bool {
+		c.nodes[0].getGroup().ConfirmCurrent()
+		return strings.Contains(c.nodes[0].getStatus().WaitReason, "which may have a later log, did not answer")
+	})
+	c.requireNoLeader()
 	startStores(c.stores[3:]...)
 	c.verifyReplicas(c.nodes...)
 }
@@ -168,6 +174,30 @@ func testEmptyMembersNeedAll(t *testing.T) {
 	c.verifyReplicas(c.nodes...)
 }
 
+// confirmCurrentDisks repeats the confirmation until there is a leader.
+func (c *testCluster) confirmCurrentDisks() {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, "the confirmed replicas elect a leader", func() bool {
+		for _, node := range c.nodes {
+			node.getGroup().ConfirmCurrent()
+		}
+		return c.findLeader() != nil
+	})
+}
+
+func testRestartBeforeFirstStores(t *testing.T) {
+	c := newTestCluster(t, 1)
+	startNodes(c.nodes...)
+	testutil.RequireNoError(t, c.nodes[0].host.Load().Bootstrap(testGroupID, listAddresses(c.nodes), nil, writeTestSeed))
+	c.verifyReplicas(c.nodes...)
+	cutPower(c.nodes...)
+	startStores(c.stores...)
+	startNodes(c.nodes...)
+	c.requireWaitReason(c.nodes[0], "before the group's first one")
+	c.confirmCurrentDisks()
+	c.verifyReplicas(c.nodes...)
+}
+
 func testAllStoresWiped(t *testing.T) {
 	c := startTestCluster(t, 1, 1)
 	disks := copyDisks(c.nodes)
@@ -175,6 +205,8 @@ func testAllStoresWiped(t *testing.T) {
 	cutPower(c.nodes...)
 	wipeStores(c.stores...)
 	startNodes(c.nodes...)
+	c.requireWaitReason(c.nodes[0], "are empty")
+	c.confirmCurrentDisks()
 	c.changeStores(c.stores[:3]...)
 	restartOnDisks(c.nodes, disks)
 	c.verifyReplicas(c.nodes...)

@@ -138,6 +138,7 @@ func testSecondBootstrapHalts(t *testing.T) {
 // Earlier releases derived a restored group's terms and indexes from the time. The replicas have applied different prefixes.
 func testReplicaWithoutBallots(t *testing.T) {
 	c := newTestCluster(t, 3)
+	c.mayLackStores = true
 	seed := entryID{Term: 1_800_000_000_000, Index: 1_800_000_000_000_000}
 	membership := &logstorepb.Configuration{Index: seed.Index, Voters: listAddresses(c.nodes)}
 	for appliedCount, node := range c.nodes {

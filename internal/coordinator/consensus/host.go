@@ -64,6 +64,8 @@ type Config struct {
 	// ListFilledStores returns those that have announced a log of the group. Neither may block. Both are nil only if the
 	// groups never have stores, and then no disk may be old.
 	ListPossibleStores, ListFilledStores func(groupID uint32) []string
+	// MayLackStores is recovery.Options.MayLackStores. It must not block, and is nil if ListPossibleStores is.
+	MayLackStores func(groupID uint32) bool
 	// Lead, if set, runs in its own goroutine while the replica leads and has applied an entry of its term.
 	// Its ctx ends with the leadership. Two calls for one group never overlap.
 	Lead func(ctx context.Context, group *Group)

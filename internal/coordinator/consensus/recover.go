@@ -28,6 +28,8 @@ const (
 	maxPreemptionDoublings  = 4
 	preemptionDelay         = time.Second
 	recoveryWarningInterval = 10 * time.Second
+	// confirmationLifetime keeps ConfirmCurrent from covering a later cold start. The operator's command repeats the call.
+	confirmationLifetime = 5 * time.Second
 )
 
 // replicaOrigin is what a process knows of the age of a replica's disk.
@@ -47,6 +49,8 @@ type recoverySchedule struct {
 	isAttemptRunning bool
 	// restore waits for the next attempt.
 	restore *restoreRequest
+	// confirmationExpiry ends the effect of ConfirmCurrent.
+	confirmationExpiry time.Time
 	// incarnationCount counts the incarnations since the replica last had a leader.
 	incarnationCount int
 	// waitReason is why the latest attempt failed.
@@ -62,6 +66,20 @@ type recoverySchedule struct {
 func (s *recoverySchedule) postponePreemption(now time.Time) {
 	delay := preemptionDelay << min(s.incarnationCount/2, maxPreemptionDoublings)
 	s.preemptionTime = now.Add(delay + rand.N(delay))
+}
+
+// ConfirmCurrent states that the voters' disks are current. For a few seconds, a cold start of this replica then counts empty stores,
+// and accepts a log that names none.
+func (g *Group) ConfirmCurrent() {
+	// An error here means that the replica has stopped.
+	_ = g.callInLoop(g.ctx, func(r *replica) error {
+		now := time.Now()
+		if r.recovery.waitReason != "" && now.After(r.recovery.confirmationExpiry) {
+			r.logger.Warn("an operator has confirmed that the coordinators' disks are current", "wait_reason", r.recovery.waitReason)
+		}
+		r.recovery.confirmationExpiry = now.Add(confirmationLifetime)
+		return nil
+	})
 }
 
 // beginIncarnation puts the replica outside Raft, as after a start. Both workers are idle.
@@ -199,7 +217,7 @@ func (r *replica) startAttemptIfDue() {
 	}
 	options := recovery.Options{
 		GroupID: r.id, Address: r.address, Own: r.describeState(), BallotSuffix: rand.N[uint16](recovery.TrustedSuffix), Destroyed: r.destroyed.addresses,
-		MayPreempt: now.After(schedule.preemptionTime), IsStoreless: r.host.config.ListPossibleStores == nil,
+		MayPreempt: now.After(schedule.preemptionTime), IsStoreless: r.host.config.ListPossibleStores == nil, IsConfirmedCurrent: now.Before(schedule.confirmationExpiry),
 	}
 	// The delay gives the stores a chance to answer.
 	options.TrustsDisk = schedule.origin == originTrusted && options.MayPreempt

@@ -62,6 +62,7 @@ func testBootstrap(t *testing.T) {
 	testutil.RequireNoError(t, host.Bootstrap(testGroupID, voters, nil, failSeed))
 	stopNodes(node)
 	startNodes(node)
+	c.confirmCurrentDisks()
 	c.verifyReplicas(node)
 	if groups := node.host.Load().ListGroups(); len(groups) != 2 || groups[1].ID() != testGroupID+1 {
 		t.Fatalf("%d groups after the restart; expected 2 in order of ID", len(groups))

@@ -10,6 +10,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -186,28 +187,46 @@ func (r *raise) logPublicBuckets(reader pebble.Reader) error {
 	return err
 }
 
+// CheckShardLeaders fails unless every shard has a leader with this program's version.
+func (u *Upgrader) CheckShardLeaders(ctx context.Context) error {
+	directory := u.config.GetDirectory()
+	if directory == nil {
+		return errors.New("the root group has no leader")
+	}
+	shards, _ := u.listShardLeaders(ctx, directory) // Only the coordinators that lead must answer.
+	return checkShardVersions(shards, directory, wire.RootGroup)
+}
+
 // checkShards fails unless every other shard has this program's version. hasRollback includes the group's own shard.
 func (r *raise) checkShards(ctx context.Context, directory *wire.Directory) (hasRollback bool, err error) {
+	shards, err := r.listShardLeaders(ctx, directory)
+	for _, shard := range shards {
+		hasRollback = hasRollback || shard.HasRollback
+	}
+	return hasRollback, cmp.Or(err, checkShardVersions(shards, directory, r.group.ID()))
+}
+
+// listShardLeaders returns the shards that the answering coordinators lead, even with an error.
+func (u *Upgrader) listShardLeaders(ctx context.Context, directory *wire.Directory) (map[uint32]*wire.ShardVersion, error) {
 	var mutex sync.Mutex
 	shards := map[uint32]*wire.ShardVersion{}
-	err = r.callServers(ctx, directory.Groups[wire.RootGroup].ListAddresses(), func(ctx context.Context, _ string, server link.Caller) error {
+	return shards, u.callServers(ctx, directory.Groups[wire.RootGroup].ListAddresses(), func(ctx context.Context, _ string, server link.Caller) error {
 		response, err := wire.ListShardVersions.Call(ctx, server, &wire.Empty{})
 		mutex.Lock()
 		defer mutex.Unlock()
 		maps.Copy(shards, response.GetShards())
 		return err
 	})
-	if err != nil {
-		return false, err
-	}
+}
+
+// checkShardVersions fails if a shard is missing, or if one other than that of ownGroupID lacks this program's version.
+func checkShardVersions(shards map[uint32]*wire.ShardVersion, directory *wire.Directory, ownGroupID uint32) error {
 	for index := range directory.Settings.ShardCount {
-		shard := shards[index]
-		if shard == nil || shard.CatalogVersion < wire.CurrentCatalogVersion && wire.GetShardGroup(index) != r.group.ID() {
-			return false, fmt.Errorf("group %d has no leader with catalog version %d", wire.GetShardGroup(index), wire.CurrentCatalogVersion)
+		if shard := shards[index]; shard == nil || shard.CatalogVersion < wire.CurrentCatalogVersion && wire.GetShardGroup(index) != ownGroupID {
+			return fmt.Errorf("group %d has no leader with catalog version %d", wire.GetShardGroup(index), wire.CurrentCatalogVersion)
 		}
-		hasRollback = hasRollback || shard.HasRollback
 	}
-	return hasRollback, nil
+	return nil
 }
 
 // callServers runs call for all addresses at once. Of several errors it returns an errLaterHistory, or else the first.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
@@ -70,6 +70,19 @@ func returnToDiskWithoutStores(t *testing.T, isFourthGatewayNew bool) (c *cluste
 	return c, path, storeGateways
 }
 
+// requireUnavailable reads from the fourth gateway.
+func requireUnavailable(c *clustertest.Cluster, path string) {
+	c.T.Helper()
+	var response clustertest.Response
+	c.WaitUntil(func() (err error) {
+		response, err = c.SendRequest(3, http.MethodGet, path, nil)
+		return err
+	})
+	if response.StatusCode != http.StatusServiceUnavailable {
+		c.T.Fatalf("a read has status %d; expected 503", response.StatusCode)
+	}
+}
+
 func TestRootWithoutStoreRegistersNoGateway(t *testing.T) {
 	c := startWithoutGateway(t)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "create", "early")
@@ -84,21 +97,42 @@ func TestRootWithoutStoreRegistersNoGateway(t *testing.T) {
 
 func TestGatewayWithoutLogHaltsDiskFromBeforeFirstStores(t *testing.T) {
 	c, path, storeGateways := returnToDiskWithoutStores(t, false)
-	waitForCatalogLog(c, func(log client.CatalogLog) bool { return log.State == client.LogHalted })
-	if response, err := c.SendRequest(3, http.MethodGet, path, nil); err != nil || response.StatusCode != http.StatusServiceUnavailable {
-		t.Fatalf("a read has status %d and error %v; expected 503", response.StatusCode, err)
-	}
+	waitForRefillAdvice(c)
+	// The confirmation is false.
+	waitForCatalogLog(c, func(log client.CatalogLog) bool {
+		c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "log-stores", "refill", "--confirm-current", "--wait=1s")
+		return log.State == client.LogHalted
+	})
+	requireUnavailable(c, path)
 	c.ApplyToNodes(c.StartNode, slices.Concat(storeGateways, c.ListNodes(localcluster.RolePeer))...)
 	c.DestroyNodes("coordinator-0")
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore")
 	c.RequireStatus(http.StatusOK, http.MethodGet, path, nil)
 }
 
+// waitForRefillAdvice waits until the root group waits for the operator's confirmation.
+func waitForRefillAdvice(c *clustertest.Cluster) {
+	c.T.Helper()
+	waitForCatalogLog(c, func(log client.CatalogLog) bool {
+		return log.Groups[wire.RootGroup].State == client.LogWaiting && strings.Contains(log.Groups[wire.RootGroup].Reason, "log-stores refill")
+	})
+}
+
 func TestNewGatewayAloneDoesNotStartDiskFromBeforeFirstStores(t *testing.T) {
-	c, path, _ := returnToDiskWithoutStores(t, true)
-	var symptom error
-	if response := c.WaitForAnswer(3, http.MethodGet, path, nil); response.StatusCode == http.StatusNotFound {
-		symptom = fmt.Errorf("the acknowledged %s has status 404", path)
+	c, path, storeGateways := returnToDiskWithoutStores(t, true)
+	waitForRefillAdvice(c)
+	requireUnavailable(c, path)
+	c.ApplyToNodes(c.StartNode, slices.Concat(storeGateways, c.ListNodes(localcluster.RolePeer))...)
+	if response := c.WaitForAnswer(3, http.MethodGet, path, nil); response.StatusCode != http.StatusOK {
+		t.Errorf("the acknowledged %s has status %d", path, response.StatusCode)
 	}
-	testutil.ExpectFailure(t, "a disk from before the first gateway starts a second history with a new gateway", symptom)
+}
+
+func TestCoordinatorThatRestartsBeforeFirstGatewayStartsOnceConfirmed(t *testing.T) {
+	c := startWithoutGateway(t)
+	c.Require(c.KillNode("coordinator-0"))
+	c.ApplyToNodes(c.StartNode, append(c.ListNodes(localcluster.RolePeer), "coordinator-0", "gateway-0")...)
+	waitForRefillAdvice(c)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "refill", "--confirm-current", "--wait=1m")
+	c.Upload(clustertest.MakeContent(100))
 }

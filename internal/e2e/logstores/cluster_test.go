@@ -93,11 +93,24 @@ func (c *cluster) listLinkAddresses(names ...string) (addresses []string) {
 	return addresses
 }
 
+// extraServer is a process that the cluster's manifest does not list.
+type extraServer struct {
+	linkAddress string
+	start, kill func()
+}
+
 // startServer starts a gateway or a log store with an empty disk at a new address.
-func (c *cluster) startServer(role string, flags ...string) (linkAddress string, kill func()) {
-	linkAddress = c.SelectAddress()
-	arguments := []string{role, "--cluster-file", c.Manifest().ClusterFile, "--data-directory", c.T.TempDir(), "--link-address", linkAddress}
-	return linkAddress, c.StartCommand(c.NewCommand(append(arguments, flags...)...))
+func (c *cluster) startServer(role string, flags ...string) *extraServer {
+	server := &extraServer{linkAddress: c.SelectAddress()}
+	arguments := []string{role, "--cluster-file", c.Manifest().ClusterFile, "--data-directory", c.T.TempDir(), "--link-address", server.linkAddress}
+	server.start = func() { server.kill = c.StartCommand(c.NewCommand(append(arguments, flags...)...)) }
+	server.start()
+	return server
+}
+
+func (c *cluster) refillStores() {
+	c.T.Helper()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "refill", "--confirm-current", "--wait=1m")
 }
 
 // waitForGroups waits until log-stores list shows that every group passes isExpected.

@@ -42,6 +42,7 @@ func (c *cluster) runStoreFault(beginFault, endFault func(name string) error) {
 	restoreOldDisks()
 	c.DestroyNodes("gateway-0", "gateway-1")
 	c.ApplyToNodes(c.StartNode, coordinators...)
+	c.refillStores() // The disks are old, but the store's later log wins.
 	c.requireObjects()
 	c.writeObjects()
 }
@@ -100,7 +101,7 @@ func TestServiceReturnsAfterEveryGatewayIsDestroyed(t *testing.T) {
 			c.ApplyToNodes(c.StartNode, restarted...)
 
 			httpAddress := c.SelectAddress()
-			address, _ := c.startServer("gateway", "--http-address", httpAddress)
+			address := c.startServer("gateway", "--http-address", httpAddress).linkAddress
 			c.API = c.Connect("http://" + httpAddress)
 			c.WaitUntil(func() error {
 				log := c.waitForGroups(func(group client.LogGroup) bool { return group.State == client.LogWaiting })

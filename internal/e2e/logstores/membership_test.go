@@ -15,7 +15,8 @@ import (
 func TestStandaloneStoreIsUsedUntilItsRemoval(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	metricsAddress := c.SelectAddress()
-	address, kill := c.startServer("log-store", "--metrics-address", metricsAddress)
+	server := c.startServer("log-store", "--metrics-address", metricsAddress)
+	address := server.linkAddress
 	c.waitForGroups(func(group client.LogGroup) bool {
 		return len(group.Copies) == 3 && findCopy(group, address).State == client.LogCopyCurrent
 	})
@@ -26,7 +27,7 @@ func TestStandaloneStoreIsUsedUntilItsRemoval(t *testing.T) {
 	}
 	c.RequireOperatorCommand(cliutil.ExitNotFound, nil, "log-stores", "remove", metricsAddress)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "remove", address)
-	kill()
+	server.kill()
 	c.waitForStores(c.listLinkAddresses("gateway-0", "gateway-1", "gateway-2")...)
 	c.writeObjects()
 	c.requireObjects()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -86,6 +87,8 @@ func TestReturnToReplacedCoordinatorServesNothing(t *testing.T) {
 	c.Require(c.WipeNode("gateway-0"))
 	c.Require(c.StartNode("gateway-0"))
 	c.WaitUntil(func() error {
+		// Only a false confirmation starts the disk. The command's result depends on the time of the halt.
+		_ = clustertest.RunOperatorCommand(t.Context(), c.Manifest().ClusterFile, cliutil.ExitSuccess, nil, "log-stores", "refill", "--confirm-current", "--wait=1s")
 		if response, err := c.SendRequest(0, http.MethodGet, "/v1/buckets", nil); err == nil && response.StatusCode != http.StatusServiceUnavailable {
 			t.Fatalf("the list of buckets has status %d and body %s; expected 503", response.StatusCode, response.Body)
 		}

@@ -223,6 +223,11 @@ func (t *testbed) runWorkload(ctx context.Context, seed uint64, historyDirectory
 
 // runLoadAndFaults returns how often each scenario ran, once the cluster has had the time to recover.
 func (t *testbed) runLoadAndFaults(ctx context.Context, seed uint64) (scenarios map[string]int64, err error) {
+	var operator sync.WaitGroup
+	operatorContext, stopOperator := context.WithCancel(ctx)
+	defer operator.Wait()
+	defer stopOperator()
+	operator.Go(func() { t.confirmWipedStores(operatorContext) })
 	if t.options.script != nil {
 		err = t.options.script(ctx, t)
 	} else {

@@ -28,11 +28,26 @@ func (t *testbed) listServers() []string { return slices.Concat(t.coordinators, 
 func (t *testbed) waitForRefill(ctx context.Context) error {
 	probe := Probe{Rule: RuleAvailability, Start: getTime()}
 	if waitUntil(ctx, commandTimeout, func() bool { return t.areLogsRefilled(ctx) }) || ctx.Err() != nil {
+		t.isStoreWiped.Store(false)
 		return ctx.Err()
 	}
 	probe.Mismatch = fmt.Sprintf("a replica or a log store is not refilled after %v without a fault", commandTimeout)
 	t.recorder.recordProbe(probe)
 	return fmt.Errorf("%w: %s", errProcedureFailed, probe.Mismatch)
+}
+
+// confirmWipedStores acts as the operator until ctx ends: it gives the confirmation that a cold start asks for, but only after the
+// checker has wiped a gateway. Any other such wait breaks the availability rule.
+func (t *testbed) confirmWipedStores(ctx context.Context) {
+	for syncutil.Sleep(ctx, 200*time.Millisecond) {
+		if !t.isStoreWiped.Load() {
+			continue
+		}
+		if output, _ := t.newCommand(ctx, []string{"log-stores", "list"}).Output(); strings.Contains(string(output), "log-stores refill") {
+			// It fails while another fault lasts, and is then repeated.
+			_ = t.newCommand(ctx, []string{"log-stores", "refill", "--confirm-current", "--wait=1s"}).Run()
+		}
+	}
 }
 
 // runRestore destroys every coordinator. Half of the time, a first restore is killed.
@@ -67,7 +82,8 @@ func (t *testbed) restoreCatalog(ctx context.Context, killDelay time.Duration) e
 	})
 }
 
-// runDiskReplacement restarts several coordinators, or several gateways, from old or empty disks. No command follows.
+// runDiskReplacement restarts several coordinators, or several gateways, from old or empty disks. Only confirmWipedStores may
+// run a command.
 func (t *testbed) runDiskReplacement(ctx context.Context, random *rand.Rand, selected scenario) error {
 	fault := Fault{Kind: selected.kind}
 	var lagging, restarted []string

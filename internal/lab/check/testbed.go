@@ -86,6 +86,8 @@ type testbed struct {
 	// isServerDiskSuspect is set from a fault of a server's disk until every log is refilled. The catalog does not survive
 	// such faults among both coordinators and log stores, so they happen one at a time.
 	isServerDiskSuspect atomic.Bool
+	// isStoreWiped is set while that fault is an empty disk of a gateway.
+	isStoreWiped        atomic.Bool
 	peersWithReadErrors sync.Map
 }
 
@@ -218,6 +220,9 @@ func (t *testbed) lockDisk(name string) func() {
 // replaceDisk kills a node and replaces its data with the source directory's, or with nothing if source is empty.
 func (t *testbed) replaceDisk(name, source string) error {
 	defer t.lockDisk(name)()
+	if source == "" && slices.Contains(t.gateways, name) {
+		t.isStoreWiped.Store(true)
+	}
 	if err := t.WipeNode(name); err != nil || source == "" {
 		return err
 	}

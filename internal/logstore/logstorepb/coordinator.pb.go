@@ -239,6 +239,80 @@ func (*RetireResponse) Descriptor() ([]byte, []int) {
 	return file_logstore_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
+// RefillRequest is an operator's confirmation that the coordinators' disks are current, so cold starts may count empty stores.
+// It lasts for a few seconds.
+type RefillRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillRequest) Reset() {
+	*x = RefillRequest{}
+	mi := &file_logstore_coordinator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillRequest) ProtoMessage() {}
+
+func (x *RefillRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_coordinator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillRequest.ProtoReflect.Descriptor instead.
+func (*RefillRequest) Descriptor() ([]byte, []int) {
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{4}
+}
+
+type RefillResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillResponse) Reset() {
+	*x = RefillResponse{}
+	mi := &file_logstore_coordinator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillResponse) ProtoMessage() {}
+
+func (x *RefillResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_coordinator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillResponse.ProtoReflect.Descriptor instead.
+func (*RefillResponse) Descriptor() ([]byte, []int) {
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -247,7 +321,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_logstore_coordinator_proto_msgTypes[4]
+	mi := &file_logstore_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +333,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[4]
+	mi := &file_logstore_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +346,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 // StatusResponse is one coordinator's view.
@@ -291,7 +365,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_logstore_coordinator_proto_msgTypes[5]
+	mi := &file_logstore_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +377,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[5]
+	mi := &file_logstore_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +390,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatusResponse) GetReplicas() []*ReplicaStatus {
@@ -373,7 +447,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_logstore_coordinator_proto_msgTypes[6]
+	mi := &file_logstore_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +459,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[6]
+	mi := &file_logstore_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +472,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -479,7 +553,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_logstore_coordinator_proto_msgTypes[7]
+	mi := &file_logstore_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +565,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[7]
+	mi := &file_logstore_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +578,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreStatus) GetAddress() string {
@@ -560,6 +634,8 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rare_destroyed\x18\x02 \x01(\bR\fareDestroyed\"\x10\n" +
 	"\x0eRetireResponse\"\x0f\n" +
+	"\rRefillRequest\"\x10\n" +
+	"\x0eRefillResponse\"\x0f\n" +
 	"\rStatusRequest\"\x86\x02\n" +
 	"\x0eStatusResponse\x12<\n" +
 	"\breplicas\x18\x01 \x03(\v2 .holdfast.logstore.ReplicaStatusR\breplicas\x12E\n" +
@@ -602,21 +678,23 @@ func file_logstore_coordinator_proto_rawDescGZIP() []byte {
 	return file_logstore_coordinator_proto_rawDescData
 }
 
-var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_logstore_coordinator_proto_goTypes = []any{
 	(*Announcement)(nil),         // 0: holdfast.logstore.Announcement
 	(*AnnouncementResponse)(nil), // 1: holdfast.logstore.AnnouncementResponse
 	(*RetireRequest)(nil),        // 2: holdfast.logstore.RetireRequest
 	(*RetireResponse)(nil),       // 3: holdfast.logstore.RetireResponse
-	(*StatusRequest)(nil),        // 4: holdfast.logstore.StatusRequest
-	(*StatusResponse)(nil),       // 5: holdfast.logstore.StatusResponse
-	(*ReplicaStatus)(nil),        // 6: holdfast.logstore.ReplicaStatus
-	(*StoreStatus)(nil),          // 7: holdfast.logstore.StoreStatus
+	(*RefillRequest)(nil),        // 4: holdfast.logstore.RefillRequest
+	(*RefillResponse)(nil),       // 5: holdfast.logstore.RefillResponse
+	(*StatusRequest)(nil),        // 6: holdfast.logstore.StatusRequest
+	(*StatusResponse)(nil),       // 7: holdfast.logstore.StatusResponse
+	(*ReplicaStatus)(nil),        // 8: holdfast.logstore.ReplicaStatus
+	(*StoreStatus)(nil),          // 9: holdfast.logstore.StoreStatus
 }
 var file_logstore_coordinator_proto_depIdxs = []int32{
-	6, // 0: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
+	8, // 0: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
 	0, // 1: holdfast.logstore.StatusResponse.announcements:type_name -> holdfast.logstore.Announcement
-	7, // 2: holdfast.logstore.ReplicaStatus.stores:type_name -> holdfast.logstore.StoreStatus
+	9, // 2: holdfast.logstore.ReplicaStatus.stores:type_name -> holdfast.logstore.StoreStatus
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -635,7 +713,7 @@ func file_logstore_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_coordinator_proto_rawDesc), len(file_logstore_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,12 @@ type Options struct {
 	IsStoreless    bool
 	// FilledStores have announced a log of the group. They lead an old disk past retired stores that are gone.
 	FilledStores []string
-	// Destroyed stores count as empty if they do not answer, and voters on their hosts are needed only for a majority.
+	// MayLackStores is true if something outside a log without stores would show that the group has had one since.
+	MayLackStores bool
+	// Destroyed stores count without a log, and voters on their hosts are needed only for a majority.
 	Destroyed []string
+	// IsConfirmedCurrent is an operator's statement that the voters' disks are current. Empty stores then count.
+	IsConfirmedCurrent bool
 	// TrustsDisk reduces the quorums of a cold start to that of the voters.
 	TrustsDisk bool
 	// RestoreStores, if not empty, makes this a cold start from these stores alone, after which the replica is the only voter.

@@ -15,6 +15,8 @@ import (
 // ErrNoLog means that no voter or store that answered has a log of the group.
 var ErrNoLog = errors.New("no voter or log store that answered has the group's log")
 
+const refillAdvice = "start every stopped gateway and log store, or if the coordinators' disks are current, run 'holdfast log-stores refill --confirm-current'"
+
 // reports has the answers, by address, to one round of a cold start.
 type reports struct {
 	replicas map[string]*Answer
@@ -162,10 +164,21 @@ func (r reports) hasFilledQuorum(stores []string) bool {
 	return len(filled) >= logstore.GetReadQuorum(len(stores))
 }
 
-// checkReadQuorum requires logs from more than half of stores, or answers from all.
+// checkReadQuorum requires logs from more than half of stores. An empty store counts only on an operator's word: it may have
+// been retired and then emptied, so its answer does not show that the voters' disks are current.
 func (o Options) checkReadQuorum(r reports, stores []string) error {
-	if silent := o.listSilentStores(r, stores); len(silent) > 0 && !r.hasFilledQuorum(stores) {
-		return fmt.Errorf("%d of the log stores %v must answer with a log, but %v did not answer", logstore.GetReadQuorum(len(stores)), stores, silent)
+	if r.hasFilledQuorum(stores) {
+		return nil
+	}
+	quorum := logstore.GetReadQuorum(len(stores))
+	if silent := o.listSilentStores(r, stores); len(silent) > 0 {
+		return fmt.Errorf("%d of the log stores %v must answer with a log, but %v did not answer", quorum, stores, silent)
+	}
+	empty := filterAddresses(stores, func(address string) bool {
+		return !logstore.IsFilled(r.stores[address]) && !slices.Contains(o.Destroyed, address)
+	})
+	if len(empty) > 0 && !o.IsConfirmedCurrent {
+		return fmt.Errorf("%d of the log stores %v must answer with a log, but %v are empty; %s", quorum, stores, empty, refillAdvice)
 	}
 	return nil
 }
@@ -201,6 +214,9 @@ func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
 	}
 	if silent := o.listSilentStores(r, possible); len(silent) > 0 {
 		return fmt.Errorf("%s, and %v, which may have a later log, did not answer", cause, silent)
+	}
+	if len(winner.configuration.Stores) == 0 && !o.MayLackStores && !o.IsConfirmedCurrent {
+		return fmt.Errorf("%s, so it may be from before the group's first one; %s", cause, refillAdvice)
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ var mutations = []struct {
 	{1452, "empty stores have no successors", "coldstart.go", "return configuration != nil &&", "return configuration != nil && len(configuration.Stores) == 0 &&"},
 	{1452, "silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) > 0 ||"},
 	{87480, "a seeded voter with empty stores is trusted", "coldstart.go", ":= len(winner.configuration.Stores) == 0 &&", ":="},
+	{5, "an empty store counts without a confirmation", "coldstart.go", "len(empty) > 0 && !o.IsConfirmedCurrent", "len(empty) < 0"},
+	{5, "a log without stores needs no confirmation", "coldstart.go", "!o.MayLackStores && !o.IsConfirmedCurrent", "false"},
 	{8, "a voter on a destroyed host is awaited", "coldstart.go", "!logstore.SharesHost(address, o.Destroyed...)", "true"},
 	{43587, "a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
 	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},

@@ -63,20 +63,22 @@ func TestRecoveringReplicaLimitsVotes(t *testing.T) {
 }
 
 func TestColdStartQuorums(t *testing.T) {
-	// In answers, an upper-case letter is an empty member. Voters are a to e.
+	// In answers, an upper-case letter is an empty member. Voters are a to e. "!" is the operator's confirmation.
 	for _, test := range []struct {
 		voters, stores, oldStores, answers string
 		isAllowed                          bool
 	}{
-		{"a", "x", "", "ax", true}, {"a", "x", "", "aX", true}, {"a", "x", "", "Ax", true}, {"a", "x", "", "AX", false}, {"a", "x", "", "a", false},
+		{"a", "x", "", "ax", true}, {"a", "x", "", "aX", false}, {"a", "x", "", "Ax", true}, {"a", "x", "", "AX", false}, {"a", "x", "", "a", false},
 		{"abc", "xy", "", "abxy", true}, {"abc", "xy", "", "abcx", false},
 		{"abc", "xyz", "", "abxy", true}, {"abc", "xyz", "", "axyz", false}, {"abc", "xyz", "", "abcx", false},
-		{"abc", "xyz", "", "aBxyz", false}, {"abc", "xyz", "", "aBCxy", true}, {"abc", "xyz", "", "abxY", false}, {"abc", "xyz", "", "abxYZ", true},
+		{"abc", "xyz", "", "aBxyz", false}, {"abc", "xyz", "", "aBCxy", true}, {"abc", "xyz", "", "abxY", false}, {"abc", "xyz", "", "abxYZ", false},
+		{"a", "x", "", "aX!", true}, {"a", "x", "", "a!", false}, {"abc", "xy", "", "abxY", false}, {"abc", "xyz", "", "abxYZ!", true}, {"abc", "xyz", "", "abxY!", false},
+		{"abc", "xyz", "", "abxyZ", true}, {"abc", "xyz", "w", "abWxy", false},
 		{"abcde", "xyz", "", "abcxy", true}, {"abcde", "xyz", "", "abCDxy", false},
 		{"abc", "xyz", "w", "abxyz", false}, {"abc", "xyz", "w", "abwx", false}, {"abc", "xyz", "w", "abwxy", true},
 	} {
 		answered, configuration, last := newReports(), makeConfiguration(1, test.voters, test.stores, test.oldStores), &logstorepb.Position{Term: 1, Index: 1}
-		for letter := range strings.SplitSeq(test.answers, "") {
+		for letter := range strings.SplitSeq(strings.TrimSuffix(test.answers, "!"), "") {
 			address, answer, state := strings.ToLower(letter), &Answer{}, &logstorepb.State{}
 			if address == letter {
 				answer = &Answer{LastEntry: last, AppliedEntry: last, Membership: configuration}
@@ -88,7 +90,7 @@ func TestColdStartQuorums(t *testing.T) {
 				answered.stores[address] = state
 			}
 		}
-		options := Options{Address: "a"}
+		options := Options{Address: "a", IsConfirmedCurrent: strings.HasSuffix(test.answers, "!")}
 		if err := options.checkWinner(answered, options.selectWinner(answered)); (err == nil) != test.isAllowed {
 			t.Errorf("%+v: the error is %v", test, err)
 		}

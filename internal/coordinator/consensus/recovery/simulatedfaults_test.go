@@ -24,6 +24,7 @@ func (w *world) injectFault() {
 			if store := w.stores[address]; mayFailStores {
 				w.trace("%s gets an old or empty disk", address)
 				store.MemoryLog, w.faultyStores[address] = store.oldDisks[w.drawAge(len(store.oldDisks))], true
+				w.hasEmptiedStore = w.hasEmptiedStore || w.hasLostLog(address)
 				w.counts["old stores"]++
 			}
 		}
@@ -53,7 +54,7 @@ func (w *world) injectFault() {
 	case "empty retired stores":
 		for _, address := range filterAddresses(w.storeAddresses, w.isRetired) {
 			w.trace("the retired store %s gets an empty disk", address)
-			w.stores[address].MemoryLog = logstore.MemoryLog{}
+			w.stores[address].MemoryLog, w.hasEmptiedStore = logstore.MemoryLog{}, true
 		}
 	case "destroy host":
 		if mayFailStores {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -392,10 +393,18 @@ func (r *simulatedReplica) startAttempt(restoreStores []string) {
 	w := r.world
 	options := Options{
 		Address: r.address, Own: r.describeState(), Contacts: r.contacts, BallotSuffix: w.drawSuffix(), MayPreempt: r.failureCount > w.random.IntN(4),
-		PossibleStores: w.storeAddresses, Destroyed: w.destroyed, RestoreStores: restoreStores,
+		PossibleStores: w.storeAddresses, Destroyed: w.destroyed, RestoreStores: restoreStores, IsConfirmedCurrent: true,
 	}
 	if w.losesHosts {
 		options.FilledStores = filterAddresses(w.storeAddresses, func(address string) bool { return !w.hasLostLog(address) })
+	}
+	if w.hidesStores {
+		options.IsConfirmedCurrent = r.failureCount > 4 && (len(w.faultyReplicas) == 0 || !w.isInjecting && w.hasEmptiedStore)
+	}
+	// An operator who confirms that a store is destroyed has started the others.
+	if w.hidesStores && len(w.destroyed) == 0 {
+		isReachable := func(address string) bool { return w.sides[r.address]+w.sides[address] != 3 }
+		options.PossibleStores, options.FilledStores = filterAddresses(options.PossibleStores, isReachable), filterAddresses(options.FilledStores, isReachable)
 	}
 	options.Own.Recovered = options.Own.Recovered && restoreStores == nil
 	attempt, calls := Start(options)
@@ -483,6 +492,9 @@ func (r *simulatedReplica) finishAttempt(attempt *Attempt) {
 	r.attempt = nil
 	r.failureCount++
 	r.world.trace("%s finishes an attempt: sufficient %t, ballot %x, winner %s, error %v", r.address, survey.IsSufficient, attempt.ballot, attempt.winner.address, attempt.Err)
+	if attempt.Err != nil && strings.Contains(attempt.Err.Error(), refillAdvice) {
+		r.world.counts["waits for a confirmation"]++
+	}
 	if attempt.IsColdStarting() && attempt.Err == nil {
 		r.world.counts["cold starts"]++
 		r.world.interruptAtRandom()

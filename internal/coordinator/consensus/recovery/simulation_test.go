@@ -39,7 +39,11 @@ type world struct {
 	// Each run draws its own mix of faults.
 	isInjecting, failsVoters, failsStores, mixesFaults bool
 	// losesHosts adds the destruction of hosts, on each of which a voter and a store may run, and of retired stores' disks.
-	losesHosts                   bool
+	losesHosts bool
+	// hidesStores keeps the stores that a replica cannot reach, and that its log does not name, from its attempts.
+	// The operator then confirms disks that are current, and old ones only if a store was emptied and all answer again.
+	// Otherwise every cold start has that confirmation.
+	hidesStores, hasEmptiedStore bool
 	faultKinds                   []string
 	faultInterval, lossInterval  int
 	maxBatchCount                uint64
@@ -72,7 +76,8 @@ func newWorld(seed uint64, counts map[string]int) *world {
 	voterCount, storeCount := 1+2*int(seed%3), 1+int(seed/3%3)
 	// The digit of a voter's address gives its Raft ID.
 	storeFormat := "s%d:2"
-	if w.losesHosts = seed%4 == 0; seed%8 == 0 {
+	w.hidesStores = seed%8 == 5
+	if w.losesHosts = seed%4 == 0 || w.hidesStores; seed%8 == 0 {
 		storeFormat = "v%d:2"
 	}
 	for i := range voterCount + w.random.IntN(4) {
@@ -390,7 +395,7 @@ func TestSimulation(t *testing.T) {
 			t.Errorf("%d seeds had %d %s; expected one in 20 seeds", *seedCount, counts[event], event)
 		}
 	}
-	for _, event := range []string{"destroyed hosts", "old voters that name lost stores"} {
+	for _, event := range []string{"destroyed hosts", "old voters that name lost stores", "waits for a confirmation"} {
 		if counts[event] < int(*seedCount/200) {
 			t.Errorf("%d seeds had %d %s; expected one in 200 seeds", *seedCount, counts[event], event)
 		}
