@@ -23,6 +23,7 @@ func (w *world) injectFault() {
 		for _, address := range w.drawSubset(ListStores(configuration, w.intendedStores...)) {
 			if store := w.stores[address]; mayFailStores {
 				w.trace("%s gets an old or empty disk", address)
+				store.lostEntry = selectLater(store.lostEntry, GetEntryID(store.GetState().GetLast()))
 				store.MemoryLog, w.faultyStores[address] = store.oldDisks[w.drawAge(len(store.oldDisks))], true
 				w.hasEmptiedStore = w.hasEmptiedStore || w.hasLostLog(address)
 				w.counts["old stores"]++
@@ -56,10 +57,28 @@ func (w *world) injectFault() {
 			w.trace("the retired store %s gets an empty disk", address)
 			w.stores[address].MemoryLog, w.hasEmptiedStore = logstore.MemoryLog{}, true
 		}
+	case "hide successors":
+		if mayFailVoters {
+			w.hideSuccessors(configuration)
+		}
 	case "destroy host":
 		if mayFailStores {
 			w.destroyHost(w.drawAddresses(configuration.Voters, 1)[0])
 		}
+	}
+}
+
+// hideSuccessors gives every host its disk of one earlier instant, and cuts off the stores of configuration.
+func (w *world) hideSuccessors(configuration *Configuration) {
+	offset := w.random.IntN(len(w.replicas[0].oldDisks))
+	clear(w.sides)
+	for _, address := range ListStores(configuration) {
+		w.sides[address] = 2
+	}
+	for _, r := range w.replicas {
+		w.trace("%s restarts on disk %d", r.address, offset)
+		w.sides[r.address], w.faultyReplicas[r.address] = 1, true
+		r.restart(r.oldDisks[offset])
 	}
 }
 
@@ -200,7 +219,7 @@ func (w *world) clearRepairedFaults() {
 		}
 	}
 	for address, store := range w.stores {
-		if !GetEntryID(store.GetState().GetLast()).IsBefore(last) && !slices.Contains(w.destroyed, address) {
+		if !GetEntryID(store.GetState().GetLast()).IsBefore(selectLater(last, store.lostEntry)) && !slices.Contains(w.destroyed, address) {
 			delete(w.faultyStores, address)
 		}
 		// An old disk that names the destroyed voter could need a restore.

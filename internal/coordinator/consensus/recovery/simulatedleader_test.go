@@ -12,6 +12,8 @@ import (
 type simulatedStore struct {
 	logstore.MemoryLog
 	oldDisks []logstore.MemoryLog
+	// lostEntry is the last one of the disks that were replaced. Replicas may yet apply it, on those disks' acknowledgements.
+	lostEntry EntryID
 }
 
 // simulatedLeader sends random parts of its committed log to the stores, which covers whatever a real replicator sends.

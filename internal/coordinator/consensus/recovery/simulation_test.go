@@ -105,6 +105,9 @@ func newWorld(seed uint64, counts map[string]int) *world {
 	if w.losesHosts {
 		w.faultKinds = append(w.faultKinds, "change stores", "empty retired stores", "destroy host")
 	}
+	if w.hidesStores {
+		w.faultKinds = append(w.faultKinds, "change stores", "empty retired stores", "hide successors")
+	}
 	mode := w.random.IntN(3)
 	w.failsVoters, w.failsStores = mode != 0, mode != 1
 	w.faultInterval, w.lossInterval, w.maxBatchCount = 20<<w.random.IntN(4), 10<<w.random.IntN(5), 1<<w.random.IntN(4)
