@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ const (
 	minAttemptInterval = 50 * time.Millisecond
 	maxAttemptInterval = time.Second
 	callTimeout        = 5 * time.Second
+	// upgradeLossBallot makes the suspension of credentials idempotent. It is below every real ballot.
+	upgradeLossBallot = 1
 )
 
 // Config is what an Upgrader depends on.
@@ -70,7 +73,9 @@ func ListShardVersions(groups []*consensus.Group) *wire.ShardVersions {
 	for _, group := range groups {
 		if shard, isShard := group.StateMachine().(*catalog.Shard); isShard && group.GetStatus().IsLeader {
 			meta := shard.GetMeta()
-			response.Shards[meta.Shard] = &wire.ShardVersion{CatalogVersion: meta.CatalogVersion, HasRollback: meta.History.GetRollbackTimeMs() != 0}
+			response.Shards[meta.Shard] = &wire.ShardVersion{
+				CatalogVersion: meta.CatalogVersion, HasRollback: meta.History.GetRollbackTimeMs() != 0, IsRecovering: meta.History.GetMayLackFiles(),
+			}
 		}
 	}
 	return response
@@ -149,10 +154,19 @@ func (r *raise) runAttempt(ctx context.Context) error {
 }
 
 func (r *raise) raiseRoot(ctx context.Context, directory *wire.Directory) error {
-	if _, err := r.checkShards(ctx, directory); err != nil {
+	shards, err := r.checkShards(ctx, directory)
+	if err != nil {
 		return err
 	}
-	_, err := catalog.Propose(ctx, r.group, &catalogpb.RootCommand{
+	// An unfinished recovery becomes an accepted loss, which may include revocations.
+	if GetCatalogVersion(r.group) < wire.CatalogVersion4 && slices.ContainsFunc(shards, (*wire.ShardVersion).GetIsRecovering) {
+		r.logger.Warn("the upgrade suspends the credentials, because an unfinished recovery may have undone revocations; see holdfast credentials resume")
+		loss := &catalogpb.AcceptLoss{Ballot: upgradeLossBallot, TimeMs: time.Now().UnixMilli()}
+		if _, err := catalog.Propose(ctx, r.group, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_AcceptLoss{AcceptLoss: loss}}); err != nil {
+			return err
+		}
+	}
+	_, err = catalog.Propose(ctx, r.group, &catalogpb.RootCommand{
 		Command: &catalogpb.RootCommand_RaiseCatalogVersion{RaiseCatalogVersion: wire.CurrentCatalogVersion},
 	})
 	return err
@@ -164,8 +178,8 @@ func (r *raise) raiseShard(ctx context.Context, directory *wire.Directory) error
 	}}
 	// Shard 0 has the buckets. No record shows whether an earlier release closed them at a rollback, which any shard may have detected.
 	if r.group.ID() == wire.GetShardGroup(0) && GetCatalogVersion(r.group) < wire.CatalogVersion4 {
-		hasRollback, err := r.checkShards(ctx, directory)
-		if err == nil && hasRollback {
+		shards, err := r.checkShards(ctx, directory)
+		if err == nil && slices.ContainsFunc(shards, (*wire.ShardVersion).GetHasRollback) {
 			batch.Commands = append(batch.Commands, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ClosePublicBuckets{ClosePublicBuckets: &wire.Empty{}}})
 			err = r.group.View(r.logPublicBuckets)
 		}
@@ -197,13 +211,10 @@ func (u *Upgrader) CheckShardLeaders(ctx context.Context) error {
 	return checkShardVersions(shards, directory, wire.RootGroup)
 }
 
-// checkShards fails unless every other shard has this program's version. hasRollback includes the group's own shard.
-func (r *raise) checkShards(ctx context.Context, directory *wire.Directory) (hasRollback bool, err error) {
+// checkShards fails unless every other shard has this program's version. The result includes the group's own shard.
+func (r *raise) checkShards(ctx context.Context, directory *wire.Directory) ([]*wire.ShardVersion, error) {
 	shards, err := r.listShardLeaders(ctx, directory)
-	for _, shard := range shards {
-		hasRollback = hasRollback || shard.HasRollback
-	}
-	return hasRollback, cmp.Or(err, checkShardVersions(shards, directory, r.group.ID()))
+	return slices.Collect(maps.Values(shards)), cmp.Or(err, checkShardVersions(shards, directory, r.group.ID()))
 }
 
 // listShardLeaders returns the shards that the answering coordinators lead, even with an error.

@@ -46,6 +46,10 @@ func TestStoredClustersOpen(t *testing.T) {
 				t.Fatal("no shard has an entry that all of its replicas have yet to apply")
 			}
 			c.upgradeNodes(c.listAllNodes()...)
+			if f.ending == endingRestored {
+				c.RequireStatus(http.StatusUnauthorized, http.MethodGet, "/v1/buckets", nil)
+				c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "resume", "--all")
+			}
 			c.waitForService()
 			c.requireBackedUpContent()
 			if name == "v1" {

@@ -72,7 +72,9 @@ type ShardVersion struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CatalogVersion uint32                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// True if a restore or a rollback is on record.
-	HasRollback   bool `protobuf:"varint,2,opt,name=has_rollback,json=hasRollback,proto3" json:"has_rollback,omitempty"`
+	HasRollback bool `protobuf:"varint,2,opt,name=has_rollback,json=hasRollback,proto3" json:"has_rollback,omitempty"`
+	// True until the recovery from that is finished.
+	IsRecovering  bool `protobuf:"varint,200,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *ShardVersion) GetCatalogVersion() uint32 {
 func (x *ShardVersion) GetHasRollback() bool {
 	if x != nil {
 		return x.HasRollback
+	}
+	return false
+}
+
+func (x *ShardVersion) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
 	}
 	return false
 }
@@ -333,10 +342,11 @@ const file_wire_upgrade_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2(.holdfast.wire.ShardVersions.ShardsEntryR\x06shards\x1aV\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.wire.ShardVersionR\x05value:\x028\x01\"Z\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.wire.ShardVersionR\x05value:\x028\x01\"\x80\x01\n" +
 	"\fShardVersion\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\x12!\n" +
-	"\fhas_rollback\x18\x02 \x01(\bR\vhasRollback\"N\n" +
+	"\fhas_rollback\x18\x02 \x01(\bR\vhasRollback\x12$\n" +
+	"\ris_recovering\x18\xc8\x01 \x01(\bR\fisRecovering\"N\n" +
 	"\x18ReportedPositionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\n" +
