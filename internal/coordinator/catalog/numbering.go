@@ -20,8 +20,11 @@ const (
 	// lossPlacementGap is how far an accepted loss puts the placement base ahead of the clock. It does not accumulate, so a later loss
 	// exceeds an earlier one that it has no record of. Before catalog version 4, each rollback added minPlacementGap.
 	lossPlacementGap = 64 * minPlacementGap
-	// minLossPlacementStep covers the placements of a lost history whose base is ahead of that.
-	minLossPlacementStep = 1 << 10
+	// minLossPlacementStep covers the placements of a loss that was accepted seconds earlier, which renumbered every holder. The
+	// clock overtakes it in half a minute, so it does not accumulate beyond what a later loss would skip.
+	minLossPlacementStep = 1 << 6
+	// earlyLossPlacementStep covers the placements of a lost history whose base is further ahead, as after a wrong clock.
+	earlyLossPlacementStep = 1 << 10
 	// maxLossVolumeStep bounds the random step of the volume counter at an accepted loss.
 	maxLossVolumeStep = 1 << 22
 	// placementsPerVolume derives a volume counter from the placement base: one in 4 s, and at most half of its range.
@@ -97,7 +100,11 @@ func (v *Volume) listUnrecorded(generationBase uint64) seqset.Set {
 // skipLostNumbers moves the generations, placement numbers and volume IDs of a new epoch past those of the lost history.
 func (t *shardTransaction) skipLostNumbers(now time.Time) {
 	t.meta.GenerationBase = max(t.meta.GenerationBase, computeGenerationBase(now)) + generationsPerSecond
-	t.meta.PlacementBase = max(t.meta.PlacementBase+minLossPlacementStep, computePlacementBase(now)+lossPlacementGap)
+	if base := computePlacementBase(now) + lossPlacementGap; t.meta.PlacementBase > base+earlyLossPlacementStep {
+		t.meta.PlacementBase += earlyLossPlacementStep
+	} else {
+		t.meta.PlacementBase = max(t.meta.PlacementBase+minLossPlacementStep, base)
+	}
 	// The epoch is random, and equal on all replicas.
 	t.meta.NextVolumeCounter = max(t.meta.NextVolumeCounter, uint64(t.meta.PlacementBase/placementsPerVolume)) + uint64(t.meta.Epoch%maxLossVolumeStep)
 }

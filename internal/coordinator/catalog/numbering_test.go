@@ -1,11 +1,8 @@
 package catalog
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func TestLossSkipsPlacementsOfLossesMinutesEarlier(t *testing.T) {
@@ -20,9 +17,7 @@ func TestLossSkipsPlacementsOfLossesMinutesEarlier(t *testing.T) {
 	}
 	restored.now = lost.now.Add(time.Minute)
 	restored.restoreAndBeginTerm()
-	var symptom error
 	if first, last := restored.GetVolume(volumeID).Holders[0].Placement, lost.GetVolume(volumeID).LastPlacement; first <= last {
-		symptom = fmt.Errorf("the first placement is %d; expected more than the lost history's %d", first, last)
+		t.Errorf("the first placement is %d; expected more than the lost history's %d", first, last)
 	}
-	testutil.ExpectFailure(t, "placement numbers go back if an accepted loss discards others of the last minutes", symptom)
 }
