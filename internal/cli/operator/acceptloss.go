@@ -22,6 +22,8 @@ type LossOptions struct {
 	OnlySource string
 	// Settings are those of the lost cluster, or nil. They are required if nothing remains of the root group.
 	Settings *wire.Settings
+	// AllowsUnconfirmedShards accepts the shard count of Settings if the peers' files neither confirm nor refute it.
+	AllowsUnconfirmedShards bool
 	// Credential is the only one that is valid afterwards.
 	Credential *wire.Credential
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -27,31 +29,52 @@ type sampledFile struct {
 	shard uint32
 }
 
-// checkShardCount refuses the shard count of settings if another one explains the volumes of more of the peers' files.
+// checkShardCount refuses the shard count of settings unless it explains the volumes of more of the peers' files than any other.
 func (a *lossAcceptance) checkShardCount(ctx context.Context, settings *wire.Settings) error {
+	files, err := a.samplePeers(ctx, settings)
+	rival, margin := findRivalShardCount(files, settings.ShardCount)
+	switch {
+	case margin < 0:
+		return link.Errorf(link.CodeInvalid, "--shards is %d, but the peers' files fit %d shards", settings.ShardCount, rival)
+	case margin > 0 || a.AllowsUnconfirmedShards:
+		return nil
+	case err != nil:
+		return err
+	}
+	return link.Errorf(link.CodeUnavailable, "the online peers listed %d files, too few to confirm that --shards is %d and not %d; "+
+		"wait for more peers, or pass --unconfirmed-shards if the cluster had so few files", len(files), settings.ShardCount, rival)
+}
+
+// samplePeers returns files of about maxSampledPeers online peers that have any.
+func (a *lossAcceptance) samplePeers(ctx context.Context, settings *wire.Settings) (files []sampledFile, err error) {
 	view := presence.NewView(a.pool, nil)
 	defer view.Close()
 	peerIDs, err := a.waitForPeers(ctx, view, a.timeout, func() *wire.Directory {
 		return &wire.Directory{GatewayAddresses: a.survey.addresses, Settings: settings}
 	})
 	if err != nil {
-		return fmt.Errorf("only the peers can confirm --shards; start a gateway that they know, and name it with --log-stores: %w", err)
+		return nil, fmt.Errorf("only the peers can confirm --shards; start a gateway that they know, and name it with --log-stores: %w", err)
 	}
-	samples := make([][]sampledFile, min(len(peerIDs), maxSampledPeers))
-	failures := make([]error, len(samples))
-	var calls sync.WaitGroup
-	for index := range samples {
-		calls.Go(func() {
-			samples[index], failures[index] = sampleFiles(ctx, timeoutCaller{view.Route(peerIDs[index]), a.timeout})
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	var sampledCount atomic.Int32
+	calls.SetLimit(maxSampledPeers)
+	for index := 0; index < len(peerIDs) && sampledCount.Load() < maxSampledPeers && ctx.Err() == nil; index++ {
+		calls.Go(func() error {
+			sample, err := sampleFiles(ctx, timeoutCaller{view.Route(peerIDs[index]), a.timeout})
+			if len(sample) > 0 {
+				sampledCount.Add(1)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			files = append(files, sample...)
+			return err
 		})
 	}
-	if calls.Wait(); !slices.Contains(failures, nil) {
-		return link.Errorf(link.CodeUnavailable, "no peer listed its files to confirm --shards: %v", failures[0])
+	if err := calls.Wait(); err != nil && len(files) == 0 {
+		return nil, link.Errorf(link.CodeUnavailable, "no peer listed a file to confirm --shards: %v", err)
 	}
-	if better := findBetterShardCount(slices.Concat(samples...), settings.ShardCount); better != 0 {
-		return link.Errorf(link.CodeInvalid, "--shards is %d, but the peers' files fit %d shards", settings.ShardCount, better)
-	}
-	return nil
+	return files, ctx.Err()
 }
 
 func sampleFiles(ctx context.Context, peer link.Caller) (files []sampledFile, err error) {
@@ -75,8 +98,8 @@ func sampleFiles(ctx context.Context, peer link.Caller) (files []sampledFile, er
 	return files, nil
 }
 
-// findBetterShardCount returns the count that puts the most files in their shards, or zero if none is better than shardCount.
-func findBetterShardCount(files []sampledFile, shardCount uint32) (better uint32) {
+// findRivalShardCount returns the other count that puts the most files in their shards, and how many more shardCount does.
+func findRivalShardCount(files []sampledFile, shardCount uint32) (rival uint32, margin int) {
 	countMatches := func(shardCount uint32) (count int) {
 		for _, file := range files {
 			if wire.GetFileShard(file.id, shardCount) == file.shard {
@@ -85,11 +108,11 @@ func findBetterShardCount(files []sampledFile, shardCount uint32) (better uint32
 		}
 		return count
 	}
-	bestCount := countMatches(shardCount)
+	rivalCount := -1
 	for candidate := uint32(1); candidate <= wire.MaxShardCount; candidate++ {
-		if count := countMatches(candidate); count > bestCount {
-			better, bestCount = candidate, count
+		if count := countMatches(candidate); count > rivalCount && candidate != shardCount {
+			rival, rivalCount = candidate, count
 		}
 	}
-	return better
+	return rival, countMatches(shardCount) - rivalCount
 }
