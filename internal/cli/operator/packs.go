@@ -59,9 +59,10 @@ func (s *Session) waitForPeers(ctx context.Context, view *presence.View, timeout
 	return peerIDs, err
 }
 
-// listClaims returns one claim for each file that a peer has in a volume. It ignores tombstones, which any peer can forge.
+// listClaims returns one claim for each file that a peer has in a volume. It includes damaged copies, because a read error can pass.
+// It ignores tombstones, which any peer can forge.
 func listClaims(ctx context.Context, peer link.Caller, volumeID uint64) (claims map[crypt.FileID]claim, isIncomplete bool, err error) {
-	request, claims := &wire.ListFilesRequest{VolumeId: volumeID}, map[crypt.FileID]claim{}
+	request, claims := &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, map[crypt.FileID]claim{}
 	for range maxListedPages {
 		page, err := wire.ListFiles.Call(ctx, peer, request)
 		if err != nil {

@@ -122,6 +122,7 @@ func (t *shardTransaction) forgetFiles(command *wire.ForgetFilesRequest) (result
 			continue
 		}
 		volume, entry, forgotten := t.editVolume(command.VolumeId), t.readManifestEntry(command.VolumeId, generation), seqset.Of(generation)
+		t.abortReplacement(entry.FileId, t.readFile(entry.FileId))
 		volume.addBytes(entry.SealedSize, -1)
 		volume.killGeneration(generation)
 		volume.Unknown = volume.Unknown.Union(forgotten)

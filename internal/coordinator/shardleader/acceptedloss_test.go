@@ -42,7 +42,7 @@ func (s *simulation) acceptLoss(backup []byte, offlineIDs ...uint64) {
 	s.stopLeader()
 	s.setOnline(false, offlineIDs...)
 	s.loadShard(backup)
-	s.require(catalog.RestoreShard(s.group.batch, epoch, time.Date(2027, time.January, 1, int(epoch), 0, 0, 0, time.UTC)))
+	s.require(catalog.RestoreShard(s.group.batch, epoch, time.Now()))
 	s.require(s.group.shard.Load(s.group.batch))
 	s.startLeader()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
@@ -102,8 +103,14 @@ func ignoreConflict(err error) error {
 
 // confirmAbsence reports whether no gateway has seen a peer within the departure timeout.
 func (s *slotManager) confirmAbsence(ctx context.Context, peerID uint64) bool {
-	peer, timeout := s.Roster.GetPeer(peerID), s.Settings.GetDepartureTimeout()
-	if peer.IsOnline() || s.Network.ConfirmAbsence(ctx, peerID, s.Roster.ConvertToRealTime(timeout, timeout)) != nil || ctx.Err() != nil {
+	timeout := s.Settings.GetDepartureTimeout()
+	return s.confirmAbsenceFor(ctx, peerID, s.Roster.ConvertToRealTime(timeout, timeout))
+}
+
+// confirmAbsenceFor is confirmAbsence for a duration in real time.
+func (s *slotManager) confirmAbsenceFor(ctx context.Context, peerID uint64, absence time.Duration) bool {
+	peer := s.Roster.GetPeer(peerID)
+	if peer.IsOnline() || s.Network.ConfirmAbsence(ctx, peerID, absence) != nil || ctx.Err() != nil {
 		return false
 	}
 	s.absentPeers.Store(peerID, peer)
@@ -122,7 +129,7 @@ func (s *slotManager) mayHaveReturned(holder *catalog.Holder, peer *roster.Peer)
 // rejoinHolder gives an expired holder its earlier slots, unless its peer is absent. An outdated peer does not rejoin,
 // because its excess could not be evicted.
 func (s *slotManager) rejoinHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	if s.confirmAbsence(ctx, holder.PeerID) {
+	if s.confirmAbsence(ctx, holder.PeerID) || s.confirmAbsenceSinceLoss(ctx, holder.PeerID) {
 		return nil
 	}
 	if s.isOutdated(holder.PeerID) {

@@ -117,17 +117,14 @@ func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot)
 		return false
 	}
 	if !j.isForUpload {
-		return !slot.isReadable || len(filterSlots(slots, j.isSlotConfirmed)) > j.slotCount
+		return !slot.isReadable || len(filterSlots(slots, fileSlot.mayBeFilled)) > j.slotCount
 	}
 	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
 	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slot, slots, others))
 }
 
-// isSlotConfirmed is false for a holder that is absent since a rollback. It may have left or expired in the lost history.
-// It is also false for a slot that is known to be empty.
-func (j *trimJob) isSlotConfirmed(slot fileSlot) bool {
-	return !slot.isUnwritten && (j.isInventoried == nil || j.isInventoried[slot.peer.ID] || slot.peer.IsOnline())
-}
+// mayBeFilled is false for a slot that is known to be empty.
+func (s fileSlot) mayBeFilled() bool { return !s.isUnwritten }
 
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
 // If readable copies in three groups remain, the upload needs an eviction only for an excess.
@@ -137,7 +134,7 @@ func (j *trimJob) canReplaceCopy(table *roster.Table, evicted fileSlot, slots, o
 	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
 	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
-		return len(filterSlots(slots, j.isSlotConfirmed)) > j.Settings.GetCopyLimit()
+		return len(filterSlots(slots, fileSlot.mayBeFilled)) > j.Settings.GetCopyLimit()
 	}
 	// Read errors may pass, but an eviction is final, and the upload may fail. So a file keeps its doubtful copies while
 	// only one group's is readable.

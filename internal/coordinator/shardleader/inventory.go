@@ -60,7 +60,8 @@ func (r *reconciler) takeInventory(ctx context.Context, peerID uint64, volumeIDs
 			}
 		}
 	}
-	r.history.noteInventory(peerID, listed, !response.IsIncomplete)
+	stored := addDamagedCopies(listed, response.DamagedVolumes)
+	r.history.noteInventory(peerID, listed, !response.IsIncomplete && !r.history.hasUnrecordedCopy(stored))
 	var losses, claims []*catalogpb.CopyUpdate
 	for _, volume := range volumes {
 		placement, lost, claimed := compareInventory(volume, peerID, listed[volume.ID])
@@ -79,7 +80,7 @@ func (r *reconciler) takeInventory(ctx context.Context, peerID uint64, volumeIDs
 	if err := r.reconcileDamage(ctx, peerID, volumes, listed); err != nil {
 		return err
 	}
-	removalErr := r.removeDeadCopies(ctx, peerID, addDamagedCopies(listed, response.DamagedVolumes))
+	removalErr := r.removeDeadCopies(ctx, peerID, stored)
 	if err := r.recordClaims(ctx, claims); err != nil || removalErr == nil {
 		return err
 	}

@@ -67,6 +67,16 @@ func (h *historyMonitor) noteInventory(peerID uint64, listed map[uint64]seqset.S
 	}
 }
 
+// hasUnrecordedCopy reports whether the catalog lacks one of the generations that a peer listed by volume.
+func (h *historyMonitor) hasUnrecordedCopy(listed map[uint64]seqset.Set) bool {
+	for volumeID, generations := range listed {
+		if !h.listUnrecorded(volumeID, generations).IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
 // countUnrecordedCopies returns, by peer, the number of sampled generations that are still unrecorded.
 func (h *historyMonitor) countUnrecordedCopies() map[uint64]int64 {
 	h.evidenceMutex.Lock()

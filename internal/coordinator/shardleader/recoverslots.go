@@ -2,11 +2,15 @@ package shardleader
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // findExcludedVolume returns the volume to which a file must not return since a rollback, or nil.
@@ -42,13 +46,53 @@ func (u *uploadService) expireRestoredSlots(ctx context.Context, fileID []byte) 
 	return ctx.Err()
 }
 
-// loadInventoriedPeers omits the jobs of uploads and repairs, whose evictions make room for a new copy.
-func (j *trimJob) loadInventoriedPeers() error {
-	if j.isInventoried = nil; j.isForUpload || j.isForRepair || !j.Shard.GetMeta().History.GetMayLackFiles() {
+// replaceRefusedGeneration follows cause, the failure to find targets for file. Holders refuse a generation for good if an accepted
+// loss has undone its delete. So a generation from before the loss gets a replacement, and the result makes the upload start again.
+// No peer's claim is needed: the file keeps its generation until the replacement is acknowledged.
+func (u *uploadService) replaceRefusedGeneration(ctx context.Context, request *wire.BeginUploadRequest, file *catalogpb.FileRecord, cause error) error {
+	if link.GetCode(cause) != link.CodeUnavailable || len(request.FailedPeerIds) == 0 || file.State != catalogpb.FileRecord_STATE_COMMITTED ||
+		!catalog.ListRestoredFiles(u.Shard.GetMeta(), u.getVolume(file.VolumeId)).Contains(file.Generation) {
+		return cause
+	}
+	refused, result := &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}, cause
+	write, err := u.prepareGeneration(request, file, refused, func(next *catalogpb.FileRecord) (*wire.ShardWriteResult, error) {
+		if next.VolumeId != file.VolumeId {
+			u.planIntent(next, nil) // It starts the generation's timeout.
+			result = newDeadGenerationError(file.VolumeId, file.Generation)
+		}
+		return nil, nil
+	})
+	if err == nil {
+		err = u.executeWrite(ctx, write)
+	}
+	if err != nil {
+		u.Logger.Debug("a refused generation was not replaced", "error", err)
+	}
+	return result
+}
+
+// expireLostHolders expires the holders that have been absent since an accepted loss, of those of files that have an excess. The lost
+// history kept the copy limit, so the excess shows that it had moved the files away from the holders on record.
+func (s *slotManager) expireLostHolders(ctx context.Context, volumeID uint64, files seqset.Set) error {
+	volume := s.getVolume(volumeID)
+	if files = files.Intersect(catalog.ListRestoredFiles(s.Shard.GetMeta(), volume)); files.IsEmpty() {
 		return nil
 	}
-	return j.Group.View(func(reader pebble.Reader) (err error) {
-		j.isInventoried, err = catalog.ReadInventoriedPeers(reader)
-		return err
-	})
+	excess := volume.ListExcess(s.Settings.GetCopyLimit(), volume.ListSlots).Intersect(files)
+	for _, holder := range volume.Holders {
+		if holder.State == catalog.HolderActive && !excess.Intersect(volume.ListSlots(&holder)).IsEmpty() && s.confirmAbsenceSinceLoss(ctx, holder.PeerID) {
+			if err := s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_EXPIRE); ignoreConflict(err) != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// confirmAbsenceSinceLoss reports whether no gateway has seen a peer since the last accepted loss.
+func (s *slotManager) confirmAbsenceSinceLoss(ctx context.Context, peerID uint64) bool {
+	lossTimeMs := s.Shard.GetMeta().History.GetRollbackTimeMs()
+	absence := time.Since(time.UnixMilli(lossTimeMs))
+	timeout := s.Settings.GetDepartureTimeout()
+	return lossTimeMs != 0 && absence > 0 && absence < s.Roster.ConvertToRealTime(timeout, timeout) && s.confirmAbsenceFor(ctx, peerID, absence)
 }

@@ -141,7 +141,9 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 	}
 	for _, holder := range volume.Holders {
 		peer, class := r.index.peers[holder.PeerID], r.index.getAssessedClass(&holder)
-		if holder.HasFile(generation) && (class.includes(classTrusted|classTimely) || holder.PeerID == sourceID) {
+		// After an accepted loss, a holder can expire while its peer is only departed.
+		isExpiredEarly := holder.State == catalog.HolderExpired && peer.State == policy.StateDeparted
+		if holder.HasFile(generation) && (class.includes(classTrusted|classTimely) && !isExpiredEarly || holder.PeerID == sourceID) {
 			result.Holders = append(result.Holders, peer.Index)
 			continue
 		}

@@ -2,7 +2,6 @@ package shardleader
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -116,19 +114,44 @@ func TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit(t *testing.T) {
 }
 
 func TestHoldersThatLeftAfterBackupBlockNoRepair(t *testing.T) {
-	var symptom error
 	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
 		file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
 		s.acceptLoss(backup, formerIDs...)
 		s.loseCopies(true, holderIDs[0])
 		time.Sleep(policyDay) // The clock is virtual.
-		if copies := s.listReadableCopies(file); len(copies) < 2 {
-			s.t.Fatalf("readable copies are on %v; expected at least 2", copies)
-		} else if len(copies) == 2 {
-			symptom = fmt.Errorf("only the peers %v have copies; expected a third within the limit of 4", copies)
+		s.requireReadable(3, file)
+	})
+}
+
+// Without an excess, nothing shows that the holders of the backup lack their copies.
+func TestHoldersOfBackupKeepSlotsWithinLimitUntilTheyExpire(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 2}, func(s *simulation) {
+		file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
+		s.acceptLoss(backup, formerIDs...)
+		s.loseCopies(true, holderIDs[0])
+		time.Sleep(policyDay) // The clock is virtual.
+		if copies := s.listReadableCopies(file); len(copies) != 2 {
+			s.t.Fatalf("readable copies are on %v; expected 2, which with three absent holders reach the limit of 5", copies)
 		}
 		time.Sleep(4 * policyDay)
 		s.requireReadable(3, file)
 	})
-	testutil.ExpectFailure(t, "holders that left after the backup keep their slots until they expire", symptom)
+}
+
+// The holders of the backup stay absent past the end of the recovery and an election.
+func TestHoldersThatLeftAfterBackupJustifyNoEvictionAfterRecovery(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		file, backup, formerIDs, holderIDs := s.moveFileAfterBackup()
+		s.acceptLoss(backup, formerIDs...)
+		time.Sleep(policyHour) // The clock is virtual.
+		progress := &wire.RecoveryProgress{RollbackTimeMs: s.group.shard.GetMeta().History.RollbackTimeMs, AreFilesRecovered: true}
+		_, err := s.leader.Load().FinishRecovery(s.t.Context(), progress)
+		s.require(err)
+		s.stopLeader()
+		s.startLeader()
+		time.Sleep(policyDay)
+		if copies := s.listDiskCopies(file); !slices.Equal(copies, holderIDs) {
+			s.t.Fatalf("the peers %v have copies; expected %v", copies, holderIDs)
+		}
+	})
 }

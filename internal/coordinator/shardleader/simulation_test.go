@@ -110,6 +110,8 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 	}
 	defer db.Close()
 	synctest.Test(t, func(t *testing.T) {
+		// The virtual clock starts in 2000, from which the catalog derives no numbers.
+		time.Sleep(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)))
 		s := &simulation{t: t, db: db, settings: wire.NewDefaultSettings()}
 		s.settings.ShardCount, s.settings.MaxVolumeBytes = 1, volumeFileSize
 		s.settings.Target, s.settings.Spare, s.settings.Floor = cluster.target, cluster.spare, wire.ChooseFloor(cluster.target)

@@ -55,8 +55,6 @@ type trimJob struct {
 	verified, unreadable map[uint64]seqset.Set
 	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
 	compared, identical, empty evictionPlan
-	// isInventoried has the peers that were inventoried since the rollback. It is nil outside a recovery.
-	isInventoried map[uint64]bool
 	// discards run beside the later steps, so that a silent destination does not prolong the excess.
 	discards sync.WaitGroup
 }
@@ -68,6 +66,9 @@ func (j *trimJob) run(ctx context.Context) error {
 	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
 	for range maxTrimSteps {
 		if err := j.slots.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
+			return err
+		}
+		if err := j.slots.expireLostHolders(ctx, j.volumeID, j.files); err != nil {
 			return err
 		}
 		volume := j.getVolume(j.volumeID)
@@ -97,9 +98,6 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
 			return j.finishRemoval(ctx, volume, holder)
 		}
-	}
-	if err := j.loadInventoriedPeers(); err != nil {
-		return err
 	}
 	var plan evictionPlan
 	j.Roster.Read(func(table *roster.Table) { plan = j.planEvictions(table, volume, excess) })

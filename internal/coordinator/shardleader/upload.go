@@ -49,7 +49,7 @@ func (u *uploadService) BeginUpload(ctx context.Context, request *wire.BeginUplo
 	plan := u.planIntent(file, request.FailedPeerIds)
 	if !plan.isComplete() {
 		if plan, err = u.growVolume(ctx, file, request.FailedPeerIds); err != nil {
-			return nil, err
+			return nil, u.replaceRefusedGeneration(ctx, request, file, err)
 		}
 	}
 	return plan.encode(file), nil
@@ -90,15 +90,22 @@ func (u *uploadService) prepareIntent(request *wire.BeginUploadRequest, respond 
 		}
 		return respond(file), nil
 	}
-	if catalog.HasGeneration(file) && u.isPublished(file) {
-		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return checkAndRespond(file) }}, nil
+	if written := u.Shard.GetUploadRecord(file); catalog.HasGeneration(written) && u.isPublished(written) {
+		return preparedWrite{finish: func(catalog.Result) (*wire.ShardWriteResult, error) { return checkAndRespond(written) }}, nil
 	}
+	return u.prepareGeneration(request, file, nil, checkAndRespond)
+}
+
+// prepareGeneration returns the write that issues the generation that follows file, or that replaces refused unless it is nil.
+func (u *uploadService) prepareGeneration(
+	request *wire.BeginUploadRequest, file *catalogpb.FileRecord, refused *wire.FileVersion, respond func(*catalogpb.FileRecord) (*wire.ShardWriteResult, error),
+) (_ preparedWrite, err error) {
 	var volume *openVolume
 	u.placer.plan(func(table *roster.Table) { volume, err = u.placer.reserveVolume(table, request) })
 	if err != nil {
 		return preparedWrite{}, err
 	}
-	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, TargetCount: u.Settings.Target}
+	command := &catalogpb.BeginUpload{FileId: request.FileId, SealedSize: request.SealedSize, VolumeId: volume.id, TargetCount: u.Settings.Target, Refused: refused}
 	if u.Shard.GetVolume(volume.id) == nil {
 		command.PeerIds = slices.Concat(volume.peerIDs, volume.unknownPeerIDs)
 	}
@@ -112,7 +119,7 @@ func (u *uploadService) prepareIntent(request *wire.BeginUploadRequest, respond 
 		if result.Err != nil {
 			return nil, result.Err
 		}
-		return checkAndRespond(result.File)
+		return respond(result.File)
 	}
 	return preparedWrite{&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_BeginUpload{BeginUpload: command}}, finish}, nil
 }

@@ -3,7 +3,6 @@
 package recovery
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -108,12 +106,14 @@ func TestFileWithUnconfirmedCopyIsNotAbsent(t *testing.T) {
 	c.requireFiles(file)
 }
 
-// No online peer has a file during the first restore, so nothing refutes its shard count.
+// No online peer has a file during the first restore, so nothing confirms or refutes its shard count.
 func TestRunningGatewayFollowsShardCountOfSecondRestore(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 4 })
 	backupPath := c.TakeBackup()
 	c.DestroyNodes(c.ListServers()...)
-	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets", nil, "Authorization", "Bearer "+c.AcceptLoss("--shards=2", "--target=6").Token)
+	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "restore", "--accept-loss", "--shards=2", "--target=6")
+	token := c.AcceptLoss("--shards=2", "--target=6", "--unconfirmed-shards").Token
+	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets", nil, "Authorization", "Bearer "+token)
 	c.DestroyNodes(c.coordinators...)
 	c.AcceptLoss(backupPath, "--only-from=backup")
 	c.startPeers()
@@ -139,13 +139,68 @@ func TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders(t *testing.T) {
 	c.loseServers(backupPath, holders[0])
 	c.requireRecovery(2, "--finish")
 
-	response, err := c.SendRequest(0, http.MethodPut, "/v1/files", file.Content)
-	c.Require(err)
-	var symptom error
-	if bytes.Contains(response.Body, []byte("upload_refused")) {
-		symptom = fmt.Errorf("the upload has status %d with every peer online: %s", response.StatusCode, response.Body)
-	}
-	c.deleteByHash(file)
 	c.uploadToAll(file.Content)
-	testutil.ExpectFailure(t, "peers refuse a generation whose delete an accepted loss undid", symptom)
+	c.requireFiles(file)
+	c.requireRecovery(0)
+	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--verify")
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+}
+
+// The backup has the file, and every peer a tombstone of its generation.
+func TestNamedFileWhoseDeleteWasLostCanBeUploadedBeforeRecover(t *testing.T) {
+	c := startCluster(t, nil)
+	file, _ := c.uploadNewFile()
+	c.uploadNewFile()
+	c.runPut("photo", file.Content)
+	backupPath := c.TakeBackup()
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("photo"), nil)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+	c.loseServers(backupPath)
+
+	c.uploadToAll(file.Content)
+	c.requireContent(getObjectPath("photo"), file.Content)
+	c.RequireStatus(http.StatusConflict, http.MethodDelete, getFilePath(file), nil)
+	c.requireRecovery(0, "--finish")
+	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--verify", "--names")
+}
+
+// invertPackByte changes a byte of the first copy in a peer's only pack. A second call undoes that.
+func (c testCluster) invertPackByte(peer string, offset int) {
+	c.T.Helper()
+	paths, err := filepath.Glob(filepath.Join(c.GetNode(peer).DataDirectory, "packs", "*.pack"))
+	if c.Require(err); len(paths) != 1 {
+		c.T.Fatalf("%s has the packs %v; expected one", peer, paths)
+	}
+	pack, err := os.OpenFile(paths[0], os.O_RDWR, 0)
+	c.Require(err)
+	defer pack.Close()
+	value := make([]byte, 1)
+	_, err = pack.ReadAt(value, int64(offset))
+	c.Require(err)
+	_, err = pack.WriteAt([]byte{^value[0]}, int64(offset))
+	c.Require(err)
+}
+
+// A peer treats a copy with a lasting read error as it does one with a wrong byte.
+func TestForgottenFileWhoseOnlyCopyIsDamagedIsNotAbsent(t *testing.T) {
+	const size = 200_000
+	c := startCluster(t, useTwelvePeers)
+	backupPath := c.TakeBackup()
+	file, holders := c.uploadToAll(clustertest.MakeContent(size))
+	c.killHolders(holders...)
+	c.invertPackByte(holders[0], size/2)
+	c.loseServers(backupPath, holders[0])
+	// The first run's read makes the peer mark the copy.
+	for range 3 {
+		var report operator.RecoveryReport
+		if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover", "--finish"); report.UnverifiedFiles != 1 || report.IsFinished {
+			t.Fatalf("recover reported %+v; expected 1 unverified file, and no end", report)
+		}
+	}
+	c.requireUnavailable(getFilePath(file))
+	c.invertPackByte(holders[0], size/2)
+	c.requireRecovery(1, "--finish")
+	c.requireFiles(file)
 }

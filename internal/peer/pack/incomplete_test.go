@@ -1,12 +1,10 @@
 package pack
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -113,20 +111,19 @@ func TestListingsOfDamagedCopyAreCompleteAfterOneRead(t *testing.T) {
 	f.expectTrue(f.inventoryVersion.Load() > version, "the inventory version is still %d; expected a change", version)
 }
 
+// holdfast recover lists the damaged copies, and verifies them itself.
 func TestReadErrorOutlastsRepetitions(t *testing.T) {
-	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.markUnreadableCopy()
+		file := f.markUnreadableCopy()
 		for range quickRetryCount + 2*maxBackoffSteps {
 			time.Sleep(retryInterval << maxBackoffSteps)
 			f.runBackgroundWork()
 		}
+		page, err := f.ListFiles(&wire.ListFilesRequest{VolumeId: f.volumeID, IncludesDamaged: true})
+		f.expectCode(err, link.CodeOK)
+		f.expectTrue(len(page.Files) == 1, "the listing has %d files; expected the unreadable copy", len(page.Files))
 		f.setBadSector(-1)
-		page, err := f.ListFiles(&wire.ListFilesRequest{VolumeId: f.volumeID})
-		if f.expectCode(err, link.CodeOK); len(page.Files) == 0 && !page.IsIncomplete {
-			symptom = errors.New("the listing omits an intact copy, and is_incomplete is false")
-		}
+		f.expectCode(f.verifyFile(file), link.CodeOK)
 	})
-	testutil.ExpectFailure(t, "a copy counts as damaged after the last repetition of its read", symptom)
 }

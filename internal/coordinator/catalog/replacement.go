@@ -2,14 +2,21 @@ package catalog
 
 // Peers refuse a generation for good once they have its tombstone, also if a rollback has undone the delete. An upload of
 // such a file writes a replacement: a pending generation in another volume. The file keeps its generation until the
-// replacement is committed, so an aborted upload removes none of the copies that may remain.
+// replacement is committed, so an aborted upload removes none of the copies that may remain. The rules for
+// catalog versions up to 3 are frozen.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
+
+// GetUploadRecord returns the record that an upload of file writes: that of its pending replacement, or else file.
+func (s *Shard) GetUploadRecord(file *catalogpb.FileRecord) *catalogpb.FileRecord {
+	return cmp.Or(getPendingReplacement(file, s.GetVolume), file)
+}
 
 // getPendingReplacement returns the record of a file's replacement while that is being uploaded, or else nil.
 func getPendingReplacement(file *catalogpb.FileRecord, getVolume func(uint64) *Volume) *catalogpb.FileRecord {
@@ -27,7 +34,7 @@ func getPendingReplacement(file *catalogpb.FileRecord, getVolume func(uint64) *V
 
 // beginReplacement returns file itself unless command names its generation, and the copy limit permits a replacement.
 func (t *shardTransaction) beginReplacement(command *catalogpb.BeginUpload, file *catalogpb.FileRecord) Result {
-	if t.hasCatalogVersion4() {
+	if t.hasCatalogVersion4() && command.Refused == nil {
 		return Result{File: file}
 	}
 	if pending := getPendingReplacement(file, t.getVolume); pending != nil {
