@@ -91,6 +91,13 @@ func readAtGatewayRestartedWithoutCatalog(r *scriptedRun) {
 	})
 }
 
+func changeStacks(r *scriptedRun) {
+	r.storeNames()
+	for range scriptedFileCount {
+		r.workload.runStackSequence(r.ctx, r.random, retryDelay)
+	}
+}
+
 func changeVersions(r *scriptedRun) {
 	r.storeNames()
 	for range scriptedFileCount {

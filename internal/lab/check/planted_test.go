@@ -238,6 +238,15 @@ var plantedBugs = []struct {
 	{"UndeleteIgnoresVersionID", RuleVersions, smallCluster, changeVersions, []SourceEdit{
 		{"internal/gateway/names/undelete.go", "version.VersionId == *o.VersionID", "version.Retention != nil"},
 	}},
+	{"RemovedVersionRevealsNone", RuleVersions, smallCluster, changeStacks, []SourceEdit{
+		{"internal/coordinator/catalog/deletemarkers.go", "case version == nil:", "case true:"},
+	}},
+	{"MarkerEndsWithItsVersion", RuleVersions, smallCluster, changeStacks, []SourceEdit{
+		{"internal/coordinator/catalog/deletemarkers.go", "if len(markers) == 0 {", "if true {"},
+	}},
+	{"TagsAreNotReplaced", RuleVersions, smallCluster, changeStacks, []SourceEdit{
+		{"internal/coordinator/catalog/names.go", "= next.Reference, next.Tags", "= next.Reference, current.Tags"},
+	}},
 	{"PurgeKeepsFile", RuleConvergence, smallCluster, changeVersions, []SourceEdit{
 		{"internal/gateway/names/purge.go", "cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()))", "cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()[:0]))"},
 		{"internal/gateway/names/sweep.go", "releaseReferences(ctx context.Context, nameShard *shard) error {", "releaseReferences(ctx context.Context, nameShard *shard) error {\nreturn nil"},

@@ -90,6 +90,7 @@ type Workload struct {
 	// reused files are uploaded again or deleted at random. The rest are written once, so the floor rule applies.
 	reused        []*file
 	versionedKeys []*versionedKey
+	stackedKeys   []*stackedKey
 }
 
 // NewWorkload declares the gateways in the history.
@@ -218,6 +219,7 @@ func (w *Workload) Run(ctx context.Context) {
 	if len(w.s3Clients) > 0 {
 		startWorkers(writersPerGateway/2, w.options.WriteRate/8, w.sendS3Requests)
 		startSequences(w.options.WriteRate/25, func(random *rand.Rand) { w.runUploadLifecycle(ctx, random) })
+		startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runStackSequence(ctx, random, maxFaultDuration/2) })
 	}
 	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runVersionSequence(ctx, random, maxFaultDuration/2) })
 	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runTakedownSequence(ctx, random, maxFaultDuration/2) })
@@ -354,6 +356,7 @@ func (w *Workload) Audit(ctx context.Context) {
 		w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, int64(index), index%gatewayCount)
 	})
 	runInParallel(ctx, len(w.versionedKeys), func(index int) { w.versionedKeys[index].checkState(index % gatewayCount) })
+	runInParallel(ctx, len(w.stackedKeys), func(index int) { w.stackedKeys[index].checkState(w.s3Clients[index%len(w.s3Clients)]) })
 }
 
 func (w *Workload) uploadAtEachGateway() {
