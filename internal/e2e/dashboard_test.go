@@ -164,6 +164,10 @@ func TestDashboardInBrowser(t *testing.T) {
 	waitForScript(fmt.Sprintf(`location.href === %q && !document.cookie && localStorage.length + sessionStorage.length === 0`, url+"/"))
 	run(chromedp.Reload())
 	waitForText("gateways", "serving")
+	waitForText("page", "1–1 of 1")
+	waitForText("uptime", markupName)
+	waitForScript(`(window.selected = document.querySelector("#gateways td"), getSelection().selectAllChildren(selected), true)`)
+	waitForScript(`!selected.isConnected && String(getSelection()).trim() === selected.textContent`)
 
 	c.ApplyToNodes(c.KillNode, c.ListNodes(localcluster.RoleCoordinator)...)
 	waitForText("health", "not available")

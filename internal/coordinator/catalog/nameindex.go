@@ -135,20 +135,27 @@ func ListFileNames(reader pebble.Reader, fileID []byte, limit uint32) ([]*wire.F
 	return names, err
 }
 
-// FindNames returns the first name in this shard of each of the request's files that has one.
+// FindNames returns the names in this shard of the request's files: up to wire.MaxFoundNames of each, or one once the
+// response has maxScanBytes.
 func FindNames(reader pebble.Reader, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
 	state, err := ReadNameIndexState(reader)
 	if err != nil {
 		return nil, err
 	}
-	response := &wire.FindNamesResponse{Names: map[uint32][]byte{}, IsTruncated: !state.IsComplete}
+	response, byteCount := &wire.FindNamesResponse{Files: map[uint32]*wire.FoundNames{}, IsTruncated: !state.IsComplete}, 0
 	for index, fileID := range request.FileIds {
-		names, err := ListFileNames(reader, fileID, 1)
+		limit := wire.MaxFoundNames
+		if byteCount >= maxScanBytes {
+			limit = 1
+		}
+		names, err := ListFileNames(reader, fileID, uint32(limit)+1)
 		if err != nil {
 			return nil, err
 		}
-		for _, name := range names {
-			response.Names[uint32(index)] = []byte(name.Bucket + "/" + name.Key)
+		found := &wire.FoundNames{HasMore: len(names) > limit}
+		for _, name := range names[:min(len(names), limit)] {
+			found.Names, byteCount = append(found.Names, name.Bucket+"/"+name.Key), byteCount+len(name.Bucket)+len(name.Key)
+			response.Files[uint32(index)] = found
 		}
 	}
 	return response, nil

@@ -115,7 +115,7 @@ func TestDeletedBucketLeavesNoPartsInNameIndex(t *testing.T) {
 	shard.changeUpload(wire.ChangeName_KIND_CREATE_UPLOAD, "film", 0, 0)
 	shard.changeUpload(wire.ChangeName_KIND_PUT_PART, "film", 1, 1)
 	response, err := FindNames(shard.db, &wire.FindNamesRequest{FileIds: [][]byte{makeFileID(2), makeFileID(1)}})
-	if requireSuccess(t, err); !slices.Equal(response.Names[1], []byte("bucket/film")) || len(response.Names) != 1 || response.IsTruncated {
+	if requireSuccess(t, err); !slices.Equal(response.Files[1].GetNames(), []string{"bucket/film"}) || len(response.Files) != 1 || response.IsTruncated {
 		t.Errorf("FindNames returned %v; expected bucket/film for the second file", response)
 	}
 	record := &wire.BucketRecord{Version: 2, State: wire.BucketRecord_STATE_DELETING, KeepsUploads: true}
@@ -123,5 +123,17 @@ func TestDeletedBucketLeavesNoPartsInNameIndex(t *testing.T) {
 	shard.setBucket(3, wire.BucketRecord_STATE_DELETED)
 	if shard.checkNameIndex(); countRecords[wire.BucketUsage](shard, wire.NameTable_NAME_TABLE_USAGE) > 0 {
 		t.Error("the deleted bucket has a record of usage")
+	}
+}
+
+func TestFindNamesListsEveryNameUpToItsLimit(t *testing.T) {
+	shard := openFencedShard(t)
+	shard.extendNameIndex()
+	for count := 1; count <= wire.MaxFoundNames+1; count++ {
+		shard.applyChange(newVersionedChange(fmt.Sprint("copy", count), 1, 0, 0))
+		response, err := FindNames(shard.db, &wire.FindNamesRequest{FileIds: [][]byte{makeFileID(1)}})
+		if requireSuccess(t, err); len(response.Files[0].Names) != min(count, wire.MaxFoundNames) || response.Files[0].HasMore != (count > wire.MaxFoundNames) {
+			t.Fatalf("a file with %d names has %v", count, response)
+		}
 	}
 }

@@ -17,6 +17,7 @@ type Overview struct {
 	MissingGateways         []string `json:"missing_gateways,omitempty"`
 	CoordinatorCount        int      `json:"coordinator_count"`
 	MissingCoordinatorCount int      `json:"missing_coordinator_count"`
+	MissingCoordinators     []string `json:"missing_coordinators,omitempty"`
 
 	PeerCount        int            `json:"peer_count"`
 	PeersByState     map[string]int `json:"peers_by_state"`

@@ -92,11 +92,13 @@ func TestRisksNameFilesAndRankVolunteers(t *testing.T) {
 	c.shards[1].UnreachableFiles = map[uint64]int64{3: 1}
 	c.shards[0].VolumesAtRisk = []*wire.VolumeAtRisk{{ReachableCopies: 1, Files: []*wire.FileAtRisk{{FileId: []byte{1}, PeerIds: []uint64{1, 2, 4}}}}}
 	wire.FindNames.Handle(c.mux, func(_ context.Context, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
-		return []*wire.FindNamesResponse{{IsTruncated: true}, {Names: map[uint32][]byte{0: []byte("photos/a")}}}[request.Shard], nil
+		return []*wire.FindNamesResponse{
+			{Files: map[uint32]*wire.FoundNames{0: {Names: []string{"photos/b"}}}, IsTruncated: true}, {Files: map[uint32]*wire.FoundNames{0: {Names: []string{"photos/a", "photos/c"}}}},
+		}[request.Shard], nil
 	})
 	risks, peers := fetchJSON[Risks](t, c, "risks"), fetchJSON[PeerPage](t, c, "peers").Peers
 	expectEqual(t, "risks", risks, Risks{
-		Files:      []FileAtRisk{{FileID: "01", Name: "photos/a", ReachableCopies: 1, AbsentHolders: peers[1:2]}},
+		Files:      []FileAtRisk{{FileID: "01", Name: "photos/a", Names: []string{"photos/a", "photos/b", "photos/c"}, ReachableCopies: 1, AbsentHolders: peers[1:2]}},
 		Volunteers: []Volunteer{{peers[2], 1, 1}, {peers[1], 7, 0}},
 		IsComplete: true,
 	})

@@ -29,12 +29,21 @@ type Risks struct {
 
 func (r *Risks) getLifetime() time.Duration { return costFactor * r.searchDuration }
 
-// FileAtRisk has an empty Name if none was found.
+// FileAtRisk has its first wire.MaxFoundNames names in ascending order. Name is the first of them, or empty.
 type FileAtRisk struct {
-	FileID          string  `json:"file_id"`
-	Name            string  `json:"name"`
-	ReachableCopies int64   `json:"reachable_copies"`
-	AbsentHolders   []*Peer `json:"absent_holders"`
+	FileID          string   `json:"file_id"`
+	Name            string   `json:"name"`
+	Names           []string `json:"names"`
+	HasMoreNames    bool     `json:"has_more_names"`
+	ReachableCopies int64    `json:"reachable_copies"`
+	AbsentHolders   []*Peer  `json:"absent_holders"`
+}
+
+func (f *FileAtRisk) addNames(found *wire.FoundNames) {
+	// The parts of an upload share its key.
+	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.Names, found.Names))))
+	f.Name, f.Names = names[0], names[:min(len(names), wire.MaxFoundNames)]
+	f.HasMoreNames = f.HasMoreNames || found.HasMore || len(names) > len(f.Names)
 }
 
 // Volunteer is an absent peer, and the files to which its return would add a reachable copy.
@@ -78,7 +87,7 @@ func (d *Dashboard) loadRisks(ctx context.Context, _ *Risks) (*Risks, error) {
 	var fileIDs [][]byte
 	for _, volume := range current.volumesAtRisk {
 		for _, entry := range volume.Files {
-			file := FileAtRisk{FileID: hex.EncodeToString(entry.FileId), ReachableCopies: volume.ReachableCopies, AbsentHolders: []*Peer{}}
+			file := FileAtRisk{FileID: hex.EncodeToString(entry.FileId), Names: []string{}, ReachableCopies: volume.ReachableCopies, AbsentHolders: []*Peer{}}
 			for _, peerID := range entry.PeerIds {
 				if peer := current.peersByID[peerID]; peer.canReturn() {
 					file.AbsentHolders = append(file.AbsentHolders, peer)
@@ -98,7 +107,9 @@ func (d *Dashboard) loadRisks(ctx context.Context, _ *Risks) (*Risks, error) {
 	for _, response := range responses {
 		risks.HasAllNames = risks.HasAllNames && response != nil && !response.IsTruncated
 		for index := range risks.Files {
-			risks.Files[index].Name = cmp.Or(risks.Files[index].Name, string(response.GetNames()[uint32(index)]))
+			if found := response.GetFiles()[uint32(index)]; len(found.GetNames()) > 0 {
+				risks.Files[index].addNames(found)
+			}
 		}
 	}
 	return risks, nil

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -69,12 +68,10 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 		group.Go(func() { reads, readsErr = d.peerReads.getValue(ctx) })
 	}
 	coordinators := directory.ListCoordinators()
-	var missingCoordinatorCount atomic.Int32
-	for _, address := range coordinators {
+	coordinatorErrors := make([]error, len(coordinators))
+	for index, address := range coordinators {
 		group.Go(func() {
-			if _, err := call(ctx, wire.ReadRosterPage, d.config.GetCoordinator(address), &wire.RosterPageRequest{}); err != nil {
-				missingCoordinatorCount.Add(1)
-			}
+			_, coordinatorErrors[index] = call(ctx, wire.ReadRosterPage, d.config.GetCoordinator(address), &wire.RosterPageRequest{})
 		})
 	}
 	s := &snapshot{}
@@ -96,8 +93,13 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 			s.overview.MissingShards = append(s.overview.MissingShards, index)
 		}
 	}
+	for index, err := range coordinatorErrors {
+		if err != nil {
+			s.overview.MissingCoordinators = append(s.overview.MissingCoordinators, coordinators[index])
+		}
+	}
 	s.shards, s.overview.MissingGateways = shards, reads.missingGateways
-	s.overview.CoordinatorCount, s.overview.MissingCoordinatorCount = len(coordinators), int(missingCoordinatorCount.Load())
+	s.overview.CoordinatorCount, s.overview.MissingCoordinatorCount = len(coordinators), len(s.overview.MissingCoordinators)
 	s.addLoad(shards, reads)
 	s.summarize(directory, shards, d.samples.listSamples())
 	return s, nil
@@ -133,7 +135,7 @@ func convertRow(row *wire.RosterRow) *Peer {
 	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
 		peer.TimeZone = time.Unix(0, 0).In(time.FixedZone("", 60*int(*row.Spec.TimeZoneMinutes))).Format("UTC-07:00")
 	}
-	peer.searchText = strings.ToLower(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network}, "\n"))
+	peer.searchText = foldText(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network}, "\n"))
 	return peer
 }
 
@@ -178,9 +180,9 @@ type peerQuery struct {
 func (s *snapshot) findPeers(query peerQuery) PeerPage {
 	sorted := memoize(&s.orders, query.order, func() []*Peer { return slices.SortedStableFunc(slices.Values(s.peers), peerOrders[query.order]) })
 	page := PeerPage{Peers: []*Peer{}, IsComplete: len(s.overview.MissingShards)+len(s.overview.MissingGateways) == 0}
-	search := strings.ToLower(strings.TrimSpace(query.search))
+	words := splitSearch(query.search)
 	for _, peer := range sorted {
-		if (query.state == "" || peer.State == query.state) && strings.Contains(peer.searchText, search) {
+		if (query.state == "" || peer.State == query.state) && containsWords(peer.searchText, words) {
 			if page.MatchCount >= query.offset && len(page.Peers) < query.limit {
 				page.Peers = append(page.Peers, peer)
 			}

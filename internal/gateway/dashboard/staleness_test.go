@@ -18,7 +18,7 @@ func TestFailedSearchForNamesIsRepeatedSoon(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			return &wire.FindNamesResponse{Names: map[uint32][]byte{0: []byte("family/photo")}}, nil
+			return &wire.FindNamesResponse{Files: map[uint32]*wire.FoundNames{0: {Names: []string{"family/photo"}}}}, nil
 		})
 		if fetchJSON[Risks](t, c, "risks").HasAllNames {
 			t.Fatal("a search that timed out is reported as complete")

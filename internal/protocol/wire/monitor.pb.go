@@ -690,8 +690,8 @@ func (x *FindNamesRequest) GetFileIds() [][]byte {
 
 type FindNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each file's first name as BUCKET/KEY, by index in file_ids.
-	Names map[uint32][]byte `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By index in file_ids. A file without a name in the shard is absent.
+	Files map[uint32]*FoundNames `protobuf:"bytes,260,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// True while the shard's index does not cover all its objects.
 	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -728,9 +728,9 @@ func (*FindNamesResponse) Descriptor() ([]byte, []int) {
 	return file_wire_monitor_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *FindNamesResponse) GetNames() map[uint32][]byte {
+func (x *FindNamesResponse) GetFiles() map[uint32]*FoundNames {
 	if x != nil {
-		return x.Names
+		return x.Files
 	}
 	return nil
 }
@@ -738,6 +738,59 @@ func (x *FindNamesResponse) GetNames() map[uint32][]byte {
 func (x *FindNamesResponse) GetIsTruncated() bool {
 	if x != nil {
 		return x.IsTruncated
+	}
+	return false
+}
+
+type FoundNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is BUCKET/KEY.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	HasMore       bool     `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundNames) Reset() {
+	*x = FoundNames{}
+	mi := &file_wire_monitor_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundNames) ProtoMessage() {}
+
+func (x *FoundNames) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundNames.ProtoReflect.Descriptor instead.
+func (*FoundNames) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FoundNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *FoundNames) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
 	}
 	return false
 }
@@ -754,7 +807,7 @@ type PeerReads struct {
 
 func (x *PeerReads) Reset() {
 	*x = PeerReads{}
-	mi := &file_wire_monitor_proto_msgTypes[11]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +819,7 @@ func (x *PeerReads) String() string {
 func (*PeerReads) ProtoMessage() {}
 
 func (x *PeerReads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[11]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +832,7 @@ func (x *PeerReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReads.ProtoReflect.Descriptor instead.
 func (*PeerReads) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerReads) GetPeerIds() []uint64 {
@@ -821,7 +874,7 @@ type ReadTotals struct {
 
 func (x *ReadTotals) Reset() {
 	*x = ReadTotals{}
-	mi := &file_wire_monitor_proto_msgTypes[12]
+	mi := &file_wire_monitor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +886,7 @@ func (x *ReadTotals) String() string {
 func (*ReadTotals) ProtoMessage() {}
 
 func (x *ReadTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[12]
+	mi := &file_wire_monitor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +899,7 @@ func (x *ReadTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTotals.ProtoReflect.Descriptor instead.
 func (*ReadTotals) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadTotals) GetLatencyCounts() []int64 {
@@ -913,7 +966,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_wire_monitor_proto_msgTypes[13]
+	mi := &file_wire_monitor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +978,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[13]
+	mi := &file_wire_monitor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +991,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GatewayStatus) GetRecent() *ReadTotals {
@@ -1064,14 +1117,18 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x02 \x03(\x06R\apeerIds\"C\n" +
 	"\x10FindNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
-	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"\xb3\x01\n" +
-	"\x11FindNamesResponse\x12A\n" +
-	"\x05names\x18\x01 \x03(\v2+.holdfast.wire.FindNamesResponse.NamesEntryR\x05names\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x1a8\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"\xd5\x01\n" +
+	"\x11FindNamesResponse\x12B\n" +
+	"\x05files\x18\x84\x02 \x03(\v2+.holdfast.wire.FindNamesResponse.FilesEntryR\x05files\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x1aS\n" +
 	"\n" +
-	"NamesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"f\n" +
+	"FilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.holdfast.wire.FoundNamesR\x05value:\x028\x01J\x04\b\x01\x10\x02\"=\n" +
+	"\n" +
+	"FoundNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"f\n" +
 	"\tPeerReads\x12\x19\n" +
 	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\x12\x1f\n" +
 	"\vread_counts\x18\x02 \x03(\x03R\n" +
@@ -1112,7 +1169,7 @@ func file_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_wire_monitor_proto_rawDescData
 }
 
-var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_monitor_proto_goTypes = []any{
 	(*RosterPageRequest)(nil),  // 0: holdfast.wire.RosterPageRequest
 	(*RosterPage)(nil),         // 1: holdfast.wire.RosterPage
@@ -1125,34 +1182,36 @@ var file_wire_monitor_proto_goTypes = []any{
 	(*FileAtRisk)(nil),         // 8: holdfast.wire.FileAtRisk
 	(*FindNamesRequest)(nil),   // 9: holdfast.wire.FindNamesRequest
 	(*FindNamesResponse)(nil),  // 10: holdfast.wire.FindNamesResponse
-	(*PeerReads)(nil),          // 11: holdfast.wire.PeerReads
-	(*ReadTotals)(nil),         // 12: holdfast.wire.ReadTotals
-	(*GatewayStatus)(nil),      // 13: holdfast.wire.GatewayStatus
-	nil,                        // 14: holdfast.wire.ShardUsage.StoredBytesEntry
-	nil,                        // 15: holdfast.wire.ShardUsage.FilesAtRiskEntry
-	nil,                        // 16: holdfast.wire.ShardUsage.UnreachableFilesEntry
-	nil,                        // 17: holdfast.wire.FindNamesResponse.NamesEntry
-	nil,                        // 18: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
-	(*PeerSpec)(nil),           // 19: holdfast.wire.PeerSpec
-	(*ShardStatus)(nil),        // 20: holdfast.wire.ShardStatus
+	(*FoundNames)(nil),         // 11: holdfast.wire.FoundNames
+	(*PeerReads)(nil),          // 12: holdfast.wire.PeerReads
+	(*ReadTotals)(nil),         // 13: holdfast.wire.ReadTotals
+	(*GatewayStatus)(nil),      // 14: holdfast.wire.GatewayStatus
+	nil,                        // 15: holdfast.wire.ShardUsage.StoredBytesEntry
+	nil,                        // 16: holdfast.wire.ShardUsage.FilesAtRiskEntry
+	nil,                        // 17: holdfast.wire.ShardUsage.UnreachableFilesEntry
+	nil,                        // 18: holdfast.wire.FindNamesResponse.FilesEntry
+	nil,                        // 19: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	(*PeerSpec)(nil),           // 20: holdfast.wire.PeerSpec
+	(*ShardStatus)(nil),        // 21: holdfast.wire.ShardStatus
 }
 var file_wire_monitor_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.RosterPage.rows:type_name -> holdfast.wire.RosterRow
-	19, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
-	20, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
-	14, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
+	20, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
+	21, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
+	15, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
 	7,  // 4: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk
-	15, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
-	16, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
+	16, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
+	17, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
 	8,  // 7: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
-	17, // 8: holdfast.wire.FindNamesResponse.names:type_name -> holdfast.wire.FindNamesResponse.NamesEntry
-	12, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
-	18, // 10: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 8: holdfast.wire.FindNamesResponse.files:type_name -> holdfast.wire.FindNamesResponse.FilesEntry
+	13, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
+	19, // 10: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	11, // 11: holdfast.wire.FindNamesResponse.FilesEntry.value:type_name -> holdfast.wire.FoundNames
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_monitor_proto_init() }
@@ -1168,7 +1227,7 @@ func file_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_monitor_proto_rawDesc), len(file_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

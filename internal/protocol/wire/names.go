@@ -61,3 +61,6 @@ func ComputePrefixEnd(prefix []byte) []byte {
 func (c *ChangeName) IsObjectChange() bool {
 	return c.GetKind() == ChangeName_KIND_PUT || c.GetKind() == ChangeName_KIND_DELETE
 }
+
+// MaxFoundNames bounds FoundNames.Names.
+const MaxFoundNames = 100

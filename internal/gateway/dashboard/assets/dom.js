@@ -26,6 +26,27 @@ export function createTable(headings, rows) {
   return createHTML("table", {}, createHTML("thead", {}, header), createHTML("tbody", {}, rows));
 }
 
+// Returns the node and offset of a position in an element's text.
+function findTextPosition(element, textOffset) {
+  const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+  while (walker.nextNode() && textOffset > walker.currentNode.length) textOffset -= walker.currentNode.length;
+  return [walker.currentNode, textOffset];
+}
+
+// Replaces an element's children. Text that is selected in it stays selected, at the nearest offset where it still occurs.
+export function replaceContent(element, children) {
+  const selection = getSelection(), range = selection.isCollapsed ? null : selection.getRangeAt(0).cloneRange();
+  const text = range && element.contains(range.commonAncestorContainer) ? range.toString() : "";
+  if (!text) return element.replaceChildren(...children);
+  range.collapse(true);
+  range.setStart(element, 0);
+  const formerStart = range.toString().length;
+  element.replaceChildren(...children);
+  const [start] = [element.textContent.lastIndexOf(text, formerStart), element.textContent.indexOf(text, formerStart)]
+    .filter((index) => index >= 0).sort((a, b) => Math.abs(a - formerStart) - Math.abs(b - formerStart));
+  if (start !== undefined) selection.setBaseAndExtent(...findTextPosition(element, start), ...findTextPosition(element, start + text.length));
+}
+
 export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
 export const formatCount = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
 export const formatCompact = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });

@@ -2,7 +2,7 @@
 // storage or URL holds it, so other pages of the gateway's origin do not receive it. A page cannot change its tab's other
 // entries, so the tab counts its sign-outs, and an entry from before the latest one is discarded.
 import { listCatalogConditions, renderCatalogGroups, renderCatalogNotes } from "./catalog.js";
-import { createEmpty, createHTML, formatCount, formatTime } from "./dom.js";
+import { createEmpty, createHTML, formatCount, formatTime, replaceContent } from "./dom.js";
 import * as panels from "./panels.js";
 import { listReadConditions, renderGateways, renderReadChart, renderReadTiles } from "./reads.js";
 
@@ -15,6 +15,8 @@ const searchDelayMs = 150;
 const pageSize = 10;
 // With more churn groups than this, the few that a chart can name say little, so it starts with time zones.
 const maxDefaultChurnGroups = 18;
+
+const controlIDs = ["range", "group", "search", "state", "sort"];
 
 const getElement = (id) => document.getElementById(id);
 let token = "";
@@ -33,14 +35,14 @@ async function fetchJSON(path, parameters, signal, timeoutMs = requestTimeoutMs)
   throw Object.assign(new Error(body?.message ?? `the gateway answered with status ${response.status}`), { status: response.status });
 }
 
-// Replaces a panel's content with the result of render, or with the resource's error. Keyboard focus and scrolling stay.
+// Replaces a panel's content with the result of render, or with the resource's error. Keyboard focus, selected text and scrolling stay.
 function drawPanel(id, resource, render) {
   const element = getElement(id), result = results[resource];
   if (!result) return;
   const listButtons = () => [...element.querySelectorAll("button")];
   const focusIndex = listButtons().indexOf(document.activeElement), scrollTop = element.querySelector(".scroll")?.scrollTop;
   const content = result.error ? createEmpty(`Not available: ${result.error.message}`, "critical") : render(element.clientWidth, result.data);
-  element.replaceChildren(...[content].flat(Infinity));
+  replaceContent(element, [content].flat(Infinity));
   listButtons()[focusIndex]?.focus({ preventScroll: true });
   element.querySelector(".scroll")?.scrollTo(0, scrollTop);
 }
@@ -62,7 +64,7 @@ function drawHealth() {
     ...(catalog?.error ? [["warning", "The state of the catalog is not available"]] : catalog ? listCatalogConditions(catalog.data) : []),
   ].sort(([a], [b]) => (b === "critical") - (a === "critical"));
   if (!conditions.length) conditions.push(reads && overview && catalog ? ["good", "Healthy: reads in time, all files readable, uploads accepted"] : ["", "Loading…"]);
-  getElement("health").replaceChildren(...conditions.map(([tone, text]) => createHTML("p", { class: tone }, text)));
+  replaceContent(getElement("health"), conditions.map(([tone, text]) => createHTML("p", { class: tone }, text)));
 }
 
 const resources = {
@@ -170,6 +172,17 @@ function signOut(reason) {
   location.reload();
 }
 
+// The history entry also keeps the controls, the page of peers and the selected peer for a reload.
+function saveView() {
+  const values = Object.fromEntries(controlIDs.map((id) => [id, getElement(id).value]));
+  if (isSignedIn()) history.replaceState({ ...history.state, view: { values, offset, selectedID } }, "");
+}
+
+function restoreView(view) {
+  ({ offset, selectedID } = view);
+  for (const [id, value] of Object.entries(view.values)) getElement(id).value = value;
+}
+
 function showPeer(peerID) {
   selectPeer(peerID);
   getElement("uptime").parentElement.scrollIntoView({ block: "nearest" });
@@ -177,28 +190,32 @@ function showPeer(peerID) {
 
 function selectPeer(peerID) {
   selectedID = peerID;
+  saveView();
   if (results.peers) resources.peers.draw(results.peers);
   loadResource("uptime");
 }
 
 function loadPeerPage(newOffset) {
   offset = Math.max(0, newOffset);
+  saveView();
   loadResource("peers");
 }
 
-async function signIn(enteredToken) {
+// view, if given, comes from saveView.
+async function signIn(enteredToken, view) {
   token = enteredToken;
   getElement("sign-in").disabled = true;
   // Any failure but a refused token is shown in the panels.
   const refusal = !/^[!-~]+$/.test(token) ? "the token is invalid" : await fetchJSON("overview", {}).then((overview) => {
     if (overview.churn_group_count > maxDefaultChurnGroups) getElement("group").value = "time_zone";
   }, (error) => error.status === 401 && error.message);
-  history.replaceState(refusal || getSignOutCount() === null ? null : { token, signOutCount: getSignOutCount() }, "");
+  history.replaceState(refusal || getSignOutCount() === null ? null : { token, signOutCount: getSignOutCount(), view }, "");
   if (refusal) {
     getElement("sign-in").disabled = false;
     getElement("login-error").textContent = `Refused: ${refusal}.`;
     return;
   }
+  if (view) restoreView(view);
   getElement("login").remove();
   getElement("dashboard").hidden = false;
   refreshResources();
@@ -212,7 +229,7 @@ getElement("login").addEventListener("submit", (event) => {
   signIn(getElement("token").value.trim());
 });
 if (isSignedIn()) {
-  signIn(history.state.token);
+  signIn(history.state.token, history.state.view);
 } else {
   getElement("login-error").textContent = history.state?.reason ?? "";
   history.replaceState(null, "");
@@ -230,5 +247,6 @@ getElement("previous").addEventListener("click", () => loadPeerPage(offset - pag
 getElement("next").addEventListener("click", () => loadPeerPage(offset + pageSize));
 getElement("group").addEventListener("change", () => loadResource("online"));
 getElement("range").addEventListener("change", () => ["online", "repair"].forEach(loadResource));
+for (const id of ["group", "range"]) getElement(id).addEventListener("change", saveView);
 getElement("sign-out").addEventListener("click", () => signOut());
 addEventListener("resize", () => Object.entries(results).forEach(([name, result]) => resources[name].draw(result)));

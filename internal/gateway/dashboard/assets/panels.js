@@ -22,7 +22,7 @@ export function listStorageConditions(overview) {
     shards && ["critical", `${shards.length} of ${overview.shard_count} catalog shards did not answer; figures are partial`],
     overview.lost_files && ["critical", `${formatQuantity(overview.lost_files, "file")} without an intact copy on any peer`],
     unreachableCount > overview.lost_files && ["critical", `${formatQuantity(unreachableCount - overview.lost_files, "file")} unreachable`],
-    overview.missing_coordinator_count && ["warning", `${overview.missing_coordinator_count} of ${overview.coordinator_count} coordinators did not answer`],
+    overview.missing_coordinators && ["warning", `${overview.missing_coordinator_count} of ${overview.coordinator_count} coordinators did not answer: ${overview.missing_coordinators.join(", ")}`],
     !shards && !overview.accepting_uploads && ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"],
     overview.files_at_risk > unreachableCount && isRiskUnusual(overview) && ["warning", `${formatQuantity(overview.files_at_risk, "file")} at risk`],
     overview.over_limit_files && ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`],
@@ -137,6 +137,11 @@ export function renderLoad(width, overview) {
 const createPeerLink = (peer, selectPeer, ...prefix) =>
   createHTML("button", { class: "link", title: `${peer.name} (${peer.state})`, click: () => selectPeer(peer.peer_id) }, prefix, peer.name);
 
+function listFileNames(file, hasAllNames) {
+  if (!file.names.length) return [`${hasAllNames ? "Unnamed file" : "File"} ${file.file_id.slice(0, 16)}…`];
+  return file.has_more_names ? [...file.names, "… and more"] : file.names;
+}
+
 export function renderRisks(risks, overview, selectPeer) {
   if (isCatalogDown(overview)) return createMissingCatalog();
   // The list is cached for longer than the count.
@@ -146,14 +151,14 @@ export function renderRisks(risks, overview, selectPeer) {
     return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.urgent_floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
   }
   const rows = risks.files.map((file) => createRow({ title: `File ID ${file.file_id}` }, [
-    createHTML("bdi", {}, file.name || `${risks.has_all_names ? "Unnamed file" : "File"} ${file.file_id.slice(0, 16)}…`),
+    listFileNames(file, risks.has_all_names).map((name) => createHTML("div", {}, createHTML("bdi", {}, name))),
     [createSwatch(file.reachable_copies ? "warning" : "critical"), String(file.reachable_copies)],
     file.absent_holders.length || file.reachable_copies ? file.absent_holders.map((peer) => createPeerLink(peer, selectPeer)) : "None has an intact copy",
   ]));
   const omittedCount = overview.files_by_reachable_copies[0] - risks.files.filter((file) => !file.reachable_copies).length;
   const omission = omittedCount > 0 ? ` ${formatQuantity(omittedCount, "unreachable file is", "unreachable files are")} not shown.` : "";
   return [
-    createHTML("div", { class: "scroll" }, createTable(["Name", "Online", "Absent holders"], rows)),
+    createHTML("div", { class: "scroll" }, createTable(["Names", "Online", "Absent holders"], rows)),
     createNote(`From the worst volumes: ${rows.length} of ${formatQuantity(Math.max(rows.length, overview.files_at_risk), "file")} with fewer than ${overview.urgent_floor} copies online.${omission} ${fsckCommand} lists and names them all.`),
   ];
 }
