@@ -167,10 +167,10 @@ func TestSafariAcceptsOnlyItsWholeRange(t *testing.T) {
 
 func TestRefusalIsInfinitelyLateAndAttributed(t *testing.T) {
 	r := newRecorder(&Plan{Duration: time.Minute, PeriodCount: 1, Outages: []Outage{{20 * time.Second, 40 * time.Second}}})
-	for seconds, timing := range map[time.Duration]string{10: "no_fault", 19: "at_fault", 24: "at_fault", 30: "during_fault", 41: "at_return", 50: "no_fault"} {
+	for seconds, timing := range map[int]string{10: "no_fault", 19: "at_fault", 24: "at_fault", 30: "during_fault", 41: "at_return", 50: "no_fault"} {
 		clear(r.result.Attribution)
 		refusal := outcome{cause: "status_503", latency: time.Second, deadline: time.Second, route: Route{Stage: stageHeader}}
-		r.recordRead(Request{Time: seconds * time.Second, Addressing: ByName}, refusal)
+		r.recordRead(Request{Time: time.Duration(seconds) * time.Second, Addressing: ByName}, refusal)
 		if expected := timing + " photo name status_503 header"; r.result.Attribution[expected] != 1 {
 			t.Errorf("attribution at second %d is %v; expected %q", seconds, r.result.Attribution, expected)
 		}
