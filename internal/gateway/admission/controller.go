@@ -12,7 +12,6 @@
 package admission
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +65,7 @@ const (
 	lightDivisor = 2
 
 	// A class becomes overloaded when it has over minOverloadCount requests, which one client's parallel transfers do not
-	// reach, and needs over maxBacklogTime to start those that wait. It stays so for overloadTime after each refusal.
+	// reach, and needs over maxBacklogTime to start those that wait. It stays so for overloadTime after that, and after each refusal.
 	minOverloadCount = 64
 	maxBacklogTime   = 1500 * time.Millisecond
 	overloadTime     = 2 * time.Second
@@ -74,6 +73,10 @@ const (
 	checkInterval = 400 * time.Millisecond
 	// continuationGrace is how much longer a continuation may take, because a refusal would waste the requests before it.
 	continuationGrace = 15 * time.Second
+	// A page's read is deferred while it has minDeferredSlack more time than it would have by itself.
+	minDeferredSlack = time.Second
+	// A backlog of deferred reads may take deferredDivisor times as long, so that a few coinciding pages are no overload.
+	deferredDivisor = 4
 	// maxStartDelay bounds the wait of a long transfer in a class that is not overloaded.
 	maxStartDelay = 10 * time.Second
 	// maxBodyTime is how long an upload counts as in flight while its body arrives. A slow client so holds no part of the limit.
@@ -112,32 +115,6 @@ type Controller struct {
 	storeBeganAt time.Time
 	classes      [ClassCount]classState
 	bursts       map[uint64]*burst
-}
-
-// priority indexes a class's queues.
-type priority uint8
-
-const (
-	// priorityLight is that of a client that asks for much less than the others.
-	priorityLight priority = iota
-	priorityContinuation
-	priorityOrdinary
-	priorityCount
-)
-
-type classState struct {
-	limit limit
-	// queues hold *Permit, in arrival order.
-	queues                      [priorityCount]list.List
-	shares                      shares
-	waitingCount, inFlightCount int
-	// startedBytes counts the cost of the requests that have left the queues in their turn.
-	waitingBytes, startedBytes int64
-	// lightBytes is the part of limit.usedBytes that was admitted with priorityLight.
-	lightBytes      int64
-	overloadedUntil time.Time
-	// reservedCredit is what the class can still spend before earlier classes.
-	reservedCredit int64
 }
 
 // NewController returns a controller without requests.
@@ -188,14 +165,8 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 		return nil
 	}
 	p.queuedAt, p.startedBytes, p.result = time.Now(), state.startedBytes, make(chan error, 1)
-	switch isLight := state.shares.addDemand(getClient(ctx).addressHash, p.costBytes); {
-	case isLight:
-		state.enqueue(p, priorityLight)
-	case p.continuesTransfer():
-		state.enqueue(p, priorityContinuation)
-	default:
-		state.enqueue(p, priorityOrdinary)
-	}
+	p.isLight = state.shares.addDemand(getClient(ctx).addressHash, p.costBytes)
+	state.enqueue(p, state.selectPriority(p, p.queuedAt))
 	c.startWaiters()
 	c.mutex.Unlock()
 
@@ -232,7 +203,10 @@ func (c *Controller) checkWaiter(p *Permit, cancellation error) {
 		return
 	}
 	state, now := &c.classes[p.class], time.Now()
-	isOverloaded, latestStart := now.Before(state.overloadedUntil) || state.isBacklogged(p, now), p.getLatestStart()
+	if state.isBacklogged(p, now) {
+		state.overloadedUntil = now.Add(overloadTime)
+	}
+	isOverloaded, latestStart := state.isOverloaded(now), p.getLatestStart()
 	switch {
 	case cancellation != nil:
 		state.finishWait(p, cancellation)
@@ -243,65 +217,19 @@ func (c *Controller) checkWaiter(p *Permit, cancellation error) {
 	case !isOverloaded && now.Add(checkInterval).After(latestStart) && (!state.limit.isCongested() || now.Sub(latestStart) > continuationGrace):
 		c.startRequest(p)
 		state.finishWait(p, nil)
-	case p.priority == priorityOrdinary && p.continuesTransfer():
+	case state.selectPriority(p, now) != p.priority:
 		state.dequeue(p)
-		state.enqueue(p, priorityContinuation)
+		state.enqueue(p, state.selectPriority(p, now))
+		c.startWaiters()
 	}
-}
-
-// isBacklogged uses the rate at which requests have started while p waited.
-func (s *classState) isBacklogged(p *Permit, now time.Time) bool {
-	return s.waitingCount+s.inFlightCount > minOverloadCount &&
-		float64(s.waitingBytes)*now.Sub(p.queuedAt).Seconds() > float64(s.startedBytes-p.startedBytes)*maxBacklogTime.Seconds()
-}
-
-func (s *classState) describeShortage(class Class) string {
-	if s.limit.hasRoom() {
-		return "it has no CPU time for further requests"
-	}
-	return fmt.Sprintf("%ss are finishing slowly, and %d bytes of them are in flight", class, s.limit.usedBytes)
-}
-
-func (s *classState) enqueue(p *Permit, rank priority) {
-	p.priority, p.element = rank, s.queues[rank].PushBack(p)
-	s.waitingCount, s.waitingBytes = s.waitingCount+1, s.waitingBytes+p.costBytes
-}
-
-func (s *classState) dequeue(p *Permit) {
-	s.queues[p.priority].Remove(p.element)
-	p.element, s.waitingCount, s.waitingBytes = nil, s.waitingCount-1, s.waitingBytes-p.costBytes
-}
-
-func (s *classState) finishWait(p *Permit, err error) {
-	s.dequeue(p)
-	p.result <- err
-}
-
-// canStartWaiter gives light clients room beside the limit, so that they need not wait for a heavy one's backlog to drain.
-func (s *classState) canStartWaiter() bool {
-	return s.waitingCount > 0 && s.limit.hasRoom() || s.queues[priorityLight].Len() > 0 && s.lightBytes < s.limit.maxBytes/lightDivisor
-}
-
-// selectWaiter requires a waiting request. During an overload the newest goes first, because in arrival order every
-// admitted one would have waited until just before its refusal.
-func (s *classState) selectWaiter() *Permit {
-	for rank := range priorityOrdinary {
-		if element := s.queues[rank].Front(); element != nil {
-			return element.Value.(*Permit)
-		}
-	}
-	if time.Now().Before(s.overloadedUntil) {
-		return s.queues[priorityOrdinary].Back().Value.(*Permit)
-	}
-	return s.queues[priorityOrdinary].Front().Value.(*Permit)
 }
 
 // selectClass returns nil if no request can start.
-func (c *Controller) selectClass() (selected *classState) {
+func (c *Controller) selectClass(now time.Time) (selected *classState) {
 	for class := range c.classes {
 		switch state := &c.classes[class]; {
 		case !state.canStartWaiter():
-		case selected == nil || state.reservedCredit > 0:
+		case selected == nil || state.reservedCredit > 0 || !selected.hasUrgentWaiter() && state.hasUrgentWaiter() && !state.isOverloaded(now):
 			selected = state
 		}
 	}
@@ -311,11 +239,12 @@ func (c *Controller) selectClass() (selected *classState) {
 // startWaiters requires the mutex, as does startRequest.
 func (c *Controller) startWaiters() {
 	for c.credit > 0 {
-		state := c.selectClass()
+		now := time.Now()
+		state := c.selectClass(now)
 		if state == nil {
 			return
 		}
-		p := state.selectWaiter()
+		p := state.selectWaiter(now)
 		if state.startedBytes += p.costBytes; state.reservedCredit > 0 {
 			state.reservedCredit -= p.getStartCredit()
 		}

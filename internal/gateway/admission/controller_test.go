@@ -111,6 +111,8 @@ func TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly(t *testing.T) {
 					})
 				}
 				requests.Wait()
+				// The last marker must return.
+				time.Sleep(time.Second)
 				for _, index := range []int{0, 4} {
 					if phase := &phases[index]; phase.timely.Load() != phase.offered.Load() {
 						t.Errorf("phase %d: %d of %d requests were in time; expected all", index, phase.timely.Load(), phase.offered.Load())
@@ -176,7 +178,7 @@ func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
 		const photoCount = 50
 		var link fifoServer
 		var pages sync.WaitGroup
-		var loadedCount, refusedCount atomic.Int64
+		var loadedCount, refusedCount, lateCount atomic.Int64
 		c := newTestController(func() {})
 		// The link carries a page in 2.5 s, and three times as many arrive.
 		offerRequests(&pages, 1.2, 2*time.Minute, func() {
@@ -191,6 +193,7 @@ func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
 			switch photos.Wait(); page.timely.Load() + page.late.Load() {
 			case photoCount:
 				loadedCount.Add(1)
+				lateCount.Add(page.late.Load())
 			case 0:
 				refusedCount.Add(1)
 			default:
@@ -199,6 +202,53 @@ func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
 		})
 		if pages.Wait(); loadedCount.Load() < 44 || refusedCount.Load() < loadedCount.Load() || len(c.bursts) > 0 {
 			t.Errorf("%d pages loaded, %d were refused and %d bursts remain; expected at least 44, more than that and 0", loadedCount.Load(), refusedCount.Load(), len(c.bursts))
+		}
+		if 100*lateCount.Load() > photoCount*loadedCount.Load() {
+			t.Errorf("%d photos of %d pages were late; expected at most 1%%", lateCount.Load(), loadedCount.Load())
+		}
+	})
+}
+
+func TestCoincidingPagesDelayNoSingleRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime = 30 * time.Millisecond
+		var processor fifoServer
+		var requests sync.WaitGroup
+		var results outcomes
+		c := newTestController(func() {
+			time.Sleep(time.Nanosecond)
+			processor.consumeTime(0)
+		})
+		// The last marker must return.
+		defer time.Sleep(time.Second)
+		// The pages need the processor for 15 s.
+		for index := range byte(10) {
+			ctx := connectClient(t.Context(), index)
+			for range 50 {
+				requests.Go(func() {
+					results.runRequest(ctx, c, Class(index%2), photoBytes, func() { processor.consumeTime(serviceTime) })
+				})
+			}
+		}
+		offerRequests(&requests, 50, 10*time.Second, func() {
+			results.runRequest(t.Context(), c, ClassRead, 10_000, func() { processor.consumeTime(serviceTime / 10) })
+		})
+		if requests.Wait(); results.timely.Load() != results.offered.Load() {
+			t.Errorf("%d of %d reads were in time; expected all", results.timely.Load(), results.offered.Load())
+		}
+	})
+}
+
+func TestSlowBodiesHoldNoPartOfTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController(func() {})
+		permit := c.NewPermit(photoBytes)
+		testutil.RequireNoError(t, permit.Admit(t.Context(), ClassUpload, false))
+		for index, advance := range []func(){func() {}, func() { time.Sleep(2 * maxBodyTime) }, func() { permit.BeginStore(photoBytes) }, permit.Close} {
+			advance()
+			if actual, expected := c.GetStatus(ClassUpload).InFlightBytes, permit.costBytes*int64(1-index%2); actual != expected {
+				t.Errorf("after step %d, %d bytes are in flight; expected %d", index, actual, expected)
+			}
 		}
 	})
 }

@@ -33,6 +33,7 @@ type Permit struct {
 	// element is not nil while the request waits. startedBytes is that of its class at queuedAt.
 	element      *list.Element
 	priority     priority
+	isLight      bool
 	queuedAt     time.Time
 	startedBytes int64
 	result       chan error
@@ -82,7 +83,7 @@ func (p *Permit) checkLateRead() (mustDrop bool) {
 	if p.isContinuation || p.burst != nil && p.burst.admittedCount > 1 {
 		dropAt = dropAt.Add(continuationGrace)
 	}
-	if !now.Before(dropAt) && now.Before(state.overloadedUntil) {
+	if !now.Before(dropAt) && state.isOverloaded(now) {
 		return true
 	}
 	// The holders send a late read's bytes last, so it delays no other.

@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"container/list"
+	"fmt"
+	"time"
+)
+
+// priority indexes a class's queues.
+type priority uint8
+
+const (
+	// priorityLight is that of a client that asks for much less than the others.
+	priorityLight priority = iota
+	priorityContinuation
+	priorityOrdinary
+	// priorityDeferred is that of a page's read that is not yet due. It uses what the others leave.
+	priorityDeferred
+	priorityCount
+)
+
+// classState is guarded by the controller's mutex.
+type classState struct {
+	limit limit
+	// queues hold *Permit, in arrival order.
+	queues                      [priorityCount]list.List
+	shares                      shares
+	waitingCount, inFlightCount int
+	// backlogBytes is the cost of the waiting requests, with that of deferred ones divided by deferredDivisor.
+	backlogBytes int64
+	// startedBytes counts the cost of the requests that have left the queues in their turn.
+	startedBytes int64
+	// lightBytes is the part of limit.usedBytes that was admitted with priorityLight.
+	lightBytes      int64
+	overloadedUntil time.Time
+	// reservedCredit is what the class can still spend before earlier classes.
+	reservedCredit int64
+}
+
+func (s *classState) isOverloaded(now time.Time) bool { return now.Before(s.overloadedUntil) }
+
+func (s *classState) hasUrgentWaiter() bool { return s.waitingCount > s.queues[priorityDeferred].Len() }
+
+// isBacklogged uses the rate at which requests have started while p waited.
+func (s *classState) isBacklogged(p *Permit, now time.Time) bool {
+	return s.waitingCount+s.inFlightCount > minOverloadCount &&
+		float64(s.backlogBytes)*now.Sub(p.queuedAt).Seconds() > float64(s.startedBytes-p.startedBytes)*maxBacklogTime.Seconds()
+}
+
+func (s *classState) describeShortage(class Class) string {
+	if s.limit.hasRoom() {
+		return "it has no CPU time for further requests"
+	}
+	return fmt.Sprintf("%ss are finishing slowly, and %d bytes of them are in flight", class, s.limit.usedBytes)
+}
+
+// selectPriority lets a new page compete like a new read during an overload.
+func (s *classState) selectPriority(p *Permit, now time.Time) priority {
+	switch {
+	case p.Deadline.Sub(now) > p.timeout+minDeferredSlack && (p.continuesTransfer() || !s.isOverloaded(now)):
+		return priorityDeferred
+	case p.isLight:
+		return priorityLight
+	case p.continuesTransfer():
+		return priorityContinuation
+	}
+	return priorityOrdinary
+}
+
+func (s *classState) enqueue(p *Permit, rank priority) {
+	p.priority, p.element = rank, s.queues[rank].PushBack(p)
+	s.waitingCount, s.backlogBytes = s.waitingCount+1, s.backlogBytes+p.getBacklogBytes()
+}
+
+func (s *classState) dequeue(p *Permit) {
+	s.queues[p.priority].Remove(p.element)
+	p.element, s.waitingCount, s.backlogBytes = nil, s.waitingCount-1, s.backlogBytes-p.getBacklogBytes()
+}
+
+func (p *Permit) getBacklogBytes() int64 {
+	if p.priority == priorityDeferred {
+		return p.costBytes / deferredDivisor
+	}
+	return p.costBytes
+}
+
+func (s *classState) finishWait(p *Permit, err error) {
+	s.dequeue(p)
+	p.result <- err
+}
+
+// canStartWaiter gives light clients room beside the limit, so that they need not wait for a heavy one's backlog to drain.
+func (s *classState) canStartWaiter() bool {
+	return s.waitingCount > 0 && s.limit.hasRoom() || s.queues[priorityLight].Len() > 0 && s.lightBytes < s.limit.maxBytes/lightDivisor
+}
+
+// selectWaiter requires a waiting request. During an overload the pages that have begun go before new requests. Of those the
+// newest goes first, because in arrival order every admitted one would have waited until just before its refusal.
+func (s *classState) selectWaiter(now time.Time) *Permit {
+	order, isOverloaded := [...]priority{priorityLight, priorityContinuation, priorityOrdinary, priorityDeferred}, s.isOverloaded(now)
+	if isOverloaded {
+		order[2], order[3] = priorityDeferred, priorityOrdinary
+	}
+	var element *list.Element
+	for index := 0; element == nil; index++ {
+		if element = s.queues[order[index]].Front(); isOverloaded && order[index] == priorityOrdinary {
+			element = s.queues[priorityOrdinary].Back()
+		}
+	}
+	return element.Value.(*Permit)
+}
