@@ -28,6 +28,8 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrTakenDown means that the archive refuses the content until its takedown is lifted.
 	ErrTakenDown = errors.New("content was taken down")
+	// ErrQuotaExceeded means that a write would take its bucket past its quota.
+	ErrQuotaExceeded = errors.New("quota exceeded")
 	// ErrInvalidName means that a bucket name or a key is invalid.
 	ErrInvalidName = errors.New("invalid name")
 	// ErrTooLarge means that the file exceeds the gateway's size limit.
@@ -66,6 +68,9 @@ func (e *Error) Unwrap() error {
 			return ErrNotFound
 		}
 	case http.StatusUnauthorized, http.StatusForbidden:
+		if e.Code == "quota_exceeded" {
+			return ErrQuotaExceeded
+		}
 		return ErrDenied
 	case http.StatusConflict:
 		if e.Code == "conflict" {

@@ -216,6 +216,10 @@ func putDirectory(ctx context.Context, run *batchRun, directory string, destinat
 
 // checkBucket returns client.ErrNotFound if bucket does not exist.
 func (r *batchRun) checkBucket(ctx context.Context, bucket string) error {
+	// A credential that is limited to a prefix cannot list the whole bucket.
+	if hasBucket, err := r.hasBucket(ctx, bucket); hasBucket || err != nil {
+		return err
+	}
 	_, err := r.archive.ListPage(ctx, bucket, client.ListOptions{Limit: 1})
 	return err
 }

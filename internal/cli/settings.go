@@ -16,14 +16,14 @@ import (
 )
 
 func newSettingsCommand() *cobra.Command {
-	show := newOperatorCommand(&cobra.Command{Use: "show", Short: "Print the numbers of copies and the retention"}, func(ctx context.Context, run *operatorRun) error {
+	show := newOperatorCommand(&cobra.Command{Use: "show", Short: "Print the numbers of copies, the retention and the quotas"}, func(ctx context.Context, run *operatorRun) error {
 		directory, err := run.GetCurrentDirectory(ctx)
 		if err != nil {
 			return err
 		}
 		return printSettings(run.command, directory)
 	})
-	return newParentCommand("settings", "Show or change the numbers of copies and the retention", show, newRaiseCommand(), newRetentionCommand(), newTrialCommand())
+	return newParentCommand("settings", "Show or change the numbers of copies, the retention and the quotas", show, newRaiseCommand(), newRetentionCommand(), newQuotaCommand(), newTrialCommand())
 }
 
 func newRaiseCommand() *cobra.Command {
@@ -103,11 +103,16 @@ func printSettings(command *cobra.Command, directory *wire.Directory) error {
 		bucketSeconds[bucket] = directory.GetRetention(bucket).Seconds()
 		fmt.Fprintf(&text, "retention %v in bucket %s\n", cliutil.Retention(directory.GetRetention(bucket)), bucket)
 	}
+	quotaBytes := map[string]int64{}
+	for _, bucket := range slices.Sorted(maps.Keys(directory.BucketQuotaBytes)) {
+		quotaBytes[bucket] = directory.BucketQuotaBytes[bucket]
+		fmt.Fprintf(&text, "quota %v in bucket %s\n", cliutil.ByteSize(quotaBytes[bucket]), bucket)
+	}
 	if settings.GetIsTrial() {
 		text.WriteString("trial cluster\n")
 	}
 	return cliutil.PrintResult(command, map[string]any{
 		"target": settings.Target, "spare": settings.Spare, "floor": settings.Floor, "trial": settings.GetIsTrial(),
-		"retention_s": settings.GetRetention().Seconds(), "bucket_retention_s": bucketSeconds,
+		"retention_s": settings.GetRetention().Seconds(), "bucket_retention_s": bucketSeconds, "bucket_quota_bytes": quotaBytes,
 	}, text.String())
 }

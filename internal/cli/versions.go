@@ -43,6 +43,9 @@ func findDeletedKey(ctx context.Context, archive *client.Client, name client.Nam
 		return client.VersionPage{}, nil
 	}
 	page, err := archive.ListDeletedPage(ctx, name.Bucket, client.ListOptions{Prefix: name.Key, Limit: 1})
+	if errors.Is(err, client.ErrDenied) {
+		return client.VersionPage{}, nil // The name may be the credential's prefix, which it can list only with its slash.
+	}
 	if len(page.Versions) == 0 || page.Versions[0].Key != name.Key {
 		return client.VersionPage{}, err
 	}

@@ -76,7 +76,7 @@ func GetExitCode(err error) ExitCode {
 		return ExitNotFound
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return ExitUnavailable
-	case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrTakenDown):
+	case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrTakenDown), errors.Is(err, client.ErrQuotaExceeded):
 		return ExitDenied
 	case errors.Is(err, client.ErrReferenced), errors.Is(err, client.ErrConflict):
 		return ExitConflict

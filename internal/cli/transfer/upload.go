@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -23,6 +24,9 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 	for object, err := range b.archive.ListObjects(ctx, prefix) {
 		if b.options.IsDryRun && errors.Is(err, client.ErrNotFound) {
 			break // A dry run has not created the bucket.
+		}
+		if b.isWriteOnly(err) {
+			break
 		}
 		if err != nil {
 			return nil, err
@@ -63,6 +67,13 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 	return tasks, ctx.Err()
 }
 
+// isWriteOnly reports whether an upload continues without the listing that failed with err. It then sends every file, and the
+// gateway refuses to replace any. A dry run would have nothing to compare.
+func (b *Batch) isWriteOnly(err error) bool {
+	refusal, isResponse := errors.AsType[*client.Error](err)
+	return isResponse && refusal.StatusCode == http.StatusForbidden && !b.options.IsDryRun
+}
+
 func (b *Batch) makeMarkerTask(directory string, name client.Name, stored client.Object) Task {
 	return Task{Path: directory, Run: func(ctx context.Context, _ func(int64)) (bool, error) {
 		_, isUnchanged, err := b.uploadContent(ctx, name, stored, strings.NewReader(""), 0, client.PutOptions{ContentType: "application/x-directory"})
@@ -101,7 +112,7 @@ func (b *Batch) UploadFile(ctx context.Context, file *client.LocalFile, modTime 
 	// StatObject fails for an absent name while the catalog may have lost names. This listing does not, and the gateway
 	// checks again that the upload replaces nothing.
 	page, err := b.archive.ListPage(ctx, name.Bucket, client.ListOptions{Prefix: name.Key, Limit: 1})
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	if err != nil && !errors.Is(err, client.ErrNotFound) && !b.isWriteOnly(err) {
 		return object, false, err
 	}
 	var stored client.Object

@@ -61,6 +61,11 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 			return reject(link.CodeInvalid, "%v", err)
 		}
 	}
+	if request.SetQuota != nil {
+		if err := next.ApplyQuotaChange(request.SetQuota); err != nil {
+			return reject(link.CodeInvalid, "%v", err)
+		}
+	}
 	next.CoordinatorAddresses = editList(next.CoordinatorAddresses, request.AddCoordinator, request.RemoveCoordinator)
 	if !slices.Equal(next.CoordinatorAddresses, t.directory.CoordinatorAddresses) {
 		if err := next.AssignGroups(); err != nil {

@@ -1,17 +1,16 @@
 package auth
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
-
-// ErrForbidden means that a valid credential lacks a permission. It never depends on data outside the credential's buckets.
-var ErrForbidden = errors.New("access denied")
 
 // Credential is a directory credential with its derived secrets. It is immutable.
 type Credential struct {
@@ -19,26 +18,32 @@ type Credential struct {
 	Name      string
 	// SecretKey signs S3 requests.
 	SecretKey string
+	// ExpiresAt is zero for a credential that does not expire.
+	ExpiresAt time.Time
 
-	token       []byte
-	access      wire.CredentialLimits_Access
-	allowsPurge bool
-	// buckets is empty for a credential of the whole cluster.
-	buckets []string
-	// bucketError is the refusal of everything outside buckets.
-	bucketError error
+	token   []byte
+	access  wire.CredentialLimits_Access
+	actions Action
+	// scopes is empty for a credential of the whole cluster.
+	scopes []scope
 }
 
-// NewEntry returns the directory entry of a new credential, which may not purge. buckets is empty for the whole cluster.
-func NewEntry(name string, access wire.CredentialLimits_Access, buckets []string) *wire.Credential {
-	entry := &wire.Credential{AccessKey: identity.NewAccessKey(), Name: name, ReadOnly: access == wire.CredentialLimits_ACCESS_READ_ONLY, AllowsPurge: new(false)}
-	if len(buckets) > 0 || access == wire.CredentialLimits_ACCESS_APPEND_ONLY {
-		entry.ReadOnly, entry.Limits = true, &wire.CredentialLimits{Access: access, Buckets: slices.Compact(slices.Sorted(slices.Values(buckets)))}
+// NewEntry returns the directory entry of a new credential, which may not purge.
+func NewEntry(name string, limits *wire.CredentialLimits) *wire.Credential {
+	entry := &wire.Credential{
+		AccessKey: identity.NewAccessKey(), Name: name, CreatedMs: time.Now().UnixMilli(), AllowsPurge: new(false),
+		ReadOnly: !proto.Equal(limits, &wire.CredentialLimits{Access: wire.CredentialLimits_ACCESS_READ_WRITE}),
+	}
+	if entry.ReadOnly && proto.Size(limits) > 0 {
+		entry.Limits = &wire.CredentialLimits{
+			Access: limits.Access, ExpiresMs: limits.ExpiresMs,
+			Buckets: slices.Compact(slices.Sorted(slices.Values(limits.Buckets))), Prefixes: slices.Compact(slices.Sorted(slices.Values(limits.Prefixes))),
+		}
 	}
 	return entry
 }
 
-// GetAccess returns the changes that a directory entry allows.
+// GetAccess returns the actions that a directory entry allows.
 func GetAccess(entry *wire.Credential) wire.CredentialLimits_Access {
 	if entry.Limits == nil && !entry.ReadOnly {
 		return wire.CredentialLimits_ACCESS_READ_WRITE
@@ -57,17 +62,28 @@ func AllowsPurge(entry *wire.Credential) bool {
 
 // DeriveCredential computes an entry's secrets, which depend on its limits.
 func DeriveCredential(authority *identity.Authority, entry *wire.Credential) *Credential {
-	subject := entry.AccessKey
-	if limits := entry.Limits; limits != nil {
+	subject, limits := entry.AccessKey, entry.Limits
+	if limits != nil {
 		subject = fmt.Sprintf("%s/%d/%s", entry.AccessKey, int32(limits.Access), strings.Join(limits.Buckets, "/"))
+	}
+	// The secrets of an entry without these fields must stay those that earlier releases have issued.
+	if len(limits.GetPrefixes()) > 0 || limits.GetExpiresMs() != 0 {
+		subject += fmt.Sprintf("\x00%d\x00%s", limits.ExpiresMs, strings.Join(limits.Prefixes, "\x00"))
 	}
 	credential := &Credential{
 		AccessKey: entry.AccessKey, Name: entry.Name, SecretKey: authority.DeriveSecretKey(subject),
 		token:  []byte(entry.AccessKey + strings.TrimPrefix(authority.DeriveToken(subject), subject)),
-		access: GetAccess(entry), allowsPurge: AllowsPurge(entry), buckets: entry.Limits.GetBuckets(),
+		access: GetAccess(entry), actions: accessLevels[GetAccess(entry)].actions,
 	}
-	if credential.IsBucketLimited() {
-		credential.bucketError = fmt.Errorf("%w: credential %s is limited to names in the buckets %q", ErrForbidden, entry.AccessKey, credential.buckets)
+	if AllowsPurge(entry) && credential.actions&ActionDelete != 0 {
+		credential.actions |= ActionPurge | ActionReadTakedowns
+	}
+	for _, name := range slices.Concat(limits.GetBuckets(), limits.GetPrefixes()) {
+		bucket, prefix, _ := strings.Cut(name, "/")
+		credential.scopes = append(credential.scopes, scope{bucket, prefix})
+	}
+	if limits.GetExpiresMs() != 0 {
+		credential.ExpiresAt = time.UnixMilli(limits.ExpiresMs).UTC()
 	}
 	return credential
 }
@@ -75,45 +91,10 @@ func DeriveCredential(authority *identity.Authority, entry *wire.Credential) *Cr
 // GetToken returns the bearer token.
 func (c *Credential) GetToken() string { return string(c.token) }
 
-// IsBucketLimited reports whether the credential is valid only for some buckets.
-func (c *Credential) IsBucketLimited() bool { return len(c.buckets) > 0 }
-
-// HasBucket reports whether the credential is valid for bucket, which need not exist.
-func (c *Credential) HasBucket(bucket string) bool {
-	return !c.IsBucketLimited() || slices.Contains(c.buckets, bucket)
-}
-
-// CheckBucket returns ErrForbidden unless the credential is valid for bucket.
-func (c *Credential) CheckBucket(bucket string) error {
-	if c.HasBucket(bucket) {
+// CheckExpiry returns ErrInvalidCredential once this machine's clock has reached ExpiresAt.
+func (c *Credential) CheckExpiry() error {
+	if c.ExpiresAt.IsZero() || time.Now().Before(c.ExpiresAt) {
 		return nil
 	}
-	return c.CheckCluster()
-}
-
-// CheckCluster returns ErrForbidden unless the credential may use what belongs to no bucket, such as a hash or the status.
-func (c *Credential) CheckCluster() error { return c.bucketError }
-
-// CheckWrite returns ErrForbidden unless the credential may add data.
-func (c *Credential) CheckWrite() error {
-	if c.access != wire.CredentialLimits_ACCESS_APPEND_ONLY && c.access != wire.CredentialLimits_ACCESS_READ_WRITE {
-		return fmt.Errorf("%w: credential %s is read-only", ErrForbidden, c.AccessKey)
-	}
-	return nil
-}
-
-// CheckDelete returns ErrForbidden unless the credential may delete and overwrite data.
-func (c *Credential) CheckDelete() error {
-	if c.access == wire.CredentialLimits_ACCESS_APPEND_ONLY {
-		return fmt.Errorf("%w: credential %s is append-only, so it cannot delete or change anything", ErrForbidden, c.AccessKey)
-	}
-	return c.CheckWrite()
-}
-
-// CheckPurge returns ErrForbidden unless the credential may end retained versions early.
-func (c *Credential) CheckPurge() error {
-	if err := c.CheckDelete(); err != nil || c.allowsPurge {
-		return err
-	}
-	return fmt.Errorf("%w: credential %s was created without --allow-purge, so it cannot end retained versions", ErrForbidden, c.AccessKey)
+	return fmt.Errorf("%w: it expired at %s", ErrInvalidCredential, c.ExpiresAt.Format(time.RFC3339))
 }

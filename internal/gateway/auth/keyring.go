@@ -4,7 +4,6 @@ package auth
 import (
 	"crypto/subtle"
 	"errors"
-	"fmt"
 	"strings"
 	"sync/atomic"
 
@@ -17,7 +16,7 @@ var (
 	ErrNotReady = errors.New("this gateway has not confirmed the cluster's credentials")
 	// ErrNoToken means that a request has no bearer token.
 	ErrNoToken = errors.New("the request needs the header 'Authorization: Bearer TOKEN'")
-	// ErrInvalidCredential means that the credential is unknown, removed or has the wrong secret.
+	// ErrInvalidCredential means that the credential is unknown, removed, expired or has the wrong secret.
 	ErrInvalidCredential = errors.New("the credential is invalid or revoked")
 )
 
@@ -55,30 +54,27 @@ func (k *Keyring) FindCredential(accessKey string) (*Credential, error) {
 		return nil, ErrNotReady
 	}
 	if credential := (*credentials)[accessKey]; credential != nil {
-		return credential, nil
+		return selectUnexpired(credential)
 	}
 	if k.ConfirmAbsence == nil || k.ConfirmAbsence(accessKey) {
 		return nil, ErrInvalidCredential
 	}
 	// A newer directory may have arrived during ConfirmAbsence.
 	if credentials = k.credentials.Load(); credentials != nil && (*credentials)[accessKey] != nil {
-		return (*credentials)[accessKey], nil
+		return selectUnexpired((*credentials)[accessKey])
 	}
 	return nil, ErrNotReady
 }
 
-// VerifyBearer is AuthenticateBearer for data of the whole cluster, for which a credential that is limited to buckets
-// is invalid.
-func (k *Keyring) VerifyBearer(authorization string) (*Credential, error) {
-	credential, err := k.AuthenticateBearer(authorization)
-	if err == nil && credential.IsBucketLimited() {
-		return nil, fmt.Errorf("%w for data of the whole cluster: %w", ErrInvalidCredential, credential.CheckCluster())
+func selectUnexpired(credential *Credential) (*Credential, error) {
+	if err := credential.CheckExpiry(); err != nil {
+		return nil, err
 	}
-	return credential, err
+	return credential, nil
 }
 
 // AuthenticateBearer returns the credential of the bearer token in the value of an Authorization header. The caller
-// must check its limits. The time taken does not depend on the token's secret part; the access key is not a secret.
+// must call Authorize. The time taken does not depend on the token's secret part; the access key is not a secret.
 func (k *Keyring) AuthenticateBearer(authorization string) (*Credential, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {

@@ -12,15 +12,15 @@ import (
 func TestKeyringFollowsDirectory(t *testing.T) {
 	authority := identity.NewAuthority(crypt.Key{1})
 	keyring, token := NewKeyring(authority), authority.DeriveToken("READER")
-	if _, err := keyring.VerifyBearer("Bearer " + token); !errors.Is(err, ErrNotReady) {
+	if _, err := keyring.AuthenticateBearer("Bearer " + token); !errors.Is(err, ErrNotReady) {
 		t.Fatalf("error before the first directory is %v; expected ErrNotReady", err)
 	}
 	keyring.SetDirectory(&wire.Directory{Credentials: []*wire.Credential{{AccessKey: "READER", ReadOnly: true}}})
-	credential, err := keyring.VerifyBearer("Bearer " + token)
-	if err != nil || !errors.Is(credential.CheckWrite(), ErrForbidden) || credential.SecretKey != authority.DeriveSecretKey("READER") {
-		t.Fatalf("VerifyBearer returned %+v, %v", credential, err)
+	credential, err := keyring.AuthenticateBearer("Bearer " + token)
+	if err != nil || !errors.Is(credential.Authorize(ActionWrite, Cluster()), ErrForbidden) || credential.SecretKey != authority.DeriveSecretKey("READER") {
+		t.Fatalf("AuthenticateBearer returned %+v, %v", credential, err)
 	}
-	if _, err := keyring.VerifyBearer("Basic " + token); !errors.Is(err, ErrNoToken) {
+	if _, err := keyring.AuthenticateBearer("Basic " + token); !errors.Is(err, ErrNoToken) {
 		t.Errorf("error for another scheme is %v; expected ErrNoToken", err)
 	}
 	foreignToken := identity.NewAuthority(crypt.Key{2}).DeriveToken("READER")
@@ -28,12 +28,12 @@ func TestKeyringFollowsDirectory(t *testing.T) {
 		"", ".", "READER", "READER.", token + "x", "X" + token, token[:len(token)-1], foreignToken,
 		authority.DeriveToken("OTHER"), "READER." + credential.SecretKey,
 	} {
-		if _, err := keyring.VerifyBearer("Bearer " + invalid); !errors.Is(err, ErrInvalidCredential) {
+		if _, err := keyring.AuthenticateBearer("Bearer " + invalid); !errors.Is(err, ErrInvalidCredential) {
 			t.Errorf("error for token %q is %v; expected ErrInvalidCredential", invalid, err)
 		}
 	}
 	keyring.SetDirectory(&wire.Directory{})
-	if _, err := keyring.VerifyBearer("Bearer " + token); !errors.Is(err, ErrInvalidCredential) {
+	if _, err := keyring.AuthenticateBearer("Bearer " + token); !errors.Is(err, ErrInvalidCredential) {
 		t.Errorf("error for a removed credential is %v; expected ErrInvalidCredential", err)
 	}
 }
@@ -42,9 +42,9 @@ func TestGatewayThatIgnoresLimitsRefusesLimitedCredential(t *testing.T) {
 	authority := identity.NewAuthority(crypt.Key{1})
 	keyring := NewKeyring(authority)
 	for _, entry := range []*wire.Credential{
-		NewEntry("scanner", wire.CredentialLimits_ACCESS_APPEND_ONLY, nil),
-		NewEntry("viewer", wire.CredentialLimits_ACCESS_READ_ONLY, []string{"gallery"}),
-		NewEntry("curator", wire.CredentialLimits_ACCESS_READ_WRITE, []string{"gallery"}),
+		NewEntry("scanner", &wire.CredentialLimits{Access: wire.CredentialLimits_ACCESS_APPEND_ONLY}),
+		NewEntry("viewer", &wire.CredentialLimits{Buckets: []string{"gallery"}}),
+		NewEntry("curator", &wire.CredentialLimits{Access: wire.CredentialLimits_ACCESS_READ_WRITE, Buckets: []string{"gallery"}}),
 	} {
 		issued := DeriveCredential(authority, entry)
 		keyring.SetDirectory(&wire.Directory{Credentials: []*wire.Credential{entry}})

@@ -17,7 +17,7 @@ const (
 	directoryPollInterval = 5 * time.Millisecond
 )
 
-// CheckCredential returns auth.ErrInvalidCredential if the request's credential has been revoked since it was
+// CheckCredential returns auth.ErrInvalidCredential if the request's credential has been revoked or has expired since it was
 // authenticated. It first waits for a directory of minVersion, which a coordinator has just reported, or zero.
 func CheckCredential(ctx context.Context, getDirectory func() *wire.Directory, minVersion uint64) error {
 	actor := auth.GetActor(ctx)
@@ -32,5 +32,5 @@ func CheckCredential(ctx context.Context, getDirectory func() *wire.Directory, m
 	if !slices.ContainsFunc(getDirectory().GetCredentials(), func(entry *wire.Credential) bool { return entry.AccessKey == actor.AccessKey }) {
 		return fmt.Errorf("%w: it was revoked during the request", auth.ErrInvalidCredential)
 	}
-	return nil
+	return actor.CheckExpiry()
 }

@@ -121,8 +121,12 @@ func (d *Dashboard) serveJSON(getBody func(*http.Request) (any, error)) http.Han
 }
 
 func (d *Dashboard) authenticateRequest(request *http.Request) error {
-	_, err := d.config.Keyring.VerifyBearer(request.Header.Get("Authorization"))
-	if errors.Is(err, auth.ErrNoToken) || errors.Is(err, auth.ErrInvalidCredential) {
+	credential, err := d.config.Keyring.AuthenticateBearer(request.Header.Get("Authorization"))
+	if err == nil {
+		err = credential.Authorize(auth.ActionMonitor, auth.Cluster())
+	}
+	// With 401, the page asks for another token.
+	if errors.Is(err, auth.ErrNoToken) || errors.Is(err, auth.ErrInvalidCredential) || errors.Is(err, auth.ErrForbidden) {
 		return &apiError{http.StatusUnauthorized, "unauthorized", err.Error()}
 	}
 	return err

@@ -2,7 +2,6 @@ package names
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,26 +12,20 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// checkBucketAccess returns auth.ErrForbidden if ctx has an actor whose credential lacks bucket.
-func checkBucketAccess(ctx context.Context, bucket string) error {
-	if actor := auth.GetActor(ctx); actor != nil {
-		return actor.CheckBucket(bucket)
-	}
-	return nil
+// checkAccess returns auth.ErrForbidden if ctx has an actor whose credential does not allow action on name.
+func checkAccess(ctx context.Context, action auth.Action, name Name) error {
+	return auth.AuthorizeActor(ctx, action, auth.Key(name.Bucket, name.Key))
 }
 
-// checkChangeAccess returns auth.ErrForbidden if ctx has an actor whose credential allows no change of that kind and bucket.
+// checkChangeAccess is checkAccess for the action of a change.
 func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
-	switch actor := auth.GetActor(ctx); {
-	case actor == nil:
-		return nil
-	case change.IsPurge || change.RemovedVersionId != nil:
-		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckPurge())
-	case change.Kind == wire.ChangeName_KIND_DELETE || change.SetsOnlyTags || change.Condition.GetEntityTag() != "":
-		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite(), actor.CheckDelete())
-	default:
-		return cmp.Or(actor.CheckBucket(change.Bucket), actor.CheckWrite())
+	action := auth.ActionWrite
+	if change.IsPurge || change.RemovedVersionId != nil {
+		action |= auth.ActionDelete | auth.ActionPurge
+	} else if change.Kind == wire.ChangeName_KIND_DELETE || change.SetsOnlyTags || change.Condition.GetEntityTag() != "" {
+		action |= auth.ActionDelete
 	}
+	return checkAccess(ctx, action, Name{change.Bucket, change.Key})
 }
 
 // changeName commits a change that has no object, within the limits of the context's actor.
@@ -50,14 +43,14 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	return s.commitChange(ctx, shard, change, precondition)
 }
 
-// applyLimits enforces the limits of the context's actor. An append-only credential replaces no object and no part. It
+// applyLimits enforces the limits of the context's actor. A credential that may not delete replaces no object and no part. It
 // may write an equal one again, because clients repeat a request whose response was lost.
 func (w *objectWrite) applyLimits(ctx context.Context) error {
-	actor, change := auth.GetActor(ctx), w.change
-	if err := checkChangeAccess(ctx, change); err != nil || actor == nil {
+	change := w.change
+	if err := checkChangeAccess(ctx, change); err != nil {
 		return err
 	}
-	refusal := actor.CheckDelete()
+	refusal := checkAccess(ctx, auth.ActionDelete, Name{change.Bucket, change.Key})
 	if refusal == nil || w.checkExisting != nil || change.Condition.GetIsAbsent() {
 		return nil
 	}

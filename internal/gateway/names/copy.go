@@ -95,9 +95,9 @@ type TransferOptions struct {
 // Transfer copies or moves an object unchanged. It always commits a new reference for the destination, and deletes
 // only the version that it copied, so concurrent moves cannot delete every name of the content.
 func (s *Store) Transfer(ctx context.Context, source, destination Name, options TransferOptions) (copied *Object, err error) {
-	if actor := auth.GetActor(ctx); actor != nil && options.IsMove {
+	if options.IsMove {
 		// Delete would refuse too, but leave the copy.
-		if err := actor.CheckDelete(); err != nil {
+		if err := checkAccess(ctx, auth.ActionDelete, source); err != nil {
 			return nil, err
 		}
 	}

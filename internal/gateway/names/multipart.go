@@ -210,7 +210,7 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 // acknowledgement rule again. It fails with ErrNoUpload if the name has any other object. condition is that of
 // the request, and only identifies it.
 func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte, condition *Condition) (*Object, error) {
-	object, err := s.Stat(ctx, name)
+	object, err := s.readObject(ctx, name)
 	if err == nil {
 		if object.UploadId == "" || object.UploadId != uploadID {
 			return nil, newNoUploadError(name, uploadID)
@@ -234,7 +234,7 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 			}
 		}
 	}
-	if errors.Is(err, ErrNoObject) || errors.Is(err, gateway.ErrNotFound) {
+	if errors.Is(err, gateway.ErrNotFound) {
 		err = newNoUploadError(name, uploadID)
 	}
 	return object, err

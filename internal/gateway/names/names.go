@@ -132,6 +132,7 @@ type Store struct {
 	// publicSnapshot is nil until the first anonymous request.
 	publicSnapshot atomic.Pointer[publicSnapshot]
 	publicScans    singleflight.Group
+	reservations   reservationTable
 }
 
 // New returns a Store, which releases references and expires multipart uploads in the background until Close.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -28,7 +29,7 @@ type Condition = wire.NameCondition
 
 // Stat returns an object's current description, or ErrNoObject.
 func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
-	if err := checkBucketAccess(ctx, name.Bucket); err != nil {
+	if err := checkAccess(ctx, auth.ActionRead, name); err != nil {
 		return nil, err
 	}
 	if cached := s.getCachedObject(name); cached != nil {

@@ -222,10 +222,8 @@ func (s *Store) countUsedReferences(ctx context.Context, shards []*shard, fileID
 
 // checkFilePurge checks the permission, and gives the purge of a file's versions the guards of the delete that follows it.
 func checkFilePurge(ctx context.Context, summaries []fileVersions) error {
-	if actor := auth.GetActor(ctx); actor != nil {
-		if err := actor.CheckPurge(); err != nil {
-			return fmt.Errorf("%w, which refer to the file", err)
-		}
+	if err := auth.AuthorizeActor(ctx, auth.ActionPurge, auth.Cluster()); err != nil {
+		return fmt.Errorf("%w, and retained versions refer to the file", err)
 	}
 	changeguard.WaitForDisconnect(ctx)
 	if changeguard.NeedsVersion(ctx) {

@@ -28,8 +28,8 @@ func (s *Store) Receive(ctx context.Context, body io.Reader, sizeHint int64) (*R
 // ReceiveStored reads a stored file as if a client had sent it. A mere reference would not do for a new name: the file
 // may have too few copies to acknowledge, and its MD5 is unknown.
 func (s *Store) ReceiveStored(ctx context.Context, sha256 [32]byte) (*Received, error) {
-	if actor := auth.GetActor(ctx); actor != nil && actor.IsBucketLimited() {
-		return nil, actor.CheckCluster()
+	if err := auth.AuthorizeActor(ctx, auth.ActionRead, auth.Cluster()); err != nil {
+		return nil, err
 	}
 	size, err := s.config.Files.Stat(ctx, sha256)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -77,7 +78,7 @@ func (s *Store) StatVersion(ctx context.Context, name Name, versionID *uint64) (
 		return s.Stat(ctx, name)
 	}
 	shard, err := s.findShard(ctx, name)
-	if err = cmp.Or(err, checkBucketAccess(ctx, name.Bucket)); err != nil {
+	if err = cmp.Or(err, checkAccess(ctx, auth.ActionRead, name)); err != nil {
 		return nil, err
 	}
 	version, err := shard.readVersion(ctx, name, *versionID)

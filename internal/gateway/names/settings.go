@@ -28,7 +28,7 @@ func (s *Store) SetBucketTags(ctx context.Context, bucket string, tags []*wire.T
 // editSettings keeps the settings that edit leaves. summary has the log attributes that describe the change.
 func (s *Store) editSettings(ctx context.Context, bucket string, edit func(*wire.BucketSettings), summary ...any) error {
 	// Whoever may delete the bucket may replace its settings.
-	if err := checkChangeAccess(ctx, newDeleteChange(Name{Bucket: bucket}, nil)); err != nil {
+	if err := auth.AuthorizeActor(ctx, auth.ActionDelete, auth.Prefix(bucket, "")); err != nil {
 		return err
 	}
 	actor, subject := auth.GetActor(ctx), append([]any{"bucket", bucket}, summary...)

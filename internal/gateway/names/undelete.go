@@ -53,7 +53,7 @@ func (o UndeleteOptions) selectsVersion(version *Object) bool {
 // the bucket if needed. The version stays retained. isChanged is false if the name had an equivalent object.
 func (s *Store) Undelete(ctx context.Context, name Name, options UndeleteOptions) (object *Object, isChanged bool, err error) {
 	shard, err := s.findShard(ctx, name)
-	if err = cmp.Or(err, checkChangeAccess(ctx, newPutChange(name, nil, nil))); err != nil {
+	if err = cmp.Or(err, checkAccess(ctx, auth.ActionRead|auth.ActionWrite, name)); err != nil {
 		return nil, false, err
 	}
 	var missingReference []byte
@@ -120,16 +120,15 @@ func (s *shard) selectVersion(ctx context.Context, name Name, options UndeleteOp
 
 // checkReplacement fails unless the request may replace current, which may be nil, by version.
 func checkReplacement(ctx context.Context, name Name, current, version *Object, mayOverwrite bool) error {
-	switch actor := auth.GetActor(ctx); {
+	switch {
 	case current == nil || current.IsEquivalent(version):
+		return nil
 	case !mayOverwrite && bytes.Equal(current.Sha256, version.Sha256):
 		return fmt.Errorf("%v %w", name, ErrOtherMetadata)
 	case !mayOverwrite:
 		return fmt.Errorf("%v %w", name, ErrOtherContent)
-	case actor != nil:
-		return actor.CheckDelete()
 	}
-	return nil
+	return checkAccess(ctx, auth.ActionDelete, name)
 }
 
 var errSelectionOutdated = errors.New("the key has changed since its version was selected")

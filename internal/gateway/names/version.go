@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -71,10 +72,11 @@ func (s *Store) readReference(ctx context.Context, name Name) ([]byte, error) {
 	return object.GetReference(), err
 }
 
-// readObject bypasses the cache. It returns an empty object if the name has none.
+// readObject bypasses the cache. It returns an empty object if the name has none. The actor may lack the
+// permission to read the result.
 func (s *Store) readObject(ctx context.Context, name Name) (*Object, error) {
 	shard, err := s.findShard(ctx, name)
-	if err = cmp.Or(err, checkBucketAccess(ctx, name.Bucket)); err != nil {
+	if err = cmp.Or(err, checkAccess(ctx, auth.ActionDiscover, name)); err != nil {
 		return nil, err
 	}
 	object := &Object{}

@@ -58,6 +58,11 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	if err := write.applyLimits(ctx); err != nil {
 		return nil, nil, err
 	}
+	release, err := s.reserveQuota(ctx, shard, write)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer release()
 	switch {
 	case write.requestKey != nil:
 		write.change.RequestKey = write.requestKey

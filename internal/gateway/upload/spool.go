@@ -1,6 +1,10 @@
 package upload
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -61,6 +65,8 @@ type spoolFile struct {
 	spool *spool
 	file  *os.File
 	size  int64
+	// block encrypts the file in counter mode. Its key is only in memory, so the bytes that remain on a disk are unreadable.
+	block cipher.Block
 	// checksums has the CRC-32C of each block, so that damage on disk is not acknowledged.
 	checksums []uint32
 }
@@ -77,15 +83,30 @@ func (s *spool) createFile(expectedSize int64) (*spoolFile, error) {
 	}); err != nil {
 		return nil, fmt.Errorf("%w: create spool file: %w", fetch.ErrOverloaded, err)
 	}
-	return &spoolFile{spool: s, file: file}, nil
+	key := make([]byte, 32)
+	_, _ = rand.Read(key) // It never fails.
+	block, err := aes.NewCipher(key)
+	return &spoolFile{spool: s, file: file, block: block}, err
+}
+
+// applyKeyStream encrypts or decrypts the bytes that start at offset in the file.
+func (f *spoolFile) applyKeyStream(destination, source []byte, offset int64) {
+	var counter, skipped [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
+	stream := cipher.NewCTR(f.block, counter[:])
+	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
+	stream.XORKeyStream(destination, source)
 }
 
 func (f *spoolFile) appendBytes(data []byte) error {
 	err := f.spool.disk.ReclaimSpace(int64(len(data)))
 	if err == nil {
-		// A write that has stalled may later read a reused buffer, but then the file is discarded.
+		sealed := bufferpool.Get(len(data))
+		f.applyKeyStream(sealed, data, f.size)
 		err = f.spool.guard.Run(func() error {
-			_, err := f.file.Write(data)
+			// A write that has stalled must not find other bytes in its buffer later.
+			defer bufferpool.Put(sealed)
+			_, err := f.file.Write(sealed)
 			return err
 		})
 	}
@@ -114,7 +135,7 @@ func (f *spoolFile) readBlocks(buffer []byte, offset int64) error {
 	}); err != nil {
 		return fmt.Errorf("%w: read at offset %d: %v", errDamagedSpool, offset, err)
 	}
-	copy(buffer, blocks)
+	f.applyKeyStream(buffer, blocks, offset)
 	bufferpool.Put(blocks)
 	for block := range slices.Chunk(buffer, spoolBlockBytes) {
 		if crc32.Checksum(block, peerwrite.CastagnoliTable) != f.checksums[offset/spoolBlockBytes] {

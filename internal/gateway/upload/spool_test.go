@@ -1,9 +1,11 @@
 package upload
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,11 +25,39 @@ func TestStalledSpoolRefusesUpload(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer writer.Close()
 	defer reader.Close()
+	file, err := spool.createFile(0)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.file.Close())
+	file.file = writer
 	result := make(chan error, 1)
-	go func() { result <- (&spoolFile{spool: spool, file: writer}).appendBytes(make([]byte, 4<<20)) }()
+	go func() { result <- file.appendBytes(make([]byte, 4<<20)) }()
 	testutil.WaitUntil(t, "the write has ended", func() bool { return len(result) > 0 })
 	if err := <-result; !errors.Is(err, fetch.ErrOverloaded) {
 		t.Errorf("the write returned %v; expected %v", err, fetch.ErrOverloaded)
+	}
+}
+
+func TestSpoolFileIsEncrypted(t *testing.T) {
+	disk, err := cache.OpenDisk(t.TempDir(), 0)
+	testutil.RequireNoError(t, err)
+	spool, err := openSpool(t.TempDir(), disk)
+	testutil.RequireNoError(t, err)
+	file, err := spool.createFile(0)
+	testutil.RequireNoError(t, err)
+	defer file.remove()
+	const text = "a private letter"
+	content := bytes.Repeat([]byte(text), 3*spoolBlockBytes/len(text))
+	// The writes start at every offset within a cipher block.
+	for chunk := range slices.Chunk(content, 1001) {
+		testutil.RequireNoError(t, file.appendBytes(chunk))
+	}
+	stored, err := os.ReadFile(file.file.Name())
+	if testutil.RequireNoError(t, err); len(stored) != len(content) || bytes.Contains(stored, []byte(text)) || bytes.Contains(stored[len(text):], stored[:len(text)]) {
+		t.Errorf("the file has %d bytes with plain or repeated blocks; expected %d encrypted ones", len(stored), len(content))
+	}
+	buffer := make([]byte, 2*spoolBlockBytes)
+	if testutil.RequireNoError(t, file.readBlocks(buffer, spoolBlockBytes)); !bytes.Equal(buffer, content[spoolBlockBytes:]) {
+		t.Error("the blocks differ from the appended bytes")
 	}
 }
 

@@ -268,7 +268,7 @@ func (s *uploadSession) beginUpload(ctx context.Context) error {
 				return nil, err
 			}
 		}
-		request.RequiresCapacity = actor != nil && actor.IsBucketLimited()
+		request.RequiresCapacity = actor != nil && !actor.Allows(auth.ActionRead, auth.Cluster())
 		write := &wire.ShardWrite{Write: &wire.ShardWrite_BeginUpload{BeginUpload: request}}
 		return s.uploader.getWriteQueue(s.shard).submitWrite(ctx, &queuedWrite{request: write, method: wire.BeginUpload.Name, session: s}, shardclient.CallTimeout)
 	})

@@ -30,6 +30,12 @@ const (
 	// Adds files, buckets and names, but neither deletes nor replaces any.
 	CredentialLimits_ACCESS_APPEND_ONLY CredentialLimits_Access = 1
 	CredentialLimits_ACCESS_READ_WRITE  CredentialLimits_Access = 2
+	// ACCESS_APPEND_ONLY without reads and listings.
+	CredentialLimits_ACCESS_WRITE_ONLY CredentialLimits_Access = 3
+	// Each of these allows one of the operator's jobs, and no content.
+	CredentialLimits_ACCESS_AUDIT  CredentialLimits_Access = 4
+	CredentialLimits_ACCESS_BACKUP CredentialLimits_Access = 5
+	CredentialLimits_ACCESS_INVITE CredentialLimits_Access = 6
 )
 
 // Enum value maps for CredentialLimits_Access.
@@ -38,11 +44,19 @@ var (
 		0: "ACCESS_READ_ONLY",
 		1: "ACCESS_APPEND_ONLY",
 		2: "ACCESS_READ_WRITE",
+		3: "ACCESS_WRITE_ONLY",
+		4: "ACCESS_AUDIT",
+		5: "ACCESS_BACKUP",
+		6: "ACCESS_INVITE",
 	}
 	CredentialLimits_Access_value = map[string]int32{
 		"ACCESS_READ_ONLY":   0,
 		"ACCESS_APPEND_ONLY": 1,
 		"ACCESS_READ_WRITE":  2,
+		"ACCESS_WRITE_ONLY":  3,
+		"ACCESS_AUDIT":       4,
+		"ACCESS_BACKUP":      5,
+		"ACCESS_INVITE":      6,
 	}
 )
 
@@ -307,8 +321,10 @@ type Directory struct {
 	RestoredBackupMs int64 `protobuf:"varint,131,opt,name=restored_backup_ms,json=restoredBackupMs,proto3" json:"restored_backup_ms,omitempty"`
 	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
 	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The most that BucketUsage may sum to, for the buckets with these names, which need not exist.
+	BucketQuotaBytes map[string]int64 `protobuf:"bytes,240,rep,name=bucket_quota_bytes,json=bucketQuotaBytes,proto3" json:"bucket_quota_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -502,6 +518,13 @@ func (x *Directory) GetBucketRetentionMs() map[string]int64 {
 	return nil
 }
 
+func (x *Directory) GetBucketQuotaBytes() map[string]int64 {
+	if x != nil {
+		return x.BucketQuotaBytes
+	}
+	return nil
+}
+
 // RestoreSource describes a backup's directory, so that a later one of the lost history shows what changed since.
 type RestoreSource struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -644,7 +667,9 @@ type Credential struct {
 	// Takes precedence over read_only. It needs catalog version 2.
 	Limits *CredentialLimits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Allows ending retained versions early. If absent, only a read-write credential without limits may do that.
-	AllowsPurge   *bool `protobuf:"varint,150,opt,name=allows_purge,json=allowsPurge,proto3,oneof" json:"allows_purge,omitempty"`
+	AllowsPurge *bool `protobuf:"varint,150,opt,name=allows_purge,json=allowsPurge,proto3,oneof" json:"allows_purge,omitempty"`
+	// The operator's Unix time. Zero for a cluster's first credential, and for those of earlier releases.
+	CreatedMs     int64 `protobuf:"varint,240,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,11 +739,22 @@ func (x *Credential) GetAllowsPurge() bool {
 	return false
 }
 
+func (x *Credential) GetCreatedMs() int64 {
+	if x != nil {
+		return x.CreatedMs
+	}
+	return 0
+}
+
 type CredentialLimits struct {
 	state  protoimpl.MessageState  `protogen:"open.v1"`
 	Access CredentialLimits_Access `protobuf:"varint,1,opt,name=access,proto3,enum=holdfast.wire.CredentialLimits_Access" json:"access,omitempty"`
-	// Empty stands for the whole cluster.
-	Buckets       []string `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// The credential has the whole cluster if both this field and prefixes are empty.
+	Buckets []string `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// Each is BUCKET/PREFIX with a final slash.
+	Prefixes []string `protobuf:"bytes,240,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The Unix time from which gateways refuse the credential, or zero.
+	ExpiresMs     int64 `protobuf:"varint,241,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +801,20 @@ func (x *CredentialLimits) GetBuckets() []string {
 		return x.Buckets
 	}
 	return nil
+}
+
+func (x *CredentialLimits) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *CredentialLimits) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
 }
 
 // BootstrapRequest creates a coordinator's replicas. It is refused when the coordinator has data of another epoch.
@@ -924,6 +974,7 @@ type UpdateDirectoryRequest struct {
 	// The coordinators after a restore. The former ones are forgotten without a move of their replicas.
 	ReplaceCoordinators *CoordinatorSet  `protobuf:"bytes,131,opt,name=replace_coordinators,json=replaceCoordinators,proto3" json:"replace_coordinators,omitempty"`
 	SetRetention        *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
+	SetQuota            *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1126,6 +1177,13 @@ func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
 	return nil
 }
 
+func (x *UpdateDirectoryRequest) GetSetQuota() *QuotaChange {
+	if x != nil {
+		return x.SetQuota
+	}
+	return nil
+}
+
 // RetentionChange sets the retention of later deletes and overwrites.
 type RetentionChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1181,6 +1239,59 @@ func (x *RetentionChange) GetRetentionMs() int64 {
 	return 0
 }
 
+type QuotaChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Absent removes the quota.
+	QuotaBytes    *int64 `protobuf:"varint,2,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaChange) Reset() {
+	*x = QuotaChange{}
+	mi := &file_wire_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaChange) ProtoMessage() {}
+
+func (x *QuotaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaChange.ProtoReflect.Descriptor instead.
+func (*QuotaChange) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *QuotaChange) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *QuotaChange) GetQuotaBytes() int64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
+	}
+	return 0
+}
+
 type CoordinatorSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -1191,7 +1302,7 @@ type CoordinatorSet struct {
 
 func (x *CoordinatorSet) Reset() {
 	*x = CoordinatorSet{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1314,7 @@ func (x *CoordinatorSet) String() string {
 func (*CoordinatorSet) ProtoMessage() {}
 
 func (x *CoordinatorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1327,7 @@ func (x *CoordinatorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSet.ProtoReflect.Descriptor instead.
 func (*CoordinatorSet) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CoordinatorSet) GetAddresses() []string {
@@ -1245,7 +1356,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1368,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1381,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Redundancy) GetTarget() uint32 {
@@ -1304,7 +1415,7 @@ type ProgramVersion struct {
 
 func (x *ProgramVersion) Reset() {
 	*x = ProgramVersion{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1427,7 @@ func (x *ProgramVersion) String() string {
 func (*ProgramVersion) ProtoMessage() {}
 
 func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1440,7 @@ func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
 func (*ProgramVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProgramVersion) GetCatalogVersion() uint32 {
@@ -1357,7 +1468,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1480,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1493,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Observation) GetPolicyMs() int64 {
@@ -1447,7 +1558,7 @@ type LearnedLabel struct {
 
 func (x *LearnedLabel) Reset() {
 	*x = LearnedLabel{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1570,7 @@ func (x *LearnedLabel) String() string {
 func (*LearnedLabel) ProtoMessage() {}
 
 func (x *LearnedLabel) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1583,7 @@ func (x *LearnedLabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnedLabel.ProtoReflect.Descriptor instead.
 func (*LearnedLabel) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LearnedLabel) GetKind() uint32 {
@@ -1513,7 +1624,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1636,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1649,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{16}
+	return file_wire_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerRecord) GetPeerId() uint64 {
@@ -1567,7 +1678,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1690,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1703,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{17}
+	return file_wire_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportHistoryRequest) GetObservations() []*Observation {
@@ -1632,7 +1743,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\x9f\x0e\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xc3\x0f\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1657,7 +1768,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12O\n" +
 	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12-\n" +
 	"\x12restored_backup_ms\x18\x83\x01 \x01(\x03R\x10restoredBackupMs\x12`\n" +
-	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x1aH\n" +
+	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x12]\n" +
+	"\x12bucket_quota_bytes\x18\xf0\x01 \x03(\v2..holdfast.wire.Directory.BucketQuotaBytesEntryR\x10bucketQuotaBytes\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aN\n" +
@@ -1672,6 +1784,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2!.holdfast.wire.GatewayIncarnationR\x05value:\x028\x01\x1aD\n" +
 	"\x16BucketRetentionMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aC\n" +
+	"\x15BucketQuotaBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbc\x01\n" +
 	"\rRestoreSource\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\"\n" +
@@ -1682,7 +1797,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x17known_gateway_addresses\x18\x05 \x03(\tR\x15knownGatewayAddresses\"B\n" +
 	"\fGroupMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\tR\blearners\"\xcf\x01\n" +
+	"\blearners\x18\x02 \x03(\tR\blearners\"\xef\x01\n" +
 	"\n" +
 	"Credential\x12\x1d\n" +
 	"\n" +
@@ -1690,22 +1805,32 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x127\n" +
 	"\x06limits\x18\x04 \x01(\v2\x1f.holdfast.wire.CredentialLimitsR\x06limits\x12'\n" +
-	"\fallows_purge\x18\x96\x01 \x01(\bH\x00R\vallowsPurge\x88\x01\x01B\x0f\n" +
-	"\r_allows_purge\"\xbb\x01\n" +
+	"\fallows_purge\x18\x96\x01 \x01(\bH\x00R\vallowsPurge\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"created_ms\x18\xf0\x01 \x01(\x03R\tcreatedMsB\x0f\n" +
+	"\r_allows_purge\"\xc8\x02\n" +
 	"\x10CredentialLimits\x12>\n" +
 	"\x06access\x18\x01 \x01(\x0e2&.holdfast.wire.CredentialLimits.AccessR\x06access\x12\x18\n" +
-	"\abuckets\x18\x02 \x03(\tR\abuckets\"M\n" +
+	"\abuckets\x18\x02 \x03(\tR\abuckets\x12\x1b\n" +
+	"\bprefixes\x18\xf0\x01 \x03(\tR\bprefixes\x12\x1e\n" +
+	"\n" +
+	"expires_ms\x18\xf1\x01 \x01(\x03R\texpiresMs\"\x9c\x01\n" +
 	"\x06Access\x12\x14\n" +
 	"\x10ACCESS_READ_ONLY\x10\x00\x12\x16\n" +
 	"\x12ACCESS_APPEND_ONLY\x10\x01\x12\x15\n" +
-	"\x11ACCESS_READ_WRITE\x10\x02\"\x8a\x01\n" +
+	"\x11ACCESS_READ_WRITE\x10\x02\x12\x15\n" +
+	"\x11ACCESS_WRITE_ONLY\x10\x03\x12\x10\n" +
+	"\fACCESS_AUDIT\x10\x04\x12\x11\n" +
+	"\rACCESS_BACKUP\x10\x05\x12\x11\n" +
+	"\rACCESS_INVITE\x10\x06\"\x8a\x01\n" +
 	"\x10BootstrapRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12%\n" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf9\t\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb3\n" +
+	"\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1732,13 +1857,19 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\fstop_gateway\x18\x8d\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\vstopGateway\x12-\n" +
 	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12Q\n" +
 	"\x14replace_coordinators\x18\x83\x01 \x01(\v2\x1d.holdfast.wire.CoordinatorSetR\x13replaceCoordinators\x12D\n" +
-	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetentionB\f\n" +
+	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\x128\n" +
+	"\tset_quota\x18\xf0\x01 \x01(\v2\x1a.holdfast.wire.QuotaChangeR\bsetQuotaB\f\n" +
 	"\n" +
 	"_set_trial\"b\n" +
 	"\x0fRetentionChange\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12&\n" +
 	"\fretention_ms\x18\x02 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
-	"\r_retention_ms\"S\n" +
+	"\r_retention_ms\"[\n" +
+	"\vQuotaChange\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12$\n" +
+	"\vquota_bytes\x18\x02 \x01(\x03H\x00R\n" +
+	"quotaBytes\x88\x01\x01B\x0e\n" +
+	"\f_quota_bytes\"S\n" +
 	"\x0eCoordinatorSet\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"~\n" +
@@ -1786,7 +1917,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -1800,55 +1931,59 @@ var file_wire_directory_proto_goTypes = []any{
 	(*WatchDirectoryRequest)(nil),  // 9: holdfast.wire.WatchDirectoryRequest
 	(*UpdateDirectoryRequest)(nil), // 10: holdfast.wire.UpdateDirectoryRequest
 	(*RetentionChange)(nil),        // 11: holdfast.wire.RetentionChange
-	(*CoordinatorSet)(nil),         // 12: holdfast.wire.CoordinatorSet
-	(*Redundancy)(nil),             // 13: holdfast.wire.Redundancy
-	(*ProgramVersion)(nil),         // 14: holdfast.wire.ProgramVersion
-	(*Observation)(nil),            // 15: holdfast.wire.Observation
-	(*LearnedLabel)(nil),           // 16: holdfast.wire.LearnedLabel
-	(*PeerRecord)(nil),             // 17: holdfast.wire.PeerRecord
-	(*ImportHistoryRequest)(nil),   // 18: holdfast.wire.ImportHistoryRequest
-	nil,                            // 19: holdfast.wire.Directory.PeerReadmissionCountsEntry
-	nil,                            // 20: holdfast.wire.Directory.InvitationReadmissionCountsEntry
-	nil,                            // 21: holdfast.wire.Directory.RegistrationIdsEntry
-	nil,                            // 22: holdfast.wire.Directory.GatewayIncarnationsEntry
-	nil,                            // 23: holdfast.wire.Directory.BucketRetentionMsEntry
-	(*IncarnationChange)(nil),      // 24: holdfast.wire.IncarnationChange
-	(*PeerSpec)(nil),               // 25: holdfast.wire.PeerSpec
-	(*GatewayIncarnation)(nil),     // 26: holdfast.wire.GatewayIncarnation
+	(*QuotaChange)(nil),            // 12: holdfast.wire.QuotaChange
+	(*CoordinatorSet)(nil),         // 13: holdfast.wire.CoordinatorSet
+	(*Redundancy)(nil),             // 14: holdfast.wire.Redundancy
+	(*ProgramVersion)(nil),         // 15: holdfast.wire.ProgramVersion
+	(*Observation)(nil),            // 16: holdfast.wire.Observation
+	(*LearnedLabel)(nil),           // 17: holdfast.wire.LearnedLabel
+	(*PeerRecord)(nil),             // 18: holdfast.wire.PeerRecord
+	(*ImportHistoryRequest)(nil),   // 19: holdfast.wire.ImportHistoryRequest
+	nil,                            // 20: holdfast.wire.Directory.PeerReadmissionCountsEntry
+	nil,                            // 21: holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	nil,                            // 22: holdfast.wire.Directory.RegistrationIdsEntry
+	nil,                            // 23: holdfast.wire.Directory.GatewayIncarnationsEntry
+	nil,                            // 24: holdfast.wire.Directory.BucketRetentionMsEntry
+	nil,                            // 25: holdfast.wire.Directory.BucketQuotaBytesEntry
+	(*IncarnationChange)(nil),      // 26: holdfast.wire.IncarnationChange
+	(*PeerSpec)(nil),               // 27: holdfast.wire.PeerSpec
+	(*GatewayIncarnation)(nil),     // 28: holdfast.wire.GatewayIncarnation
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
 	2,  // 1: holdfast.wire.Directory.clock:type_name -> holdfast.wire.Clock
 	5,  // 2: holdfast.wire.Directory.groups:type_name -> holdfast.wire.GroupMembers
 	6,  // 3: holdfast.wire.Directory.credentials:type_name -> holdfast.wire.Credential
-	19, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
-	20, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
+	20, // 4: holdfast.wire.Directory.peer_readmission_counts:type_name -> holdfast.wire.Directory.PeerReadmissionCountsEntry
+	21, // 5: holdfast.wire.Directory.invitation_readmission_counts:type_name -> holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	4,  // 6: holdfast.wire.Directory.restore_source:type_name -> holdfast.wire.RestoreSource
-	21, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
-	22, // 8: holdfast.wire.Directory.gateway_incarnations:type_name -> holdfast.wire.Directory.GatewayIncarnationsEntry
+	22, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
+	23, // 8: holdfast.wire.Directory.gateway_incarnations:type_name -> holdfast.wire.Directory.GatewayIncarnationsEntry
 	6,  // 9: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
-	23, // 10: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
-	7,  // 11: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 12: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 13: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	6,  // 14: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 15: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	13, // 16: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 17: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	24, // 18: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
-	24, // 19: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
-	12, // 20: holdfast.wire.UpdateDirectoryRequest.replace_coordinators:type_name -> holdfast.wire.CoordinatorSet
-	11, // 21: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
-	17, // 22: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	16, // 23: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
-	25, // 24: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	15, // 25: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	26, // 26: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 10: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	25, // 11: holdfast.wire.Directory.bucket_quota_bytes:type_name -> holdfast.wire.Directory.BucketQuotaBytesEntry
+	7,  // 12: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 13: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 14: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 15: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 16: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	14, // 17: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 18: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	26, // 19: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
+	26, // 20: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
+	13, // 21: holdfast.wire.UpdateDirectoryRequest.replace_coordinators:type_name -> holdfast.wire.CoordinatorSet
+	11, // 22: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
+	12, // 23: holdfast.wire.UpdateDirectoryRequest.set_quota:type_name -> holdfast.wire.QuotaChange
+	18, // 24: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	17, // 25: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
+	27, // 26: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	16, // 27: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	28, // 28: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1862,14 +1997,15 @@ func file_wire_directory_proto_init() {
 	file_wire_directory_proto_msgTypes[5].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[9].OneofWrappers = []any{}
 	file_wire_directory_proto_msgTypes[10].OneofWrappers = []any{}
-	file_wire_directory_proto_msgTypes[12].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[11].OneofWrappers = []any{}
+	file_wire_directory_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

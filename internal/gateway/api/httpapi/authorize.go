@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -14,30 +15,26 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
-// permission is what an operation requires of a credential. Each value includes those before it.
-type permission uint8
+// noAction marks an operation that needs no credential.
+const noAction auth.Action = 0
 
-const (
-	permissionNone permission = iota
-	// permissionPublicRead is permissionRead, unless the request is anonymous and its bucket is public.
-	permissionPublicRead
-	permissionRead
-	permissionWrite
-	permissionDelete
-	permissionPurge
-)
-
-// scope decides whether a credential that is limited to buckets may use an operation. By default it may not.
+// scope says which resource an operation's action applies to.
 type scope uint8
 
 const (
 	scopeCluster scope = iota
-	// scopeBucket requires the path's bucket.
+	// scopeKey is the path's name.
+	scopeKey
+	// scopeListing is the keys that the query selects in the path's bucket.
+	scopeListing
+	// scopeBucket is the whole of the path's bucket.
 	scopeBucket
-	// scopeNamedFile requires the bucket in client.NameHeader, and that this name refers to the path's hash.
+	// scopeSomeKey is any key of the path's bucket.
+	scopeSomeKey
+	// scopeSomeBucket is for operations that omit what the credential may not see.
+	scopeSomeBucket
+	// scopeNamedFile is the cluster, or else the name in client.NameHeader, if that refers to the path's hash.
 	scopeNamedFile
-	// scopeAny is for operations that reveal nothing about other buckets.
-	scopeAny
 )
 
 // setScope returns o.
@@ -46,59 +43,88 @@ func (o *operation) setScope(value scope) *operation {
 	return o
 }
 
-// authorizeRequest sets current.credential or current.publicBucket, unless the operation requires no permission.
+// allowAnonymous returns read, which then needs no token in a public bucket, or under Config.PublicRead.
+func (h *Handler) allowAnonymous(read *operation) *operation {
+	if read.allowsAnonymous = true; h.config.PublicRead {
+		read.action = noAction
+	}
+	return read
+}
+
+func (o *operation) getResource(current *exchange) auth.Resource {
+	switch name := current.name; o.scope {
+	case scopeKey:
+		return auth.Key(name.Bucket, name.Key)
+	case scopeListing:
+		// checkRequest refuses a repeated parameter.
+		query := current.request.URL.Query()
+		if query.Has("key") && slices.Contains(o.parameters, "key") {
+			return auth.Key(name.Bucket, query.Get("key"))
+		}
+		return auth.Prefix(name.Bucket, query.Get("prefix"))
+	case scopeBucket:
+		return auth.Prefix(name.Bucket, "")
+	case scopeSomeKey:
+		return auth.SomeKey(name.Bucket)
+	case scopeSomeBucket:
+		return auth.SomeBucket()
+	default:
+		return auth.Cluster()
+	}
+}
+
+// authorizeRequest sets current.credential or current.publicBucket, unless the operation has noAction.
 func (h *Handler) authorizeRequest(current *exchange, found *operation) (err error) {
-	if found.permission == permissionNone {
+	if found.action == noAction {
 		return nil
 	}
 	current.credential, err = h.authenticateRequest(current.request)
-	switch {
-	case errors.Is(err, auth.ErrNoToken) && found.permission == permissionPublicRead:
-		return h.authorizeByName(current, found.scope, err)
-	case err != nil:
+	if errors.Is(err, auth.ErrNoToken) && found.allowsAnonymous {
+		return h.authorizeAnonymous(current, found.scope, err)
+	} else if err != nil {
 		return err
-	case found.permission == permissionPurge:
-		err = current.credential.CheckPurge()
-	case found.permission == permissionDelete:
-		err = current.credential.CheckDelete()
-	case found.permission == permissionWrite:
-		err = current.credential.CheckWrite()
 	}
-	if err == nil && found.scope != scopeAny && current.credential.IsBucketLimited() {
-		err = h.authorizeByName(current, found.scope, current.credential.CheckCluster())
+	if found.scope == scopeNamedFile && !current.credential.Allows(found.action, auth.Cluster()) {
+		err = h.authorizeByName(current, found.action)
+	} else {
+		err = current.credential.Authorize(found.action, found.getResource(current))
 	}
-	if found.permission >= permissionWrite {
+	if found.action&(auth.ActionWrite|auth.ActionDelete|auth.ActionPurge) != 0 {
 		current.ctx = auth.NewActorContext(current.ctx, current.request, current.credential, current.requestID)
 		auth.GetActor(current.ctx).ReplacedVersion = current.request.Header.Get(client.ReplacesHeader)
 	}
 	return err
 }
 
-// authorizeByName returns refusal unless the request has a name in a bucket that is open to the client.
-func (h *Handler) authorizeByName(current *exchange, required scope, refusal error) (err error) {
-	if required == scopeCluster || h.config.Names == nil {
-		return refusal
-	}
-	ctx, store := current.ctx, h.config.Names.Store
+// authorizeAnonymous returns refusal unless the request has a name in a public bucket.
+func (h *Handler) authorizeAnonymous(current *exchange, required scope, refusal error) (err error) {
 	if required == scopeNamedFile {
 		current.name = parseNameHeader(current.request.Header)
 	}
-	switch {
-	case current.name.Bucket == "":
-		return refusal
-	case current.credential == nil:
-		if current.publicBucket, err = store.FindPublicBucket(ctx, current.name.Bucket); current.publicBucket == nil {
-			return cmp.Or(err, refusal)
-		}
-		httpheader.AllowCrossOriginRead(current.writer.Header())
-	case !current.credential.HasBucket(current.name.Bucket):
+	if current.name.Bucket == "" || h.config.Names == nil {
 		return refusal
 	}
-	if required != scopeNamedFile {
-		return nil
+	if current.publicBucket, err = h.config.Names.Store.FindPublicBucket(current.ctx, current.name.Bucket); current.publicBucket == nil {
+		return cmp.Or(err, refusal)
 	}
+	if httpheader.AllowCrossOriginRead(current.writer.Header()); required == scopeNamedFile {
+		return h.checkNamedFile(current)
+	}
+	return nil
+}
+
+// authorizeByName lets a credential that is limited to names use the hash of one of them.
+func (h *Handler) authorizeByName(current *exchange, action auth.Action) error {
+	current.name = parseNameHeader(current.request.Header)
+	if h.config.Names == nil || !current.credential.Allows(action, auth.Key(current.name.Bucket, current.name.Key)) {
+		return current.credential.Authorize(action, auth.Cluster())
+	}
+	return h.checkNamedFile(current)
+}
+
+func (h *Handler) checkNamedFile(current *exchange) error {
 	// The answer depends only on the name, so it does not tell whether the archive has the hash.
-	object, err := store.Stat(ctx, current.name)
+	object, err := h.config.Names.Store.Stat(current.ctx, current.name)
 	if err == nil && !bytes.Equal(object.Sha256, current.sha256[:]) {
 		return newError(http.StatusNotFound, "not_found", "%v has SHA-256 %x; expected %s", current.name, object.Sha256, current.hashText)
 	}

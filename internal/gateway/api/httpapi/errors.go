@@ -49,6 +49,7 @@ var errorStatuses = []struct {
 	{gateway.ErrRefused, http.StatusServiceUnavailable, "upload_refused"},
 	{gateway.ErrOverloaded, http.StatusServiceUnavailable, "overloaded"},
 	{gateway.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
+	{names.ErrQuotaExceeded, http.StatusForbidden, "quota_exceeded"},
 	{auth.ErrForbidden, http.StatusForbidden, "forbidden"},
 	{auth.ErrNotReady, http.StatusServiceUnavailable, "unavailable"},
 	{auth.ErrNoToken, http.StatusUnauthorized, "unauthorized"},

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -57,7 +58,7 @@ func (e exchange) collectFileNames(entries iter.Seq2[names.FileName, error], lim
 		switch {
 		case err != nil:
 			return page, err
-		case !e.credential.HasBucket(entry.Bucket):
+		case !e.credential.Allows(auth.ActionList, auth.Key(entry.Bucket, entry.Key)):
 		case len(page.Names) == limit:
 			page.NextAfter = formatCursor(cursor)
 			return page, nil

@@ -65,7 +65,7 @@ type exchange struct {
 	sha256   [32]byte
 	// name is that of a path under /v1/buckets/, or the one that authorized a request by hash.
 	name names.Name
-	// credential is nil for an anonymous request, and for an operation that requires no permission.
+	// credential is nil for an anonymous request, and for an operation with noAction.
 	credential *auth.Credential
 	// publicBucket is set if a bucket's settings authorized an anonymous request.
 	publicBucket *names.PublicBucket
@@ -75,10 +75,12 @@ type exchange struct {
 
 // operation is one method of a route. serve either writes a response and returns its status, or returns an error.
 type operation struct {
-	permission permission
-	scope      scope
-	serve      func(exchange) (int, error)
-	metrics    *operationMetrics
+	action auth.Action
+	scope  scope
+	// allowsAnonymous admits a request without a token to a public bucket.
+	allowsAnonymous bool
+	serve           func(exchange) (int, error)
+	metrics         *operationMetrics
 	// parameters lists the valid query parameters, unless ignoresQuery is set.
 	parameters   []string
 	ignoresQuery bool
@@ -119,36 +121,35 @@ func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	h := &Handler{config: config, cacheControl: []string{"private, max-age=3600, immutable"}}
 	h.gatewayIDValue, h.blockLimiter.createdAt = []string{config.GatewayID.String()}, time.Now()
-	filePermission := permissionPublicRead
 	if config.PublicRead {
-		filePermission, h.cacheControl = permissionNone, []string{"public, max-age=3600, immutable"}
+		h.cacheControl = []string{"public, max-age=3600, immutable"}
 	}
 	metrics := newRequestMetrics(config.Metrics)
-	define := func(name string, permission permission, serve func(exchange) (int, error)) *operation {
+	define := func(name string, action auth.Action, serve func(exchange) (int, error)) *operation {
 		// No parameter can change what these reads return.
-		return &operation{permission: permission, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: permission < permissionWrite}
+		return &operation{action: action, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: action&(auth.ActionWrite|auth.ActionDelete) == 0}
 	}
 	h.fileRoute = &route{hasHash: true, allow: "GET, HEAD, DELETE",
-		get: define("read", filePermission, h.serveRoutedRead).setScope(scopeNamedFile), delete: define("delete", permissionDelete, h.serveDelete)}
+		get: h.allowAnonymous(define("read", auth.ActionRead, h.serveRoutedRead).setScope(scopeNamedFile)), delete: define("delete", auth.ActionDelete, h.serveDelete)}
 	h.subresourceRoutes = map[string]*route{}
 	addSubresource := func(name string, get *operation) {
 		h.subresourceRoutes[name] = &route{hasHash: true, allow: "GET, HEAD", get: get}
 	}
-	addSubresource("copies", define("copies", permissionRead, h.serveCopies))
+	addSubresource("copies", define("copies", auth.ActionMonitor, h.serveCopies))
 	h.fixedRoutes = map[string]*route{
-		filesPath:    {allow: "PUT", put: define("upload", permissionWrite, h.serveUpload)},
-		"/v1/status": {allow: "GET, HEAD", get: define("status", permissionRead, h.serveStatus)},
-		"/metrics":   {allow: "GET, HEAD", get: define("metrics", permissionRead, h.serveMetrics)},
-		"/healthz":   {allow: "GET, HEAD", get: define("health", permissionNone, h.serveHealth)},
+		filesPath:    {allow: "PUT", put: define("upload", auth.ActionWrite, h.serveUpload)},
+		"/v1/status": {allow: "GET, HEAD", get: define("status", auth.ActionMonitor, h.serveStatus)},
+		"/metrics":   {allow: "GET, HEAD", get: define("metrics", auth.ActionMonitor, h.serveMetrics)},
+		"/healthz":   {allow: "GET, HEAD", get: define("health", noAction, h.serveHealth)},
 	}
 	h.fileRoute.get.hasValidators = true
 	h.fileRoute.delete.honoursHeader = func(name string) bool { return strings.HasPrefix(name, "If-") }
 	h.fixedRoutes[filesPath].put.honoursHeader, h.fixedRoutes[filesPath].put.takesBody = httpheader.IsDigestHeader, true
 	if config.Names != nil {
-		addSubresource("confirmation", define("confirm", permissionWrite, h.serveConfirmation).setScope(scopeNamedFile))
-		addSubresource("checked-copies", define("check_copies", permissionRead, h.serveCheckedCopies))
-		addSubresource("versions", define("count_versions", permissionRead, h.serveFileVersions))
-		h.addNameRoutes(metrics, filePermission)
+		addSubresource("confirmation", define("confirm", auth.ActionRead|auth.ActionWrite, h.serveConfirmation).setScope(scopeNamedFile))
+		addSubresource("checked-copies", define("check_copies", auth.ActionMonitor, h.serveCheckedCopies))
+		addSubresource("versions", define("count_versions", auth.ActionMonitor, h.serveFileVersions))
+		h.addNameRoutes(metrics)
 		h.addTakedownRoutes(metrics)
 	}
 	h.unroutedMetrics = metrics.bindOperation("unrouted")

@@ -43,44 +43,46 @@ func splitNamePath(location *url.URL) (name names.Name, resource string, hasKey 
 }
 
 // addNameRoutes fills nameRoutes, whose keys are the resources of splitNamePath.
-func (h *Handler) addNameRoutes(metrics requestMetrics, readPermission permission) {
-	define := func(label string, permission permission, serve func(exchange) (int, error), parameters ...string) *operation {
-		return &operation{permission: permission, scope: scopeBucket, metrics: metrics.bindOperation(label), parameters: parameters, serve: serve}
+func (h *Handler) addNameRoutes(metrics requestMetrics) {
+	define := func(label string, action auth.Action, applied scope, serve func(exchange) (int, error), parameters ...string) *operation {
+		return &operation{action: action, scope: applied, metrics: metrics.bindOperation(label), parameters: parameters, serve: serve}
 	}
-	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", permissionRead, h.serveBucketList).setScope(scopeAny)}
-	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", permissionRead, h.serveLimits).setScope(scopeAny)}
-	h.fixedRoutes["/v1/deleted"] = &route{allow: "GET, HEAD", get: define("list_deleted", permissionRead, h.serveDeletedBucketList).setScope(scopeAny)}
+	h.fixedRoutes[bucketsPath] = &route{allow: "GET, HEAD", get: define("list_buckets", auth.ActionDiscover, scopeSomeBucket, h.serveBucketList)}
+	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", auth.ActionDiscover, scopeSomeBucket, h.serveLimits)}
+	h.fixedRoutes["/v1/deleted"] = &route{allow: "GET, HEAD", get: define("list_deleted", auth.ActionList, scopeSomeBucket, h.serveDeletedBucketList)}
+	h.fixedRoutes["/v1/usage"] = &route{allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeSomeBucket, h.serveUsageList)}
 	h.nameRoutes = map[string]*route{
 		"": {
 			allow:  "GET, HEAD, PUT, DELETE",
-			get:    define("list_objects", permissionRead, h.serveObjectList, "prefix", "delimiter", "after", "limit"),
-			put:    define("create_bucket", permissionWrite, h.serveBucketCreation),
-			delete: define("delete_bucket", permissionDelete, h.serveBucketDeletion),
+			get:    define("list_objects", auth.ActionList, scopeListing, h.serveObjectList, "prefix", "delimiter", "after", "limit"),
+			put:    define("create_bucket", auth.ActionWrite, scopeSomeKey, h.serveBucketCreation),
+			delete: define("delete_bucket", auth.ActionDelete, scopeBucket, h.serveBucketDeletion),
 		},
 		"objects": {
 			hasKey: true,
 			allow:  "GET, HEAD, PUT, DELETE",
-			get:    define("read_object", readPermission, h.serveObjectRead, httpheader.PlayerParameter),
-			put:    define("put_object", permissionWrite, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
-			delete: define("delete_object", permissionDelete, h.serveObjectDeletion, "purge", "version"),
+			get:    h.allowAnonymous(define("read_object", auth.ActionRead, scopeKey, h.serveObjectRead, httpheader.PlayerParameter)),
+			put:    define("put_object", auth.ActionWrite, scopeKey, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
+			delete: define("delete_object", auth.ActionDelete, scopeKey, h.serveObjectDeletion, "purge", "version"),
 		},
 		"metadata": {
 			hasKey: true,
 			allow:  "GET, HEAD, PUT",
-			get:    define("stat_object", readPermission, h.serveMetadata),
-			put:    define("update_object", permissionWrite, h.serveMetadataUpdate),
+			get:    h.allowAnonymous(define("stat_object", auth.ActionRead, scopeKey, h.serveMetadata)),
+			put:    define("update_object", auth.ActionWrite, scopeKey, h.serveMetadataUpdate),
 		},
-		"links":    {hasKey: true, allow: "GET, HEAD", get: define("link", permissionRead, h.serveLink, "lifetime_s", "endpoint")},
-		"deleted":  {allow: "GET, HEAD", get: define("list_deleted", permissionRead, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
-		"versions": {allow: "GET, HEAD", get: define("list_versions", permissionRead, h.serveVersionList, "key", "prefix", "after", "after_version", "limit")},
-		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", permissionWrite, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
-		"cors": {allow: "PUT", put: define("set_cors", permissionDelete, h.serveCORSChange, "origins")},
-		"settings": {
-			allow: "PUT",
-			put:   define("set_bucket", permissionDelete, h.serveBucketSettings, "public_read", "max_age_s").setScope(scopeCluster),
+		"links":   {hasKey: true, allow: "GET, HEAD", get: define("link", auth.ActionRead, scopeKey, h.serveLink, "lifetime_s", "endpoint")},
+		"deleted": {allow: "GET, HEAD", get: define("list_deleted", auth.ActionList, scopeListing, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
+		"versions": {
+			allow: "GET, HEAD",
+			get:   define("list_versions", auth.ActionList, scopeListing, h.serveVersionList, "key", "prefix", "after", "after_version", "limit"),
 		},
+		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", auth.ActionWrite, scopeKey, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
+		"usage":    {allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeBucket, h.serveUsage)},
+		"cors":     {allow: "PUT", put: define("set_cors", auth.ActionDelete, scopeBucket, h.serveCORSChange, "origins")},
+		"settings": {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.serveBucketSettings, "public_read", "max_age_s")},
 	}
-	preflight := define("preflight", permissionNone, h.servePreflight)
+	preflight := define("preflight", noAction, scopeKey, h.servePreflight)
 	preflight.ignoresQuery = true
 	for _, nameRoute := range h.nameRoutes {
 		nameRoute.options = preflight
@@ -145,7 +147,7 @@ func (h *Handler) serveBucketList(current exchange) (int, error) {
 	}
 	list := client.BucketList{Buckets: []client.Bucket{}}
 	for _, bucket := range buckets {
-		if current.credential.HasBucket(bucket.Name) {
+		if current.credential.Allows(auth.ActionDiscover, auth.SomeKey(bucket.Name)) {
 			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
 			list.Buckets = append(list.Buckets, client.Bucket{
 				Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings, RetentionSeconds: bucket.Retention.Seconds(),
@@ -245,6 +247,9 @@ func (h *Handler) serveLink(current exchange) (int, error) {
 		return 0, err
 	}
 	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
+	if expiresAt := current.credential.ExpiresAt; !expiresAt.IsZero() {
+		lifetime = min(lifetime, max(expiresAt.Sub(now).Truncate(time.Second), time.Second))
+	}
 	link := client.Link{URL: h.config.Names.PresignRead(endpoint, current.name, current.credential, now, lifetime), ExpiresAt: now.Add(lifetime)}
 	return h.writeJSON(current, http.StatusOK, link), nil
 }

@@ -149,6 +149,9 @@ func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Objec
 	if err != nil {
 		return nil, err
 	}
+	if err := h.config.Names.Store.CheckQuota(ctx, current.name, "", 0, request.ContentLength); err != nil {
+		return nil, err
+	}
 	received, err := h.receiveContent(current)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -22,20 +23,22 @@ var takedownStates = map[wire.Takedown_Stage]string{
 }
 
 func (h *Handler) addTakedownRoutes(metrics requestMetrics) {
-	define := func(label string, serve func(exchange) (int, error), parameters ...string) *operation {
-		return &operation{permission: permissionPurge, metrics: metrics.bindOperation(label), parameters: parameters, serve: serve}
+	define := func(label string, action auth.Action, serve func(exchange) (int, error), parameters ...string) *operation {
+		return &operation{action: action, metrics: metrics.bindOperation(label), parameters: parameters, serve: serve}
 	}
-	start := define("take_down", h.serveTakedown)
+	start := define("take_down", auth.ActionPurge, h.serveTakedown)
 	start.takesBody = true
 	h.subresourceRoutes["takedown"] = &route{
 		hasHash: true, allow: "GET, HEAD, PUT, DELETE",
-		get: define("get_receipt", h.serveReceipt), put: start, delete: define("lift_takedown", h.serveTakedownLift),
+		get: define("get_receipt", auth.ActionReadTakedowns, h.serveReceipt), put: start, delete: define("lift_takedown", auth.ActionPurge, h.serveTakedownLift),
 	}
-	h.subresourceRoutes["removed-names"] = &route{hasHash: true, allow: "GET, HEAD", get: define("list_removed_names", h.serveRemovedNames, "after", "limit")}
-	h.fixedRoutes["/v1/takedowns"] = &route{allow: "GET, HEAD", get: define("list_takedowns", h.serveTakedownList, "after", "limit")}
-	list := define("list_file_names", h.serveFileNames, "after", "limit").setScope(scopeAny)
-	list.permission = permissionRead
-	h.subresourceRoutes["names"] = &route{hasHash: true, allow: "GET, HEAD", get: list}
+	h.subresourceRoutes["removed-names"] = &route{
+		hasHash: true, allow: "GET, HEAD", get: define("list_removed_names", auth.ActionReadTakedowns, h.serveRemovedNames, "after", "limit"),
+	}
+	h.subresourceRoutes["names"] = &route{
+		hasHash: true, allow: "GET, HEAD", get: define("list_file_names", auth.ActionList, h.serveFileNames, "after", "limit").setScope(scopeSomeBucket),
+	}
+	h.fixedRoutes["/v1/takedowns"] = &route{allow: "GET, HEAD", get: define("list_takedowns", auth.ActionReadTakedowns, h.serveTakedownList, "after", "limit")}
 }
 
 // readJSONBody decodes a small body that has no field which result lacks.

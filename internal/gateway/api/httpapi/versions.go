@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -31,7 +32,7 @@ func (h *Handler) serveDeletedBucketList(current exchange) (int, error) {
 	}
 	list := client.BucketNames{Buckets: []string{}}
 	for _, bucket := range buckets {
-		if current.credential.HasBucket(bucket) {
+		if current.credential.Allows(auth.ActionList, auth.Prefix(bucket, "")) {
 			list.Buckets = append(list.Buckets, bucket)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/publicsuffix"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
@@ -94,7 +95,7 @@ func (h *Handler) isBucketUsable(e *exchange, bucket string) (bool, error) {
 	case e.signature == nil && !h.PublicRead:
 		publicBucket, err := h.Names.FindPublicBucket(e.ctx, bucket)
 		return publicBucket != nil, err
-	case e.signature != nil && !e.signature.credential.HasBucket(bucket):
+	case e.signature != nil && !e.signature.credential.Allows(auth.ActionDiscover, auth.SomeKey(bucket)):
 		return false, nil
 	}
 	return h.Names.HasRecentBucket(e.ctx, bucket)

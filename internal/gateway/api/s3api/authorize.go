@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
@@ -21,18 +22,39 @@ func (h *Handler) authorizeAnonymous(e *exchange, found *operation, isRead bool)
 	return cmp.Or(err, newError(codeAccessDenied, "the request needs a signature of version 4"))
 }
 
-// authorizeCredential checks the request's own bucket. For a change, the name store checks the source of a copy, and
+// discoveryOperations are the reads of a bucket that clients send before they use any of its keys.
+var discoveryOperations = []string{"HeadBucket", "GetBucketLocation", "GetBucketVersioning", "GetObjectLockConfiguration"}
+
+// authorizeCredential checks the request's own name. For a change, the name store checks the source of a copy, and
 // each delete or overwrite of an object.
 func (e *exchange) authorizeCredential(found *operation, isRead bool) error {
 	credential := e.signature.credential
-	if found.level != levelService {
-		if err := credential.CheckBucket(e.name.Bucket); err != nil {
-			return err
-		}
+	if !isRead {
+		e.ctx = auth.NewActorContext(e.ctx, e.request, credential, e.requestID)
 	}
-	if isRead {
-		return nil
+	return credential.Authorize(e.describeAccess(found, isRead))
+}
+
+// describeAccess returns what an operation needs. One that is not named here needs its whole key or bucket.
+func (e *exchange) describeAccess(found *operation, isRead bool) (auth.Action, auth.Resource) {
+	bucket, action := e.name.Bucket, auth.ActionWrite
+	// An uploader resumes by listing the parts of an upload, whose ID is secret.
+	if isRead && (found.name != "ListParts" || e.signature.credential.Allows(auth.ActionRead, auth.SomeBucket())) {
+		action = auth.ActionRead
 	}
-	e.ctx = auth.NewActorContext(e.ctx, e.request, credential, e.requestID)
-	return credential.CheckWrite()
+	switch {
+	case found.level == levelService:
+		return auth.ActionDiscover, auth.SomeBucket()
+	case found.level == levelObject:
+		return action, auth.Key(bucket, e.name.Key)
+	case slices.Contains(discoveryOperations, found.name):
+		return auth.ActionDiscover, auth.SomeKey(bucket)
+	case isRead && slices.Contains(found.parameters, "prefix"):
+		return auth.ActionList, auth.Prefix(bucket, e.query.Get("prefix"))
+	case found.name == "CreateBucket" || found.name == "DeleteObjects":
+		return auth.ActionWrite, auth.SomeKey(bucket)
+	case found.name == "DeleteBucket":
+		return auth.ActionDelete, auth.Prefix(bucket, "")
+	}
+	return action, auth.Prefix(bucket, "")
 }

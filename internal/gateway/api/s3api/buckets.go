@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
@@ -47,9 +48,6 @@ func (h *Handler) headBucket(e *exchange) error {
 }
 
 func (h *Handler) deleteBucket(e *exchange) error {
-	if err := e.signature.credential.CheckDelete(); err != nil {
-		return err
-	}
 	if err := h.Names.DeleteBucket(e.ctx, e.name.Bucket); err != nil {
 		return err
 	}
@@ -69,7 +67,7 @@ func (h *Handler) listBuckets(e *exchange) error {
 		ContinuationToken string `xml:",omitempty"`
 	}{Owner: archiveOwner}
 	for _, bucket := range buckets {
-		if !e.signature.credential.HasBucket(bucket.Name) || !strings.HasPrefix(bucket.Name, e.query.Get("prefix")) || bucket.Name < e.query.Get("continuation-token") {
+		if !e.signature.credential.Allows(auth.ActionDiscover, auth.SomeKey(bucket.Name)) || !strings.HasPrefix(bucket.Name, e.query.Get("prefix")) || bucket.Name < e.query.Get("continuation-token") {
 			continue
 		}
 		if len(result.Buckets.Bucket) == max(limit, 1) {

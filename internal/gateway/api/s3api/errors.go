@@ -77,6 +77,7 @@ var errorCodes = []struct {
 	{httpheader.ErrLengthRequired, codeMissingContentLength},
 	{auth.ErrInvalidCredential, errorCode{"InvalidAccessKeyId", http.StatusForbidden}},
 	{auth.ErrForbidden, codeAccessDenied},
+	{names.ErrQuotaExceeded, errorCode{"QuotaExceeded", http.StatusForbidden}},
 	{gateway.ErrTakenDown, codeAccessDenied},
 	{auth.ErrNotReady, codeUnavailable},
 	{gateway.ErrTooLarge, codeEntityTooLarge},

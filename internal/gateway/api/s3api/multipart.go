@@ -89,7 +89,7 @@ func (h *Handler) uploadPart(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	body, attributes, err := h.receiveBody(e, upload.Checksum.GetAlgorithm())
+	body, attributes, err := h.receiveBody(e, partNumber, upload.Checksum.GetAlgorithm())
 	if err != nil {
 		return err
 	}

@@ -151,9 +151,12 @@ func (p *payload) verifyDigests(bodySHA256 [32]byte) error {
 }
 
 // receiveBody returns a verified body, which the caller closes.
-func (h *Handler) receiveBody(e *exchange, requiredAlgorithm string) (*gateway.Upload, names.Attributes, error) {
+func (h *Handler) receiveBody(e *exchange, partNumber int, requiredAlgorithm string) (*gateway.Upload, names.Attributes, error) {
 	body, err := e.openPayload(true, requiredAlgorithm)
 	if err := cmp.Or(err, httpheader.CheckUploadFraming(e.request)); err != nil {
+		return nil, names.Attributes{}, err
+	}
+	if err := h.Names.CheckQuota(e.ctx, e.name, e.query.Get("uploadId"), partNumber, body.size); err != nil {
 		return nil, names.Attributes{}, err
 	}
 	upload, err := h.Files.Receive(e.ctx, body.Reader, body.size)

@@ -92,7 +92,7 @@ func (h *Handler) storeBody(e *exchange) (*names.Object, error) {
 	if err := cmp.Or(headersErr, tagsErr, conditionErr, h.Names.CheckName(e.ctx, e.name)); err != nil {
 		return nil, err
 	}
-	upload, attributes, err := h.receiveBody(e, "")
+	upload, attributes, err := h.receiveBody(e, 0, "")
 	if err != nil {
 		return nil, err
 	}

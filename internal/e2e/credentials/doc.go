@@ -1,0 +1,2 @@
+// Package credentials tests limited credentials, quotas and the operator's jobs by token, on clusters of real processes.
+package credentials

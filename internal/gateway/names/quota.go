@@ -1,0 +1,150 @@
+package names
+
+// A write to a bucket with a quota reads the bucket's exact usage, and adds the writes in progress at this gateway. So only
+// writes that overlap at different gateways can exceed the quota, each gateway's by at most the space that was left.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// ErrQuotaExceeded means that a write would take its bucket past its quota.
+var ErrQuotaExceeded = errors.New("quota exceeded")
+
+// reservation is a write in progress, which the shards' counters may or may not include yet.
+type reservation struct {
+	byteCount int64
+	done      chan struct{}
+}
+
+// reservationTable has each bucket's reservations, in the order of their start.
+type reservationTable struct {
+	mutex   sync.Mutex
+	buckets map[string][]*reservation
+}
+
+func (t *reservationTable) addReservation(bucket string, byteCount int64) (earlier []*reservation, release func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.buckets == nil {
+		t.buckets = map[string][]*reservation{}
+	}
+	added, earlier := &reservation{byteCount, make(chan struct{})}, slices.Clone(t.buckets[bucket])
+	t.buckets[bucket] = append(t.buckets[bucket], added)
+	return earlier, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.buckets[bucket] = slices.DeleteFunc(t.buckets[bucket], func(other *reservation) bool { return other == added }); len(t.buckets[bucket]) == 0 {
+			delete(t.buckets, bucket)
+		}
+		close(added.done)
+	}
+}
+
+// readFreeBytes returns what is left of a quota, which is negative for a bucket above it.
+func (s *Store) readFreeBytes(ctx context.Context, bucket string, quotaBytes int64) (int64, error) {
+	if err := s.checkNameIndex(ctx); err != nil {
+		return 0, err
+	}
+	usage, err := s.readUsage(ctx, bucket)
+	return quotaBytes - usage.SumBytes(), err
+}
+
+func newQuotaError(bucket string, byteCount, freeBytes, quotaBytes int64) error {
+	return fmt.Errorf("%w: the write adds %d bytes, but bucket %q has %d of its %d bytes left; retained versions and unfinished multipart uploads count too",
+		ErrQuotaExceeded, byteCount, bucket, max(freeBytes, 0), quotaBytes)
+}
+
+// CheckQuota refuses a body of size bytes before it is received, if it cannot fit whatever its content. uploadID is empty
+// unless the body is a part.
+func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, partNumber int, size int64) error {
+	shard, err := s.findShard(ctx, name)
+	if err != nil {
+		return err
+	}
+	quotaBytes := s.getDirectory().GetQuota(name.Bucket)
+	if quotaBytes == nil || size <= 0 {
+		return nil
+	}
+	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
+	if err != nil || size <= freeBytes {
+		return err
+	}
+	existing, err := shard.readReplacedRecord(ctx, name, uploadID, uint32(partNumber))
+	if err == nil && size-existing.Size > max(freeBytes, 0) {
+		err = newQuotaError(name.Bucket, size, freeBytes, *quotaBytes)
+	}
+	return err
+}
+
+// readReplacedRecord returns the name's object or, with an uploadID, that part. It returns an empty object if there is none.
+func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID string, partNumber uint32) (*Object, error) {
+	existing, key := &Object{}, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key)
+	if uploadID != "" {
+		key = wire.MakePartKey(uploadID, partNumber)
+	}
+	_, err := s.readRecord(ctx, key, existing)
+	return existing, err
+}
+
+// computeGrowth returns the bytes that change, which is no completion, adds. A repeated write adds none, so that a retry has
+// the result of its first attempt.
+func (s *Store) computeGrowth(ctx context.Context, shard *shard, change *wire.ChangeName) (int64, error) {
+	switch existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber); {
+	case err != nil || haveEqualContent(existing, change.Object):
+		return 0, err
+	case !change.IsObjectChange() || s.getDirectory().GetRetention(change.Bucket) == 0:
+		return change.Object.Size - existing.Size, nil
+	}
+	return change.Object.Size, nil
+}
+
+// reserveQuota fails if write does not fit its bucket's quota. The caller calls release once the write has ended.
+func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (release func(), err error) {
+	change := write.change
+	quotaBytes := s.getDirectory().GetQuota(change.Bucket)
+	// A completion ends its parts, and a move within the bucket its source.
+	endsEqualBytes := change.IsObjectChange() && change.UploadId != "" || len(change.SourceReference) > 0 && write.source.Bucket == change.Bucket
+	if quotaBytes == nil || change.Object.Size == 0 || endsEqualBytes {
+		return func() {}, nil
+	}
+	earlier, release := s.reservations.addReservation(change.Bucket, change.Object.Size)
+	if err := s.checkReservation(ctx, shard, change, *quotaBytes, earlier); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+func (s *Store) checkReservation(ctx context.Context, shard *shard, change *wire.ChangeName, quotaBytes int64, earlier []*reservation) error {
+	reservedBytes := change.Object.Size
+	for _, other := range earlier {
+		reservedBytes += other.byteCount
+	}
+	freeBytes, err := s.readFreeBytes(ctx, change.Bucket, quotaBytes)
+	if err != nil || reservedBytes <= freeBytes {
+		return err
+	}
+	// An earlier write may be counted twice, or may fail, so only its end decides.
+	for _, other := range earlier {
+		select {
+		case <-other.done:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
+		}
+	}
+	if len(earlier) > 0 {
+		return s.checkReservation(ctx, shard, change, quotaBytes, nil)
+	}
+	growthBytes, err := s.computeGrowth(ctx, shard, change)
+	if err == nil && growthBytes > max(freeBytes, 0) {
+		err = newQuotaError(change.Bucket, growthBytes, freeBytes, quotaBytes)
+	}
+	return err
+}
