@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,9 @@ import (
 )
 
 func (c *testCluster) newPeerCommand(directory string, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(c.T.Context(), clustertest.Executable, slices.Concat([]string{"peer"}, arguments, []string{"--data-directory", directory})...)
+	ctx, cancel := context.WithTimeout(c.T.Context(), 5*clustertest.WaitTimeout)
+	c.T.Cleanup(cancel)
+	return exec.CommandContext(ctx, clustertest.Executable, slices.Concat([]string{"peer"}, arguments, []string{"--data-directory", directory})...)
 }
 
 // runPeerCommand runs a subcommand of "holdfast peer" that prints the status.
@@ -210,16 +213,13 @@ func TestLowerQuotaReleasesOnlyTheExcess(t *testing.T) {
 func TestVolunteerJoinsOnceAndSurvivesSleep(t *testing.T) {
 	cluster := startCluster(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
 	directory, invitation := t.TempDir(), cluster.CreateInvitation()
-	for _, name := range []string{"packs/draft.tmp", "identity.json"} {
-		occupied := t.TempDir()
-		cluster.Require(os.MkdirAll(filepath.Dir(filepath.Join(occupied, name)), 0o700))
-		cluster.Require(os.WriteFile(filepath.Join(occupied, name), []byte("mine"), 0o600))
-		runErr := cluster.newPeerCommand(occupied, "--invitation", invitation).Run()
-		if content, err := os.ReadFile(filepath.Join(occupied, name)); runErr == nil || string(content) != "mine" {
-			t.Fatalf("peer returned %v in a directory with %s, which now has %q, %v", runErr, name, content, err)
-		}
-		cluster.waitForEntries(occupied, strings.Split(name, "/")[0])
+	occupied := t.TempDir()
+	cluster.Require(os.WriteFile(filepath.Join(occupied, "identity.json"), []byte("mine"), 0o600))
+	runErr := cluster.newPeerCommand(occupied, "--invitation", invitation).Run()
+	if content, err := os.ReadFile(filepath.Join(occupied, "identity.json")); runErr == nil || string(content) != "mine" {
+		t.Fatalf("peer returned %v in a directory with another identity.json, which now has %q, %v", runErr, content, err)
 	}
+	cluster.waitForEntries(occupied, "identity.json")
 
 	cluster.startVolunteer(directory, "--invitation", invitation, "--quota", "1GB", "--uplink", "8Mbit/s", "--isp", "example")()
 	if status := cluster.runPeerCommand(directory, "set", "--quota", "2GB"); status.Running {

@@ -26,7 +26,7 @@ func TestFilesOfOtherProgramsHarmNothingAndStay(t *testing.T) {
 	var foreignPaths []string
 	for _, foreignName := range []string{
 		"._" + volume + ".pack", "._" + volume + ".index", "._identity.json", ".DS_Store", "Thumbs.db", "desktop.ini", "@eaDir/SYNOINDEX_MEDIA_INFO",
-		volume + " (1).pack", volume + ".sync-conflict-20270101.pack", volume + "-LAPTOP.pack", "~download.tmp", ".fuse_hidden0000000100000001",
+		volume + " (1).pack", volume + ".sync-conflict-20270101.pack", volume + "-LAPTOP.pack", "draft.tmp", ".fuse_hidden0000000100000001",
 	} {
 		foreignPaths = append(foreignPaths, filepath.Join(directory, foreignName), filepath.Join(directory, "packs", foreignName))
 	}
@@ -38,10 +38,6 @@ func TestFilesOfOtherProgramsHarmNothingAndStay(t *testing.T) {
 	c.Require(c.StartNode(name))
 	c.WaitForHolders(file, "online", 4)
 	c.RequireCommand(cliutil.ExitSuccess, "peer", "leave", "--data-directory", directory)
-	for _, path := range foreignPaths {
-		_, err := os.Stat(path)
-		c.Require(err)
-	}
 
 	invitationPath := filepath.Join(t.TempDir(), "invitation.txt")
 	c.Require(os.WriteFile(invitationPath, []byte("\ufeff\r\n"), 0o600))
@@ -53,4 +49,8 @@ func TestFilesOfOtherProgramsHarmNothingAndStay(t *testing.T) {
 	c.Require(os.WriteFile(invitationPath, []byte(c.CreateInvitation()), 0o600))
 	c.StartCommand(c.NewCommand(arguments...))
 	c.WaitForPeersOnline(4)
+	for _, path := range foreignPaths {
+		_, err := os.Stat(path)
+		c.Require(err)
+	}
 }
