@@ -7,9 +7,10 @@ VERSION ?= $(shell sh deploy/version.sh)
 UPDATE_KEYS ?=
 BUILD_PACKAGE = github.com/selwyn-commons/holdfast/internal/base/buildinfo
 LINK_FLAGS = -X $(BUILD_PACKAGE).version=$(VERSION) -X $(BUILD_PACKAGE).updateKeys=$(UPDATE_KEYS)
+PEER_PACKAGES = ./internal/peer/... ./internal/base/fsutil ./internal/base/pebbleutil ./internal/protocol/link/... ./internal/protocol/release
 SIMULATION_PACKAGE = internal/coordinator/shardleader
 
-.PHONY: build demo test test-race test-race-packages test-race-simulation test-windows check check-planted-bugs check-upgrade lint vet-platforms generate release clean
+.PHONY: build demo test test-race test-race-packages test-race-simulation test-windows test-arm check check-planted-bugs check-upgrade lint vet-platforms generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
@@ -34,9 +35,13 @@ test-race-packages:
 test-race-simulation:
 	CGO_ENABLED=1 $(GO) test -race -count 1 -timeout 30m ./$(SIMULATION_PACKAGE) -seeds $(RACE_SEEDS)
 
-# The peer's tests, built for Windows and run under Wine. The script lists the packages that it needs.
+# The peer's tests, built for Windows and run under Wine, and then a new user's path with the Windows release. The script lists the packages that it needs.
 test-windows:
-	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) ./internal/peer ./internal/peer/pack ./internal/base/fsutil ./internal/base/pebbleutil ./internal/protocol/link/...
+	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) $(PEER_PACKAGES)
+
+# The same tests, built for 32-bit ARM. They need qemu-arm, from Debian's qemu-user.
+test-arm:
+	CGO_ENABLED=0 GOOS=linux GOARCH=arm GOARM=6 $(GO) test -exec qemu-arm -timeout 20m $(TEST_FLAGS) $(PEER_PACKAGES)
 
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS='--loop-disks --read-errors'.
 check: build
@@ -62,14 +67,15 @@ vet-platforms:
 	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 $(GO) vet ./...
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 $(GO) build ./cmd/...
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 $(GO) vet ./...
+	CGO_ENABLED=0 GOOS=linux GOARCH=arm $(GO) vet ./...
 
 # Needs buf and protoc-gen-go on PATH. The generated files are committed.
 generate:
 	buf generate
 
-# Archives for Linux, Windows and macOS in dist/release. The version is the Git tag, or else the commit.
+# Archives for Linux, Windows and macOS, and container images, in dist/release. The version is the Git tag, or else the commit.
 release:
-	GO=$(GO) sh deploy/release.sh
+	GO=$(GO) VERSION='$(VERSION)' UPDATE_KEYS='$(UPDATE_KEYS)' sh deploy/release.sh
 
 clean:
 	rm -rf bin dist

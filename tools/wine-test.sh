@@ -1,6 +1,7 @@
 #!/bin/sh
 # Runs "go test" for Windows under Wine, from the repository's root, in a temporary prefix. The arguments are those of "go test".
-# Debian's packages: wine, wine64 and, for Wine 8.0, binutils-mingw-w64-x86-64.
+# It then follows a new user with the Windows release, against servers and a browser on Linux.
+# Debian's packages: chromium, zip, unzip, wine, wine64 and, for Wine 8.0, binutils-mingw-w64-x86-64.
 set -eu
 
 WINEPREFIX=$(mktemp -d)
@@ -33,3 +34,6 @@ END
 printf '{"Replace": {"internal/base/fsutil/wine.go": "%s/wine.go"}}' "$WINEPREFIX" >"$WINEPREFIX/overlay.json"
 
 CGO_ENABLED=0 GOOS=windows GOARCH=amd64 "${GO:-go}" test -exec wine -overlay "$WINEPREFIX/overlay.json" -ldflags=-checklinkname=0 "$@"
+
+# The tests share the prefix's profile, so they run one at a time.
+"${GO:-go}" test -count 1 -parallel 1 -timeout 15m ./internal/e2e/volunteers -run 'TestNewUser|TestPage' -wine

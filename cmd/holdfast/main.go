@@ -2,8 +2,13 @@
 package main
 
 import (
+	"os"
+
 	"github.com/selwyn-commons/holdfast/internal/cli"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
-func main() { cliutil.Main(cli.NewRootCommand()) }
+func main() {
+	os.Args = append(os.Args[:1:1], cli.DefaultToPage(os.Args[1:])...)
+	cliutil.Main(cli.NewRootCommand())
+}

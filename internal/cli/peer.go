@@ -134,7 +134,7 @@ directory, so later starts need only --data-directory.`,
 	f.addFlags(command)
 	command.Flags().BoolVar(&f.isOnTrial, peer.TrialFlag, false, "run as the trial of an update, until the standard input ends")
 	cobra.CheckErr(command.Flags().MarkHidden(peer.TrialFlag))
-	command.AddCommand(newPeerStatusCommand(), newPeerSetCommand(), newPeerLeaveCommand(), newPeerServiceCommand(), newInspectCommand())
+	command.AddCommand(newPeerPageCommand(), newPeerStatusCommand(), newPeerSetCommand(), newPeerLeaveCommand(), newPeerServiceCommand(), newInspectCommand())
 	return command
 }
 

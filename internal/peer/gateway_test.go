@@ -119,6 +119,9 @@ func (g *fakeGateway) acceptConnection(state tls.ConnectionState) (link.Options,
 		g.dataConns <- link.GetConn(ctx)
 		return nil, nil
 	})
+	wire.ReadArchive.HandleWithPayload(mux, func(_ context.Context, request *wire.ArchivePart, _ []byte) (*wire.Empty, []byte, error) {
+		return nil, []byte("an archive")[request.Offset:], nil
+	})
 	return link.Options{Handler: mux}, err
 }
 

@@ -144,10 +144,7 @@ func runDaemon(ctx context.Context, config Config) error {
 	if err := checkDirectory(d.directory, config.Invitation != ""); err != nil {
 		return err
 	}
-	unlock, err := fsutil.LockDirectory(d.directory)
-	for errors.Is(err, fsutil.ErrLocked) && time.Since(d.startTime) < lockTimeout && syncutil.Sleep(ctx, minBackoff) {
-		unlock, err = fsutil.LockDirectory(d.directory)
-	}
+	unlock, err := fsutil.WaitForLock(ctx, d.directory, lockTimeout)
 	if err != nil {
 		return err
 	}

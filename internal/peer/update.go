@@ -75,6 +75,11 @@ func (a UpdateAttempt) save(directory string) error {
 	return pack.WriteWithReserve(directory, func() error { return fsutil.WriteJSONAtomic(filepath.Join(directory, updateFileName), a) })
 }
 
+// RejectUpdate records that the program which Run last installed did not start, so that the peer does not try it again.
+func RejectUpdate(directory string, cause error) error {
+	return UpdateAttempt{loadAttempt(directory).Version, maxTrialCount, cause.Error()}.save(directory)
+}
+
 // update is an accepted offer. As an error, it ends a daemon for the trial of its program.
 type update struct {
 	program       *selfupdate.Program

@@ -253,7 +253,7 @@ func TestTrustedDiskIsAcceptedLossOnlyIfNeeded(t *testing.T) {
 }
 
 func TestUnknownPeerIDCanBeRevoked(t *testing.T) {
-	const peerID = 0x0123456789abcdef
+	const peerID uint64 = 0x0123456789abcdef
 	c, text := startCluster(t, nil), fmt.Sprintf("%016x", peerID)
 	c.RequireOperatorCommand(cliutil.ExitNotFound, nil, "revoke", "peer", text)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "peer", text, "--confirm")

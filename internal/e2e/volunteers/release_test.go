@@ -1,0 +1,124 @@
+//go:build linux
+
+package volunteers
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"aead.dev/minisign"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+)
+
+const (
+	nativePlatform = "linux-" + runtime.GOARCH
+	buildPackage   = "github.com/selwyn-commons/holdfast/internal/base/buildinfo"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// runProgram returns the standard output of a program that must succeed. environment is added to the test's.
+func runProgram(t *testing.T, environment []string, name string, arguments ...string) string {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		testutil.ReportMissingPrerequisite(t, err)
+	}
+	command := exec.CommandContext(t.Context(), name, arguments...)
+	var log strings.Builder
+	command.Dir, command.Env, command.Stderr = "../../..", append(os.Environ(), environment...), &log
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s %q: %v\n%s", name, arguments, err, &log)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+// publisher builds and signs releases for one platform.
+type publisher struct {
+	t          *testing.T
+	platform   string
+	publicKey  minisign.PublicKey
+	privateKey minisign.PrivateKey
+}
+
+func newPublisher(t *testing.T, platform string) *publisher {
+	publicKey, privateKey, err := minisign.GenerateKey(nil)
+	testutil.RequireNoError(t, err)
+	return &publisher{t, platform, publicKey, privateKey}
+}
+
+// buildRelease runs the script of "make release", signs the result, and returns its directory.
+func (p *publisher) buildRelease(version string, environment ...string) (directory string) {
+	p.t.Helper()
+	directory = p.t.TempDir()
+	runProgram(p.t, append([]string{
+		"VERSION=" + version, "PLATFORMS=" + p.platform, "IMAGE_PLATFORMS=", "RELEASE_DIRECTORY=" + directory, "UPDATE_KEYS=" + p.publicKey.String(),
+	}, environment...), "sh", "deploy/release.sh")
+	p.signRelease(directory)
+	return directory
+}
+
+// buildFaultyRelease is buildRelease for a program that exits if it gets fatalArgument.
+func (p *publisher) buildFaultyRelease(version, fatalArgument string) (directory string) {
+	p.t.Helper()
+	directory, name := p.t.TempDir(), "holdfast-"+version+"-"+p.platform
+	system, architecture, _ := strings.Cut(p.platform, "-")
+	programName, pack := "holdfast", `tar -cf - "$1" | gzip -1 > "$1.tar.gz"`
+	if system == "windows" {
+		programName, pack = "holdfast.exe", `zip -qr "$1.zip" "$1"`
+	}
+	runProgram(p.t, []string{"CGO_ENABLED=0", "GOOS=" + system, "GOARCH=" + architecture}, "go", "build", "-trimpath", "-o", filepath.Join(directory, name, programName),
+		fmt.Sprintf("-ldflags=-s -w -X %[1]s.version=%s -X %[1]s.updateKeys=%[3]s -X main.fatalArgument=%s", buildPackage, version, p.publicKey, fatalArgument),
+		"./internal/e2e/volunteers/testdata/faulty")
+	runProgram(p.t, nil, "sh", "-ec", `cd "$0"; `+pack+`; rm -r "$1"; sha256sum "$1".* > SHA256SUMS`, directory, name)
+	p.signRelease(directory)
+	return directory
+}
+
+func (p *publisher) signRelease(directory string) {
+	p.t.Helper()
+	checksums, err := os.ReadFile(filepath.Join(directory, "SHA256SUMS"))
+	testutil.RequireNoError(p.t, err)
+	testutil.RequireNoError(p.t, os.WriteFile(filepath.Join(directory, "SHA256SUMS.minisig"), minisign.Sign(p.privateKey, checksums), 0o600))
+}
+
+// unpackRelease returns the path of a release's program, in a new directory.
+func (p *publisher) unpackRelease(directory, version string) string {
+	p.t.Helper()
+	destination, name := p.t.TempDir(), "holdfast-"+version+"-"+p.platform
+	if strings.HasPrefix(p.platform, "windows") {
+		runProgram(p.t, nil, "unzip", "-q", filepath.Join(directory, name+".zip"), "-d", destination)
+		return filepath.Join(destination, name, "holdfast.exe")
+	}
+	runProgram(p.t, nil, "tar", "-C", destination, "-xf", filepath.Join(directory, name+".tar.gz"))
+	return filepath.Join(destination, name, "holdfast")
+}
+
+func (p *publisher) publishRelease(c *clustertest.Cluster, expected cliutil.ExitCode, directory string) {
+	c.T.Helper()
+	c.RequireOperatorCommand(expected, nil, "updates", "publish", directory, "--soak", "1s", "--public-key", p.publicKey.String())
+}
+
+// waitForRollout waits until the JSON of "holdfast updates status" contains each of the expected texts.
+func waitForRollout(c *clustertest.Cluster, expected ...string) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		var status json.RawMessage
+		err := clustertest.RunOperatorCommand(c.T.Context(), c.Manifest().ClusterFile, cliutil.ExitSuccess, &status, "updates", "status")
+		for _, text := range expected {
+			if err == nil && !strings.Contains(string(status), text) {
+				return fmt.Errorf("the rollout is %s; expected %s", status, text)
+			}
+		}
+		return err
+	})
+}
