@@ -21,6 +21,8 @@ const (
 	// surveyTimeout bounds a call that needs no disk, and fenceTimeout one that syncs a ballot.
 	surveyTimeout = time.Second
 	fenceTimeout  = 5 * time.Second
+	// slowStoreTimeout is how much longer than its quorum a store may take for a fence. The leader fences a slower one later.
+	slowStoreTimeout = 250 * time.Millisecond
 )
 
 var errIncarnationEnded = errors.New("the replica has seen a higher ballot")
@@ -33,16 +35,24 @@ func (g *Group) runAttempt(options recovery.Options) *recovery.Attempt {
 		options.MayLackStores = g.host.config.MayLackStores(g.id)
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
+	fenceContext, cancelFences := context.WithCancel(ctx)
+	defer cancelFences()
 	replies, outstandingCount := make(chan recovery.Reply), 0
 	attempt, calls := recovery.Start(options)
 	for !attempt.IsDone() {
 		g.isColdStarting.Store(attempt.IsColdStarting())
 		for _, call := range calls {
 			outstandingCount++
-			go func() { replies <- g.makeCall(ctx, call) }()
+			callContext := ctx
+			if call.Fence != nil {
+				callContext = fenceContext
+			}
+			go func() { replies <- g.makeCall(callContext, call) }()
 		}
 		calls = attempt.HandleReply(<-replies)
-		outstandingCount--
+		if outstandingCount--; attempt.HasFencedQuorum() {
+			time.AfterFunc(slowStoreTimeout, cancelFences)
+		}
 	}
 	g.isColdStarting.Store(false)
 	cancel()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/store"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
@@ -27,10 +28,16 @@ type testStore struct {
 	mux        atomic.Pointer[link.Mux]
 	// refusesCalls leaves the store's announcement in effect, as a call's timeout does.
 	refusesCalls atomic.Bool
+	// onFence, if set, replaces the handler of a fence.
+	onFence atomic.Pointer[func(context.Context)]
 }
 
 // Call serves a request to the store.
 func (s *testStore) Call(ctx context.Context, request link.Request) (link.Response, error) {
+	if onFence := s.onFence.Load(); onFence != nil && request.Method == logstore.FenceMethod.ID {
+		(*onFence)(ctx)
+		return link.Response{}, ctx.Err()
+	}
 	if mux := s.mux.Load(); mux != nil && !s.refusesCalls.Load() {
 		return mux.Call(ctx, request)
 	}

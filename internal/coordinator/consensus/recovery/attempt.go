@@ -93,6 +93,8 @@ type Attempt struct {
 	ballot uint64
 	fenced reports
 	winner reportedLog
+	// isFencingStores is set during that round.
+	isFencingStores bool
 
 	// Survey is set once IsDone. If it is insufficient, Err says why no cold start succeeded.
 	Survey Survey
@@ -110,6 +112,15 @@ func (a *Attempt) IsDone() bool { return a.finishRound == nil }
 
 // IsColdStarting reports whether the attempt has selected a ballot.
 func (a *Attempt) IsColdStarting() bool { return a.ballot != 0 }
+
+// HasFencedQuorum reports whether the cold start continues even if its outstanding fences of stores fail.
+func (a *Attempt) HasFencedQuorum() bool {
+	if !a.isFencingStores || a.options.isRestore() || a.options.TrustsDisk {
+		return false
+	}
+	winner := a.options.selectWinner(a.fenced)
+	return !winner.last.IsBefore(a.winner.last) && a.options.checkWinner(a.fenced, winner) == nil
+}
 
 // HandleReply returns the calls that follow from reply.
 func (a *Attempt) HandleReply(reply Reply) []Call {
@@ -287,13 +298,13 @@ func (a *Attempt) fenceStores() (calls []Call) {
 			calls = append(calls, Call{Address: address, Fence: request})
 		}
 	}
-	a.finishRound = a.installWinner
+	a.finishRound, a.isFencingStores = a.installWinner, true
 	return calls
 }
 
 func (a *Attempt) installWinner() []Call {
 	o, expected := a.options, a.winner
-	a.winner = o.selectWinner(a.fenced)
+	a.winner, a.isFencingStores = o.selectWinner(a.fenced), false
 	if a.Err = o.checkWinner(a.fenced, a.winner); a.Err != nil {
 		return nil
 	}
