@@ -108,7 +108,7 @@ func (a *attempt) waitForFailure() error {
 	}
 }
 
-// checkGateway fails if the gateway reports that it is slow, or if it delivers nothing and does not answer a probe.
+// checkGateway fails if the gateway reports that it is slow or cut off, or if it delivers nothing and does not answer a probe.
 // Silence alone is no failure until a successor answers or maxSilentIntervals have passed.
 func (a *attempt) checkGateway() error {
 	hadProgress, alternatives := a.hasProgress.Swap(false), a.listUsableAlternatives()
@@ -124,8 +124,8 @@ func (a *attempt) checkGateway() error {
 	own := a.client.getOrStartProbe(a.gateway)
 	switch isDone := a.waitForOwnProbe(own, alternatives); {
 	case a.ctx.Err() != nil:
-	case isDone && own.isSlow && len(alternatives) > 0:
-		return fmt.Errorf("gateway %s reports that it is slow", a.gateway)
+	case isDone && own.isImpaired && len(alternatives) > 0:
+		return fmt.Errorf("gateway %s reports that it is slow or cut off", a.gateway)
 	case (!isDone || !own.hasResponse) && !a.hasProgress.Load():
 		if a.silentSince.IsZero() {
 			a.silentSince = own.startedAt

@@ -31,9 +31,9 @@ type probe struct {
 	startedAt time.Time
 	cancel    context.CancelFunc
 	// done is closed once the remaining fields are set.
-	done                chan struct{}
-	hasResponse, isSlow bool
-	duration            time.Duration
+	done                    chan struct{}
+	hasResponse, isImpaired bool
+	duration                time.Duration
 }
 
 func (p *probe) isDone() bool {
@@ -70,14 +70,14 @@ func (c *Client) getOrStartProbe(g *gateway) *probe {
 	go func() {
 		defer close(next.done)
 		defer cancel()
-		next.hasResponse, next.isSlow = c.requestHealth(ctx, g)
+		next.hasResponse, next.isImpaired = c.requestHealth(ctx, g)
 		next.duration = time.Since(next.startedAt)
 	}()
 	return next
 }
 
 // requestHealth updates the gateway's ID and avoidance.
-func (c *Client) requestHealth(ctx context.Context, g *gateway) (hasResponse, isSlow bool) {
+func (c *Client) requestHealth(ctx context.Context, g *gateway) (hasResponse, isImpaired bool) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, g.url+"/healthz", nil)
 	if err != nil {
 		return false, false
@@ -96,7 +96,8 @@ func (c *Client) requestHealth(ctx context.Context, g *gateway) (hasResponse, is
 	} else {
 		g.avoidedAt.Store(nil)
 	}
-	return true, response.Header.Get(ErrorCodeHeader) == owner.CodeSlow
+	code := response.Header.Get(ErrorCodeHeader)
+	return true, code == owner.CodeSlow || code == owner.CodeCutOff
 }
 
 // stopProbe cancels the probe in progress, and waits for it.

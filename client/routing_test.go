@@ -163,6 +163,12 @@ func TestReadMovesToNextRankedGatewayAndReturns(t *testing.T) {
 			}
 			refuseRead(writer, http.StatusServiceUnavailable, owner.CodeSlow)
 		},
+		"cut_off_during_read": func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet {
+				<-request.Context().Done()
+			}
+			refuseRead(writer, http.StatusServiceUnavailable, owner.CodeCutOff)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithMockCluster(t, 1000, func(t *testing.T, c *mockCluster) {

@@ -24,6 +24,8 @@ const (
 	CodePopular = "popular_block"
 	// CodeSlow is the error code that asks the client to use the next gateway in the ranking. /healthz has it too.
 	CodeSlow = "slow_gateway"
+	// CodeCutOff is the error code of /healthz on a gateway that lacks coordinators or peers which another one reaches.
+	CodeCutOff = "cut_off"
 )
 
 // GatewayID identifies a gateway without revealing its address.

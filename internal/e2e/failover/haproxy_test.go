@@ -101,6 +101,37 @@ func startBalancer(c *clustertest.Cluster, apiURLs, s3URLs []string) balancer {
 const nginxConfigFormat = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 http { access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi; %s }`
 
+func TestHAProxySendsRetriesOfUploadToOneGatewayAndSpreadsOthers(t *testing.T) {
+	t.Parallel()
+	c := &clustertest.Cluster{T: t}
+	var urls []string
+	for index := range 3 {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, index) }))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	b := startBalancer(c, urls, urls)
+	// A late check takes a server out of the pool for a moment.
+	waitForServerCount := func(expected int, method string, getBodyBytes func(index int) int) {
+		c.WaitUntil(func() error {
+			servers := map[string]bool{}
+			for index := range 50 {
+				body, err := sendRequest(t.Context(), b.client, method, b.apiURL+"/v1/files", "", make([]byte, getBodyBytes(index)))
+				if servers[string(body)] = true; err != nil {
+					return err
+				}
+			}
+			if len(servers) != expected {
+				return fmt.Errorf("%s requests reached %d servers; expected %d", method, len(servers), expected)
+			}
+			return nil
+		})
+	}
+	waitForServerCount(3, "GET", func(int) int { return 0 })
+	waitForServerCount(3, "PUT", func(index int) int { return 1 + index })
+	waitForServerCount(1, "PUT", func(int) int { return 1000 })
+}
+
 // TestExamplesWithHungGateway uses three HTTPS servers, of which the first that gets a request stops answering, as does its /healthz.
 func TestExamplesWithHungGateway(t *testing.T) {
 	for name, test := range map[string]struct {

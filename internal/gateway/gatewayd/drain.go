@@ -31,7 +31,9 @@ type drainState struct {
 func (s *drainState) wrapHandler(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if s.isStopping.Load() {
-			writer.Header().Set("Connection", "close")
+			if writer.Header().Set("Connection", "close"); request.ContentLength != 0 {
+				writer = &closingWriter{writer}
+			}
 		}
 		if !s.isOutOfPool.Load() {
 			s.earlierRequestCount.Add(1)
@@ -39,6 +41,16 @@ func (s *drainState) wrapHandler(handler http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+// closingWriter sets the header again, because a handler that has read a request's body removes it.
+type closingWriter struct{ http.ResponseWriter }
+
+func (w *closingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *closingWriter) WriteHeader(status int) {
+	w.Header().Set("Connection", "close")
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // leavePool fails /healthz, and returns when every balancer has noticed that.

@@ -5,10 +5,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpserver"
 )
 
@@ -24,19 +27,30 @@ func (l *countingListener) Accept() (net.Conn, error) {
 }
 
 func TestStoppingGatewayEndsConnectionsAfterTheirResponses(t *testing.T) {
-	for protocol, usesHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2.0": true} {
-		t.Run(protocol, func(t *testing.T) {
+	for _, test := range []struct{ protocol, method, body string }{{"HTTP/1.1", "GET", ""}, {"HTTP/1.1", "PUT", "body"}, {"HTTP/2.0", "GET", ""}, {"HTTP/2.0", "PUT", "body"}} {
+		protocol := test.protocol
+		t.Run(protocol+" "+test.method, func(t *testing.T) {
 			source := httptest.NewUnstartedServer(nil)
-			source.EnableHTTP2 = usesHTTP2
+			source.EnableHTTP2 = protocol == "HTTP/2.0"
 			source.StartTLS()
 			source.Close()
 			var state drainState
-			handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _, _ = io.WriteString(writer, request.Proto) })
+			handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				body := httpbody.NewReader(writer, request, time.Minute)
+				if request.ContentLength != 0 {
+					_, _ = io.Copy(io.Discard, body)
+					body.Finish(true)
+				}
+				writer.WriteHeader(http.StatusOK)
+				_, _ = io.WriteString(writer, request.Proto)
+			})
 			server, listener := httpserver.New(httpserver.Config{Handler: state.wrapHandler(handler), TLS: source.TLS}), &countingListener{Listener: openListener(t)}
 			served := make(chan error, 1)
 			go func() { served <- server.Serve(listener) }()
 			sendRequest := func() {
-				response, err := source.Client().Get("https://" + listener.Addr().String())
+				request, err := http.NewRequestWithContext(t.Context(), test.method, "https://"+listener.Addr().String(), strings.NewReader(test.body))
+				testutil.RequireNoError(t, err)
+				response, err := source.Client().Do(request)
 				testutil.RequireNoError(t, err)
 				defer response.Body.Close()
 				if body, err := io.ReadAll(response.Body); err != nil || string(body) != protocol {

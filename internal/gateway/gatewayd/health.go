@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/reachability"
 )
 
@@ -32,11 +33,11 @@ func (d *daemon) checkHealth() error {
 	case !d.isServing():
 		return newError("unavailable", "this gateway is waiting for the catalog's confirmation, for peers to connect, or for its log store to catch up")
 	case d.reachability.GetDeficit() == reachability.DeficitCatalog:
-		return newError("cut_off", "this gateway is cut off from a part of the catalog that another gateway reaches")
+		return newError(owner.CodeCutOff, "this gateway is cut off from a part of the catalog that another gateway reaches")
 	case d.reachability.GetDeficit() == reachability.DeficitRoutes:
-		return newError("cut_off", "this gateway has no route to peers that another gateway reaches")
+		return newError(owner.CodeCutOff, "this gateway has no route to peers that another gateway reaches")
 	case d.reachability.IsIsolated():
-		return newError("cut_off", "this gateway reaches no coordinator, no peer and no other gateway")
+		return newError(owner.CodeCutOff, "this gateway reaches no coordinator, no peer and no other gateway")
 	}
 	return nil
 }
