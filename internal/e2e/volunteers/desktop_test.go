@@ -42,7 +42,7 @@ func newDesktop(c *clustertest.Cluster) *desktop {
 	c.Require(os.WriteFile(filepath.Join(scripts, "xdg-open"), []byte("#!/bin/sh\necho \"$@\" > \"${0%/*}/opened\"\n"), 0o700))
 	d.environment = []string{"HOME=" + d.home, "DISPLAY=:99", "PATH=" + scripts + ":" + os.Getenv("PATH")}
 	if *usesWine {
-		d.environment = append(d.environment, "DISPLAY=", "WINEPREFIX="+os.Getenv("WINEPREFIX"), "WINEDEBUG=-all", "LC_ALL=C.UTF-8")
+		d.environment = append(d.environment, "DISPLAY=", "WINEPREFIX="+os.Getenv("WINEPREFIX"), "TMPDIR="+os.TempDir(), "WINEDEBUG=-all", "LC_ALL=C.UTF-8")
 		d.home = filepath.Join(os.Getenv("WINEPREFIX"), "drive_c", "users", runProgram(c.T, nil, "id", "-un"))
 	}
 	d.linkPath, d.browser = filepath.Join(d.home, "holdfast-page.html"), clustertest.StartBrowser(c.T)

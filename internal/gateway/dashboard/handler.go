@@ -204,7 +204,11 @@ func (d *Dashboard) listPeers(request *http.Request) (any, error) {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
 	}
-	return current.findPeers(query), nil
+	page := current.findPeers(query)
+	if uptime, err := d.history.getValue(request.Context()); err == nil { // The table is useful without it.
+		uptime.addLastSeen(page.Peers)
+	}
+	return page, nil
 }
 
 func (d *Dashboard) getUptime(request *http.Request) (any, error) {

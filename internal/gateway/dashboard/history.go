@@ -130,6 +130,25 @@ func (h *history) integratePeer(peerID uint64, integrals [presenceOnline + 1]*in
 	}
 }
 
+// addLastSeen replaces each absent peer by a copy that has the end of its last online interval.
+func (h *history) addLastSeen(peers []*Peer) {
+	for position, peer := range peers {
+		peerIndex, isKnown := h.indexes[peer.id]
+		if !isKnown || peer.State == "online" {
+			continue
+		}
+		end := h.end
+		for _, change := range slices.Backward(h.transitions[peerIndex]) {
+			if change.getPresence() == presenceOnline {
+				peers[position] = new(*peer)
+				peers[position].LastSeenSeconds = end
+				break
+			}
+			end = h.start + int64(change>>presenceBits)
+		}
+	}
+}
+
 // Series is the mean number of online peers of one group in each bin.
 type Series struct {
 	Name   string    `json:"name"`

@@ -1,6 +1,10 @@
 package dashboard
 
-import "github.com/selwyn-commons/holdfast/internal/protocol/wire"
+import (
+	"cmp"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
 
 // stabilityClassCount is the number of equal ranges into which availability is divided.
 const stabilityClassCount = 5
@@ -19,8 +23,10 @@ type Overview struct {
 	MissingCoordinatorCount int      `json:"missing_coordinator_count"`
 	MissingCoordinators     []string `json:"missing_coordinators,omitempty"`
 
-	PeerCount        int            `json:"peer_count"`
-	PeersByState     map[string]int `json:"peers_by_state"`
+	PeerCount    int            `json:"peer_count"`
+	PeersByState map[string]int `json:"peers_by_state"`
+	// PeersByVersion omits expired and revoked peers.
+	PeersByVersion   map[string]int `json:"peers_by_version"`
 	ChurnGroupCount  int            `json:"churn_group_count"`
 	AcceptingUploads bool           `json:"accepting_uploads"`
 	// UplinkBytesPerSecond is the capacity of the online peers, or 0 if none has a known rate.
@@ -127,12 +133,14 @@ func (s *snapshot) describeRisks(risks []*wire.VolumeAtRisk) {
 func (s *snapshot) summarizePeers() {
 	o, churnGroups := &s.overview, map[string]bool{}
 	o.PeerCount, o.PeersByState = len(s.peers), map[string]int{"online": 0, "departed": 0, "expired": 0, "unknown": 0, "revoked": 0}
+	o.PeersByVersion = map[string]int{}
 	for _, peer := range s.peers {
 		o.PeersByState[peer.State]++
 		if peer.State == "expired" || peer.State == "revoked" {
 			continue
 		}
 		churnGroups[peer.ChurnGroup] = true
+		o.PeersByVersion[cmp.Or(peer.Version, unknownVersion)]++
 		class := &o.Stability[min(int(peer.Availability*stabilityClassCount), stabilityClassCount-1)]
 		class.PeerCount++
 		class.StoredBytes += peer.StoredBytes

@@ -13,7 +13,10 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const undeclaredLabel = "undeclared"
+const (
+	undeclaredLabel = "undeclared"
+	unknownVersion  = "unknown"
+)
 
 // Peer is one row of the peer table.
 type Peer struct {
@@ -23,6 +26,11 @@ type Peer struct {
 	ChurnGroup string `json:"churn_group"`
 	TimeZone   string `json:"time_zone"`
 	Network    string `json:"network"`
+	// Version and Platform are empty for a program that reports none.
+	Version  string `json:"version"`
+	Platform string `json:"platform"`
+	// LastSeenSeconds is the policy time at which an absent peer was last online. Only the peer table has it, and only within the uptime history.
+	LastSeenSeconds int64 `json:"last_seen_seconds,omitempty"`
 	// Availability is the forecast fraction of time for which the peer is online.
 	Availability float32 `json:"availability"`
 	QuotaBytes   int64   `json:"quota_bytes"`
@@ -131,11 +139,12 @@ func convertRow(row *wire.RosterRow) *Peer {
 		Network: cmp.Or(row.Spec.GetNetwork(), undeclaredLabel), Availability: row.Availability, QuotaBytes: row.Spec.GetQuotaBytes(),
 	}
 	peer.UplinkBytesPerSecond = row.Spec.GetKnownUplink()
+	peer.Version, peer.Platform = row.Spec.GetProgramVersion(), row.Spec.GetPlatform()
 	peer.Name = cmp.Or(row.Spec.GetName(), peer.ID)
 	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
 		peer.TimeZone = time.Unix(0, 0).In(time.FixedZone("", 60*int(*row.Spec.TimeZoneMinutes))).Format("UTC-07:00")
 	}
-	peer.searchText = foldText(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network}, "\n"))
+	peer.searchText = foldText(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network, cmp.Or(peer.Version, unknownVersion), peer.Platform}, "\n"))
 	return peer
 }
 

@@ -9,8 +9,7 @@ import (
 
 const loginValueName = "Holdfast"
 
-// loginKeyPath is a variable, so that a test registers no real login item.
-var loginKeyPath = `Software\Microsoft\Windows\CurrentVersion\Run`
+const loginKeyPath = `Software\Microsoft\Windows\CurrentVersion\Run`
 
 // newDetachedAttributes gives a process a console without a window, which the trial of an update inherits.
 func newDetachedAttributes() *syscall.SysProcAttr {

@@ -88,6 +88,7 @@ const resources = {
       drawPanel("copies", "overview", panels.renderCopies);
       drawPanel("counted-copies", "overview", panels.renderCountedCopies);
       drawPanel("load", "overview", panels.renderLoad);
+      drawPanel("versions", "overview", (_, overview) => panels.renderVersions(overview));
       drawRisks();
     },
   },

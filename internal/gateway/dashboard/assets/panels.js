@@ -2,7 +2,7 @@
 import { drawBarChart, drawHeatMap, drawTimeChart } from "./charts.js";
 import {
   createEmpty, createHTML, createLegend, createNote, createRow, createSwatch, createTable, createTile, formatBytes, formatCompact, formatCount,
-  formatPercent, formatQuantity, sumValues,
+  formatPercent, formatQuantity, formatTime, sumValues,
 } from "./dom.js";
 
 const lowCapacityDays = 30;
@@ -178,11 +178,21 @@ export function renderVolunteers({ volunteers, is_complete: isComplete }, select
 const formatStored = (peer) => (peer.lacks_shards ? "–" : formatBytes(peer.stored_bytes));
 const formatReads = (peer) => (peer.lacks_gateways ? "–" : formatCount(peer.read_count));
 
+const formatLastSeen = (peer) => (peer.state === "online" ? "now" : peer.last_seen_seconds ? formatTime(peer.last_seen_seconds) : "–");
+
+export function renderVersions(overview) {
+  const counts = Object.entries(overview.peers_by_version).sort(([, left], [, right]) => right - left);
+  if (!counts.length) return createEmpty("No peers are active.");
+  const rows = counts.map(([version, peerCount]) => createRow({ title: version }, [version, formatCount(peerCount)]));
+  return [createHTML("div", { class: "scroll" }, createTable(["Version", "Peers"], rows)), createNote('"holdfast updates status" shows the rollout.')];
+}
+
 export function renderPeers(page, selectedID, selectPeer) {
   if (!page.peers.length) return createEmpty("No peers match.");
-  return createTable(["Name", "State", "Churn group", "Availability", "Stored", "Quota", "Reads"], page.peers.map((peer) =>
+  return createTable(["Name", "State", "Last seen", "Version", "Churn group", "Availability", "Stored", "Quota", "Reads"], page.peers.map((peer) =>
     createRow({ class: peer.peer_id === selectedID ? "selected" : "" }, [
-      createPeerLink(peer, selectPeer), [createSwatch(peer.state), peer.state], peer.churn_group, formatPercent(peer.availability),
+      createPeerLink(peer, selectPeer), [createSwatch(peer.state), peer.state], formatLastSeen(peer),
+      createHTML("span", { title: `${peer.version} ${peer.platform}` }, peer.version || "unknown"), peer.churn_group, formatPercent(peer.availability),
       formatStored(peer), formatQuota(peer.quota_bytes), formatReads(peer),
     ])));
 }
