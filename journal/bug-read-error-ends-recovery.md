@@ -22,4 +22,4 @@
 
 **Cost.** Each start reads the marked copies up to their first damaged chunk, which delays the peer's other maintenance, and causes one more inventory. The 45 minutes of a bad sector start again, so a peer that never runs that long stays awaited while it has the copy.
 
-**Still open.** After the last repetition the copy counts as damaged until a scrub or a restart verifies it, and the recovery can end meanwhile. An unbounded wait would let one bad sector keep the recovery open. `TestReadErrorOutlastsRepetitions` shows it. A peer of an earlier release sets no mark.
+**Fixed [later](after-accepted-loss.md).** After the last repetition the copy counts as damaged until a scrub or a restart verifies it, and the recovery can end meanwhile. An unbounded wait would let one bad sector keep the recovery open. A peer of an earlier release sets no mark.

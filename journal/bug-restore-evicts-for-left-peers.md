@@ -10,4 +10,4 @@
 
 **Cost.** If such a holder does have its copy, the file stays over the limit until it returns or expires.
 
-**Still open.** Those holders keep their slots, so the file gets no further copy until they expire. The catalog cannot tell them from holders that will return with a copy, and a copy in their slot would break the limit. `TestHoldersThatLeftAfterBackupBlockNoRepair` shows it, and is marked as expected to fail. Left to try: keep completed leaves on the gateways' disks, so that `recover` can free those slots. [Empty slots](bug-restore-evicts-for-empty-slots.md) caused evictions too.
+**Fixed [later](after-accepted-loss.md).** Those holders keep their slots, so the file gets no further copy until they expire. The catalog cannot tell them from holders that will return with a copy, and a copy in their slot would break the limit. Left to try: keep completed leaves on the gateways' disks, so that `recover` can free those slots. [Empty slots](bug-restore-evicts-for-empty-slots.md) caused evictions too.

@@ -82,8 +82,8 @@ which is outside the simulated model. For the second, the schedule may simply be
 With both of the latter faults in the simulation, 60,000 seeds passed. Seed 87,480 then refuted an exception that the second fix had copied from logs without stores: a voter that
 has run since the group was seeded can still be outdated, because a restore may have replaced it.
 
-One case remains. If the successors are down and the old disks do not know them, those disks look like current ones whose stores were wiped, and that must recover without an operator.
-For the same reason a store keeps the groups that have moved away: deleting them would make that case the usual one.
+If the successors are down and the old disks do not know them, those disks look like current ones whose stores were wiped, so both [now wait for an operator](empty-log-stores.md).
+A store keeps the groups that have moved away, because deleting them would make that case the usual one.
 
 ## Real processes
 

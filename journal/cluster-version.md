@@ -45,8 +45,14 @@ Refusing only lookups with a final error sends them to the peers at once. The pa
   whose computer ID is fixed at their `Hello`. A change of that setting now reconnects them.
 - Asking every known store was thought to protect a disk from before the first stores. With those stores down, a gateway without a log let it start. Its later directory now halts the root group.
 
-## Open
+## Positions on peers
 
-- A disk from before the first gateway, with only a new gateway running, cannot be told from a new cluster whose coordinators restarted. Refusing both would break that ordinary case.
-- Gateways of the first two releases keep no positions, and the positions that b2fc85d stored on peers are not read. So old disks at the moment of the upgrade can go unnoticed.
-- Peers of b2fc85d cannot tell an earlier gateway from a current one. One that is started on a directory from before the upgrade can serve a deleted file from a holder that missed the delete.
+The positions that b2fc85d stored on peers were not read at first, so old disks of both coordinators and gateways went unnoticed at the upgrade, although that release would have detected them.
+The raise now records the shard's last position, and a later one on a peer halts the group (`TestPeersHaltUpgradeOfOldDisksThatNoGatewayReveals`, on stored disks of that release).
+
+## What no program of this release can prevent
+
+| Case | Argument | Expected-failure test |
+| --- | --- | --- |
+| Old coordinator disks at the upgrade, and no gateway or peer has a later position, as in the first two releases | A lost overwrite with known content, rename or revocation leaves no trace outside those disks, so the whole cluster is in a state that it once had. A lost upload leaves copies. But a peer can keep a deleted file and list it under any generation, so halting for them would let one volunteer stop the catalog. | `TestUpgradeNoticesOldDisksWithoutPositions` |
+| A gateway of an earlier release starts on a directory from before the upgrade | It and a holder that missed the delete exchange the same messages as before the upgrade, and neither need run this release. An upgraded peer cannot refuse it either: one that missed the delete has also missed the upgrade, and must serve earlier gateways until then. | `TestOldReleaseGatewayOnEarlierDiskServesNoDeletedFile`, in `make check-upgrade` |

@@ -77,4 +77,6 @@ With 8 peers, the file stayed at one copy, and its upload got 503. With 16, it w
 | --- | --- |
 | Replace the generation again | Rejected. Peers' refusals would decide against a recorded generation, which [was removed](accepted-loss.md) because they can be forged. |
 | Let an append override a tombstone | Not built. That refusal is what makes a late append harmless, and peers of b2fc85d would still refuse. |
-| **Leave it as a known issue** | It needs an accepted loss, and too few peers besides the former holders. `fsck` reports the file. After a delete by hash, an upload gets a new generation. `TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders` shows the failure and that remedy. |
+| **Leave it as a known issue** | It needs an accepted loss, and too few peers besides the former holders. `fsck` reports the file. After a delete by hash, an upload gets a new generation. `TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders` showed the failure and that remedy. |
+
+It was [fixed later](after-accepted-loss.md), without reading tombstones.

@@ -1,0 +1,56 @@
+# An empty log store is no evidence
+
+## Problem
+
+Two cold starts began a second history, so acknowledged files answered 404 until a peer halted the catalog. Both had expected-failure tests on real processes.
+
+| Old coordinator disks | Running stores | Stopped stores |
+| --- | --- | --- |
+| Name a store that was later retired | That store, emptied | Its successors, which the disks do not know |
+| Precede the first gateway | A new gateway's | Those of the real cluster |
+
+Each has a harmless twin in which the running servers send the same messages: current disks whose store was wiped, and a new cluster whose coordinators restarted before the first gateway.
+So no rule can start the twin and refuse the fault. The earlier rule started both.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Count empty stores if all answer and one of them has a log | Rejected by argument. It needs no operator for one wiped store of two. But that log may be of a store that was down when it was retired, and so does not name its successors. |
+| Wait for the peers' positions | Rejected by argument. The eight peers that have them can be offline, so a timeout would decide. |
+| Let `init` wait for a gateway | Rejected by argument. It changes the documented order, and covers only the second case. |
+| **Only logs count. An operator confirms the rest.** | Chosen. `log-stores refill --confirm-current` lasts for 5 s, and the command repeats it, so it cannot cover a later start. |
+
+A log without stores has no read quorum, and the upgrade must not need an operator. So it starts by itself only where something else would show a later history:
+
+- A shard takes its first stores after the root group has some. While the recovered root group has none, the shard has had none. To keep that window open, the root group waits for every shard's leader.
+- The root group asks its registered gateways, whose directories show a later history. Without one, it waits.
+
+## Cost
+
+A fault within the model now needs one command: at least half of a group's stores are empty, and no quorum of voters keeps running until they are refilled.
+So does a restart of all coordinators between `init` and the first gateway, or while the shards' first stores are being filled.
+The checker runs that command only after it has wiped a gateway; any other such wait breaks its availability rule. Two seeds of 70 s with two gateways, 14 wipes of servers and 92,688 requests had no violation.
+
+## What remains
+
+| Case | Why no rule helps |
+| --- | --- |
+| The operator confirms old disks, or confirms as destroyed the stores that they name, while unknown successors are down | These are the twins above, and the confirmation is the only difference. Every store that is known or announced must still answer. |
+| The retired stores return on disks from before their retirement, beside old coordinator disks | Every running server is then in a state that the cluster once had, and from which it had to start. |
+| Disks from before the upgrade, while each gateway that they list is empty or has never run this release, and the later stores are down | An empty gateway looks like one of the first two releases, which stored no directory. |
+
+All three need an operator's false statement, or faults among both kinds of disks. The peers halt them.
+
+## Simulation
+
+In one seed of eight, a replica now knows only the stores that it reaches or that its log names, and the operator confirms only current disks while faults are drawn. A new fault gives all voters
+their disks of one earlier instant, and cuts off the current stores. Without it, the removal of the rule for empty stores survived nine CPU minutes of seeds. With it, seed 133 forks, and seed 61 without the rule for logs without stores.
+
+Seed 1,017,883 forked for another reason, and the simulation was wrong. A store lost an entry that it had acknowledged but that no replica had applied yet. The simulation counted the store as refilled,
+and began a restore. A store's fault now lasts until it has the last entry of the disk that it lost.
+
+## A second `init`
+
+`TestHistory/SecondBootstrapHalts` failed once on a saturated machine, and the product was wrong. A group that was seeded on empty disks ignored stores whose reports timed out, although they had announced a log of it.
+It now waits for them, except after an accepted loss. The test refuses those calls, so it no longer depends on the load.
