@@ -33,6 +33,14 @@ func (c *coordinator) newPositionMonitor(group *consensus.Group, current *loaded
 			}
 			return err
 		},
+		CheckEarlierPosition: func(position *wire.HistoryPosition) error {
+			shard := group.StateMachine().(*catalog.Shard)
+			if !catalog.FollowsUpgradedState(shard.GetMeta(), position) {
+				return nil
+			}
+			group.Halt("a peer has seen changes that the coordinators' disks lacked at the upgrade")
+			return consensus.ErrOutsideHistory
+		},
 	})
 }
 

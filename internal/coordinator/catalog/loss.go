@@ -57,6 +57,7 @@ func (t *shardTransaction) recordLoss(now time.Time) {
 		t.forgetHashDeletes()
 	}
 	t.raiseCatalogVersion(wire.CatalogVersion4)
+	t.meta.UpgradePosition = nil
 	t.meta.RestoreTimeMs = max(now.UnixMilli(), t.meta.History.GetRollbackTimeMs()+1)
 	t.meta.History = &wire.ShardHistory{ChangeCount: t.meta.History.GetChangeCount(), RollbackTimeMs: t.meta.RestoreTimeMs, MayLackFiles: true}
 	t.clearRecoveryTables()

@@ -23,6 +23,8 @@ func (t *shardTransaction) raiseCatalogVersion(version uint32) {
 	}
 	if version >= wire.CatalogVersion4 && !t.hasCatalogVersion4() {
 		t.convertUnfinishedRecovery()
+		history := t.meta.History
+		t.meta.UpgradePosition = &wire.HistoryPosition{TermId: history.GetTermId(), ChangeCount: history.GetChangeCount(), GenerationBase: t.meta.GenerationBase}
 	}
 	t.meta.CatalogVersion = max(t.meta.CatalogVersion, version)
 }
@@ -49,6 +51,12 @@ func IsLaterPosition(reader pebble.Reader, meta *catalogpb.ShardMeta, position *
 		return true, nil
 	}
 	return isPositionLost(reader, meta, position)
+}
+
+// FollowsUpgradedState reports whether a position of catalog version 3 is later than the state that the shard was upgraded from.
+func FollowsUpgradedState(meta *catalogpb.ShardMeta, position *wire.HistoryPosition) bool {
+	last := meta.UpgradePosition
+	return last != nil && (position.GenerationBase > last.GenerationBase || position.TermId == last.TermId && position.ChangeCount > last.ChangeCount)
 }
 
 // ListPublicBuckets returns the names of the buckets that permit anonymous reads.

@@ -45,6 +45,8 @@ type Config struct {
 	GetPosition func() *wire.LogPosition
 	// CheckPosition returns nil if the history includes position. If it does not, CheckPosition halts the group.
 	CheckPosition func(ctx context.Context, position *wire.LogPosition) error
+	// CheckEarlierPosition is CheckPosition for a shard's position of catalog version 3.
+	CheckEarlierPosition func(position *wire.HistoryPosition) error
 }
 
 // Monitor serves one group for one term.
@@ -191,17 +193,22 @@ func (m *Monitor) callPeer(term context.Context, state peerState, position *wire
 			state.storedIndex = position.Index
 		}
 	} else if response, err := wire.ReadPosition.Call(ctx, route, request); isAnswer(err) {
-		stored := openPosition(m.config.Key, m.config.GroupID, response.GetSealed())
-		state.hadPosition = stored != nil
-		state.isChecked = stored == nil || m.checkPosition(term, stored)
+		var check func() error
+		if stored := openPosition(m.config.Key, m.config.GroupID, response.GetSealed()); stored != nil {
+			check = func() error { return m.config.CheckPosition(term, stored) }
+		} else if earlier := openEarlierPosition(m.config.Key, m.config.GroupID, response.GetSealed()); earlier != nil {
+			check = func() error { return m.config.CheckEarlierPosition(earlier) }
+		}
+		state.hadPosition = check != nil
+		state.isChecked = check == nil || m.repeatCheck(term, check)
 	}
 	return state
 }
 
-// checkPosition returns false only when the term ends, as it does at a halt.
-func (m *Monitor) checkPosition(term context.Context, position *wire.LogPosition) bool {
+// repeatCheck returns false only when the term ends, as it does at a halt.
+func (m *Monitor) repeatCheck(term context.Context, check func() error) bool {
 	m.unresolvedCount.Add(1)
-	for m.config.CheckPosition(term, position) != nil {
+	for check() != nil {
 		if !syncutil.Sleep(term, uncheckedInterval) {
 			return false
 		}

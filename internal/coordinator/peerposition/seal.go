@@ -10,26 +10,40 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const macBytes = 16
+const (
+	macBytes = 16
+	// The MACs of catalog version 3 have earlierPositionLabel, and the shard's index in place of the group's ID.
+	positionLabel        = "log position v1"
+	earlierPositionLabel = "shard position v1"
+)
 
-func computeMAC(key *crypt.Key, groupID uint32, encoded []byte) []byte {
-	mac := key.Derive("log position v1", append(binary.BigEndian.AppendUint32(nil, groupID), encoded...))
+func computeMAC(key *crypt.Key, label string, index uint32, encoded []byte) []byte {
+	mac := key.Derive(label, append(binary.BigEndian.AppendUint32(nil, index), encoded...))
 	return mac[:macBytes]
 }
 
 func sealPosition(key *crypt.Key, groupID uint32, position *wire.LogPosition) []byte {
 	encoded, _ := proto.Marshal(position) // A message without strings always has an encoding.
-	return append(computeMAC(key, groupID, encoded), encoded...)
+	return append(computeMAC(key, positionLabel, groupID, encoded), encoded...)
+}
+
+// openRecord decodes sealed into message, and reports whether it is authentic.
+func openRecord(key *crypt.Key, label string, index uint32, sealed []byte, message proto.Message) bool {
+	return len(sealed) >= macBytes && hmac.Equal(sealed[:macBytes], computeMAC(key, label, index, sealed[macBytes:])) && proto.Unmarshal(sealed[macBytes:], message) == nil
 }
 
 // openPosition returns nil unless a leader of groupID made sealed.
 func openPosition(key *crypt.Key, groupID uint32, sealed []byte) *wire.LogPosition {
-	if len(sealed) < macBytes {
-		return nil
+	if position := new(wire.LogPosition); openRecord(key, positionLabel, groupID, sealed, position) {
+		return position
 	}
-	mac, encoded, position := sealed[:macBytes], sealed[macBytes:], &wire.LogPosition{}
-	if !hmac.Equal(mac, computeMAC(key, groupID, encoded)) || proto.Unmarshal(encoded, position) != nil {
-		return nil
+	return nil
+}
+
+// openEarlierPosition returns nil unless a leader of groupID made sealed at catalog version 3.
+func openEarlierPosition(key *crypt.Key, groupID uint32, sealed []byte) *wire.HistoryPosition {
+	if record := new(wire.EarlierPeerPosition); groupID != wire.RootGroup && openRecord(key, earlierPositionLabel, wire.GetGroupShard(groupID), sealed, record) {
+		return record.Position
 	}
-	return position
+	return nil
 }

@@ -49,6 +49,8 @@ func openCluster(t *testing.T, directory string, separatesComputers bool) testCl
 		Directory: directory, Executable: clustertest.Executable, GatewayCacheBytes: localcluster.NoGatewayCache, StartsNoNode: true,
 		EditNode: func(node *localcluster.Node) {
 			node.Command[0] = filepath.Join(programDirectory, node.Name)
+			// Earlier releases refuse this flag.
+			node.Command = slices.DeleteFunc(node.Command, func(argument string) bool { return strings.HasPrefix(argument, "--s3-domain=") })
 			if separatesComputers && node.Role == localcluster.RolePeer {
 				node.Command = append(node.Command, "--computer-name="+node.Name)
 			}

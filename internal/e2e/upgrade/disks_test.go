@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -99,17 +101,57 @@ func TestCoordinatorDisksFromBeforeUpgradeForkNothing(t *testing.T) {
 	c.requireFiles(added, repeated)
 }
 
-// Only the gateways' files of positions show that the earlier disks lack storedLateFile.
+// installEarlierDisks gives the coordinators disks that lack storedLateFile.
+func (c testCluster) installEarlierDisks() {
+	for _, name := range c.listCoordinators() {
+		c.Require(c.WipeNode(name))
+		c.Require(os.CopyFS(c.GetNode(name).DataDirectory, os.DirFS(filepath.Join(c.getPath(earlierDisksName), name))))
+	}
+}
+
+// removePositions removes the file of positions from each node's directory.
+func (c testCluster) removePositions(fileName string, names []string) {
+	for _, name := range names {
+		c.Require(os.Remove(filepath.Join(c.GetNode(name).DataDirectory, fileName)))
+	}
+}
+
+func TestPeersHaltUpgradeOfOldDisksThatNoGatewayReveals(t *testing.T) {
+	c := openFixture(t, killedFixtureName)
+	c.installEarlierDisks()
+	c.removePositions("positions", c.listGateways())
+	c.upgradeNodes(c.listAllNodes()...)
+	c.waitForProblem(client.LogHalted, "a peer has seen changes")
+	c.AcceptLoss()
+	c.waitForService()
+	c.requireRecovery()
+	c.requireBackedUpContent()
+	c.requireFiles(storedLateFile)
+}
+
+// Without the files of positions, the cluster is like one of the first two releases.
+func TestUpgradeNoticesOldDisksWithoutPositions(t *testing.T) {
+	c := openFixture(t, killedFixtureName)
+	c.installEarlierDisks()
+	c.removePositions("positions", c.listGateways())
+	c.removePositions("holdfast-positions", c.listPeers())
+	c.upgradeNodes(c.listAllNodes()...)
+	c.waitForService()
+	var symptom error
+	if c.WaitForAnswer(0, http.MethodGet, "/v1/files/"+storedLateFile.Hash, nil).StatusCode == http.StatusNotFound {
+		symptom = errors.New("an acknowledged file has status 404")
+	}
+	testutil.ExpectFailure(t, "the upgrade continues from old disks if no gateway or peer has a later position", symptom)
+}
+
+// The gateways' files of positions show that the earlier disks lack storedLateFile.
 func TestUpgradeOfOldDisksHalts(t *testing.T) {
 	t.Parallel()
 	for _, remedy := range []string{"CurrentDisks", "AcceptLoss"} {
 		t.Run(remedy, func(t *testing.T) {
 			c := openFixture(t, killedFixtureName)
 			restoreDisks := c.CopyDisks(c.listCoordinators()...)
-			for _, name := range c.listCoordinators() {
-				c.Require(c.WipeNode(name))
-				c.Require(os.CopyFS(c.GetNode(name).DataDirectory, os.DirFS(filepath.Join(c.getPath(earlierDisksName), name))))
-			}
+			c.installEarlierDisks()
 			c.upgradeNodes(c.listAllNodes()...)
 			c.waitForProblem(client.LogHalted, "has seen changes")
 			c.requireNoService()

@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -230,4 +232,37 @@ func TestOldReleaseOnEarlierDisksLosesNothing(t *testing.T) {
 	c.requireContent(getObjectPath(name), content)
 	c.waitForService()
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify", "--names")
+}
+
+// No program of this release takes part in the read: the gateway and the holder that missed the delete are both of the earlier one.
+func TestOldReleaseGatewayOnEarlierDiskServesNoDeletedFile(t *testing.T) {
+	c := startOldCluster(t, "--base-port=0", "--coordinators=1", "--gateways=2", "--peers=12")
+	file := c.Upload(clustertest.MakeContent(100))
+	holders := c.WaitForHolders(file, "online", int(wire.NewDefaultSettings().Target))
+	c.ApplyToNodes(c.StopNode, append(holders, "gateway-1")...)
+	restoreDisk := c.CopyDisks("gateway-1")
+	c.upgradeNodes(c.ListServers()...)
+	c.waitForGateways(c.listGateways()...)
+	c.WaitUntil(func() error {
+		if err := c.API.Delete(t.Context(), file.Hash); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		return nil
+	})
+
+	c.ApplyToNodes(c.StopNode, c.ListServers()...)
+	restoreDisk()
+	// With a credential, the second and third releases would first need a confirmation.
+	publicGateway := filepath.Join(t.TempDir(), "public-gateway")
+	c.Require(os.WriteFile(publicGateway, fmt.Appendf(nil, "#!/bin/sh\nexec '%s' \"$@\" --public-read\n", *oldExecutable), 0o700))
+	c.restartNodes(publicGateway, "gateway-1")
+	c.restartNodes(*oldExecutable, holders...)
+	var symptom error
+	if clustertest.Poll(clustertest.WaitTimeout, func() error {
+		_, err := httpfetch.FetchBody(t.Context(), c.Manifest().Gateways[1]+"/v1/files/"+file.Hash)
+		return err
+	}) == nil {
+		symptom = errors.New("the deleted file was served")
+	}
+	testutil.ExpectFailure(t, "a gateway of an earlier release serves deleted files from a directory from before the upgrade", symptom)
 }

@@ -158,6 +158,51 @@ func (x *PeerPosition) GetSealed() []byte {
 	return nil
 }
 
+// EarlierPeerPosition is what a leader of catalog version 3 sealed in a PeerPosition.
+type EarlierPeerPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *HistoryPosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierPeerPosition) Reset() {
+	*x = EarlierPeerPosition{}
+	mi := &file_wire_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierPeerPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierPeerPosition) ProtoMessage() {}
+
+func (x *EarlierPeerPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierPeerPosition.ProtoReflect.Descriptor instead.
+func (*EarlierPeerPosition) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EarlierPeerPosition) GetPosition() *HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // LogPosition is an applied entry of a Raft group.
 type LogPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -171,7 +216,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_wire_history_proto_msgTypes[2]
+	mi := &file_wire_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +228,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[2]
+	mi := &file_wire_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +241,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{2}
+	return file_wire_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -237,7 +282,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +294,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[3]
+	mi := &file_wire_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +307,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_wire_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardHistory) GetTermId() uint64 {
@@ -319,7 +364,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +376,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +389,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryCommand) GetTimeMs() int64 {
@@ -453,7 +498,7 @@ type BeginRollback struct {
 
 func (x *BeginRollback) Reset() {
 	*x = BeginRollback{}
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +510,7 @@ func (x *BeginRollback) String() string {
 func (*BeginRollback) ProtoMessage() {}
 
 func (x *BeginRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +523,7 @@ func (x *BeginRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRollback.ProtoReflect.Descriptor instead.
 func (*BeginRollback) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginRollback) GetLostPosition() *HistoryPosition {
@@ -513,7 +558,7 @@ type RecoveryProgress struct {
 
 func (x *RecoveryProgress) Reset() {
 	*x = RecoveryProgress{}
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +570,7 @@ func (x *RecoveryProgress) String() string {
 func (*RecoveryProgress) ProtoMessage() {}
 
 func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +583,7 @@ func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProgress.ProtoReflect.Descriptor instead.
 func (*RecoveryProgress) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryProgress) GetShard() uint32 {
@@ -594,7 +639,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +651,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +664,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -649,7 +694,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +706,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +719,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -711,7 +756,9 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x0eplacement_base\x18\x05 \x01(\rR\rplacementBase\"I\n" +
 	"\fPeerPosition\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\rR\vrecordIndex\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"K\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"Q\n" +
+	"\x13EarlierPeerPosition\x12:\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\"K\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -763,32 +810,34 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_wire_history_proto_goTypes = []any{
-	(*HistoryPosition)(nil),  // 0: holdfast.wire.HistoryPosition
-	(*PeerPosition)(nil),     // 1: holdfast.wire.PeerPosition
-	(*LogPosition)(nil),      // 2: holdfast.wire.LogPosition
-	(*ShardHistory)(nil),     // 3: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),   // 4: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),    // 5: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil), // 6: holdfast.wire.RecoveryProgress
-	(*PinFilesRequest)(nil),  // 7: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),   // 8: holdfast.wire.RecoveryStatus
-	nil,                      // 9: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*HistoryPosition)(nil),     // 0: holdfast.wire.HistoryPosition
+	(*PeerPosition)(nil),        // 1: holdfast.wire.PeerPosition
+	(*EarlierPeerPosition)(nil), // 2: holdfast.wire.EarlierPeerPosition
+	(*LogPosition)(nil),         // 3: holdfast.wire.LogPosition
+	(*ShardHistory)(nil),        // 4: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),      // 5: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),       // 6: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil),    // 7: holdfast.wire.RecoveryProgress
+	(*PinFilesRequest)(nil),     // 8: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),      // 9: holdfast.wire.RecoveryStatus
+	nil,                         // 10: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
-	5, // 0: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	6, // 1: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	7, // 2: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0, // 3: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
-	0, // 4: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	3, // 5: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	9, // 6: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: holdfast.wire.EarlierPeerPosition.position:type_name -> holdfast.wire.HistoryPosition
+	6,  // 1: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	7,  // 2: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	8,  // 3: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0,  // 4: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
+	0,  // 5: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	4,  // 6: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	10, // 7: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -796,7 +845,7 @@ func file_wire_history_proto_init() {
 	if File_wire_history_proto != nil {
 		return
 	}
-	file_wire_history_proto_msgTypes[4].OneofWrappers = []any{
+	file_wire_history_proto_msgTypes[5].OneofWrappers = []any{
 		(*HistoryCommand_BeginTermId)(nil),
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
@@ -809,7 +858,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
