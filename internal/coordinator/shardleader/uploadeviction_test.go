@@ -91,3 +91,19 @@ func TestUploadEvictsNoUnreadableCopyBesideSingleReadableOne(t *testing.T) {
 		s.requireDiskCopies(file, holders...)
 	})
 }
+
+func TestUploadEvictsNoUnreadableCopyBesideEmptySlot(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[0])
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: []uint64{holders[0]}}
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		replacementID := answer.Targets[slices.IndexFunc(answer.Targets, func(target *wire.UploadTarget) bool { return !target.HasCopy })].PeerId
+		s.editPeers(func(peer *mockPeer) { peer.refusesRequests = true }, replacementID)
+		request.FailedPeerIds = append(request.FailedPeerIds, replacementID)
+		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
+		s.requireDiskCopies(file, holders...)
+	})
+}
