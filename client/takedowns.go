@@ -1,10 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"io"
 	"iter"
 	"net/http"
 	"net/url"
@@ -78,14 +75,11 @@ type TakedownPage struct {
 // TakeDown deletes content with all its names and retained versions, and blocks its upload until LiftTakedown. It cannot be
 // undone, and needs a credential of the whole cluster that may purge. The cluster finishes a pending takedown by itself.
 func (c *Client) TakeDown(ctx context.Context, hash, reason string) (Receipt, error) {
-	body, err := json.Marshal(TakedownRequest{Reason: reason})
+	prepare, err := makeJSONBody(TakedownRequest{Reason: reason})
 	if err != nil {
 		return Receipt{}, err
 	}
-	return c.callTakedown(ctx, http.MethodPut, hash, func(request *http.Request) {
-		request.Header.Set("Content-Type", "application/json")
-		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	})
+	return c.callTakedown(ctx, http.MethodPut, hash, prepare)
 }
 
 // LiftTakedown lets content be stored again, and brings nothing back. It fails with ErrNotFound if it was never taken down.

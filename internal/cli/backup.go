@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
@@ -20,23 +22,30 @@ func describeBackup(summary operator.BackupSummary) string {
 }
 
 func newBackupCommand() *cobra.Command {
-	return newOperatorCommand(&cobra.Command{
+	return newJobCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save the catalog, names and directory to a file while serving",
 		Long: `Save every record of the coordinators to FILE. An earlier backup at FILE is replaced only by a complete one.
-The backup contains neither the files' bytes nor the cluster key. Keep a copy of the cluster file elsewhere.`,
+The backup is encrypted, and contains neither the files' bytes nor the cluster key. Keep a copy of the cluster file elsewhere.
+
+The command needs the cluster file, or a token from 'holdfast credentials create --role backup', which cannot decrypt the backup.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, run *operatorRun) error {
-		path := run.arguments[0]
-		if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || !operator.IsReplaceable(path, info)) {
-			return cliutil.WithExitCode(cliutil.ExitConflict, errors.Join(fmt.Errorf("%s exists and is not a backup; choose another path", path), err))
-		}
-		summary, err := run.Backup(ctx, path)
-		if err != nil {
-			return err
-		}
-		run.command.PrintErrf("The backup does not contain the cluster key. Keep a copy of %s in another location: "+
-			"without it, neither this backup nor any file can be read.\n", run.clusterFilePath)
-		return cliutil.PrintResult(run.command, summary, describeBackup(summary))
+		return saveBackup(ctx, run.command, run.arguments[0], run.clusterFilePath, run.WriteBackup)
+	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
+		return saveBackup(ctx, command, arguments[0], "the cluster file", archive.WriteBackup)
 	})
+}
+
+func saveBackup(ctx context.Context, command *cobra.Command, path, clusterFile string, write func(context.Context, io.Writer) (client.BackupSummary, error)) error {
+	if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || !operator.IsReplaceable(path, info)) {
+		return cliutil.WithExitCode(cliutil.ExitConflict, errors.Join(fmt.Errorf("%s exists and is not a backup; choose another path", path), err))
+	}
+	summary, err := operator.SaveBackup(ctx, path, write)
+	if err != nil {
+		return err
+	}
+	command.PrintErrf("The backup does not contain the cluster key. Keep a copy of %s in another location: "+
+		"without it, neither this backup nor any file can be read.\n", clusterFile)
+	return cliutil.PrintResult(command, summary, describeBackup(summary))
 }

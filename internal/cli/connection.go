@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -18,6 +19,8 @@ import (
 )
 
 const byteOrderMark = "\uFEFF"
+
+var errNoCluster = cliutil.UsageErrorf("no cluster is given; pass --cluster or --gateway, or set HOLDFAST_CLUSTER or HOLDFAST_GATEWAY")
 
 // connectionFlags tell a client command how to reach the cluster.
 type connectionFlags struct {
@@ -36,32 +39,37 @@ type clientAction func(ctx context.Context, command *cobra.Command, cluster *cli
 func newClientCommand(command *cobra.Command, action clientAction, completers ...completer) *cobra.Command {
 	f := &connectionFlags{}
 	command.ValidArgsFunction = makeCompletionFunction(f, completers)
-	flags := command.Flags()
+	f.addFlags(command.Flags())
+	command.Flags().DurationVar(&f.timeout, "timeout", 0, "limit for the whole command (default: none)")
+	command.RunE = func(command *cobra.Command, arguments []string) error { return f.runAction(command, arguments, action) }
+	return command
+}
+
+func (f *connectionFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.manifestPath, "cluster", "", "a local cluster's cluster.json (or HOLDFAST_CLUSTER)")
 	flags.StringSliceVar(&f.gateways, "gateway", nil, "gateway URL; may be repeated (or HOLDFAST_GATEWAY, comma-separated)")
 	flags.StringVar(&f.token, "token", "", "bearer token (or HOLDFAST_TOKEN)")
 	flags.IntVar(&f.maxAttempts, "attempts", 0, "most requests for one operation (default: 3 per gateway)")
-	flags.DurationVar(&f.timeout, "timeout", 0, "limit for the whole command (default: none)")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		cluster, err := f.connect()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		ctx := command.Context()
-		if f.timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, f.timeout)
-			defer cancel()
-		}
-		err = action(ctx, command, cluster, arguments)
-		if errors.Is(err, client.ErrDenied) {
-			err = fmt.Errorf("%w; check HOLDFAST_TOKEN or --token", err)
-		}
-		// Errors quote keys and file names, which other people choose.
-		return cliutil.EscapeError(err)
+}
+
+func (f *connectionFlags) runAction(command *cobra.Command, arguments []string, action clientAction) error {
+	cluster, err := f.connect()
+	if err != nil {
+		return err
 	}
-	return command
+	defer cluster.Close()
+	ctx := command.Context()
+	if f.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
+	err = action(ctx, command, cluster, arguments)
+	if errors.Is(err, client.ErrDenied) {
+		err = fmt.Errorf("%w; check HOLDFAST_TOKEN or --token", err)
+	}
+	// Errors quote keys and file names, which other people choose.
+	return cliutil.EscapeError(err)
 }
 
 func (f *connectionFlags) connect() (*client.Client, error) {
@@ -82,7 +90,7 @@ func (f *connectionFlags) resolveOptions() (client.Options, error) {
 		if gateways := os.Getenv("HOLDFAST_GATEWAY"); gateways != "" {
 			options.Gateways = strings.Split(gateways, ",")
 		} else if manifestPath = os.Getenv("HOLDFAST_CLUSTER"); manifestPath == "" {
-			return options, cliutil.UsageErrorf("no cluster is given; pass --cluster or --gateway, or set HOLDFAST_CLUSTER or HOLDFAST_GATEWAY")
+			return options, errNoCluster
 		}
 	}
 	if manifestPath != "" {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -19,7 +20,7 @@ import (
 var fixityColumns = []string{"name", "sha256", "size", "checked_at", "outcome", "verified_copies", "bad_copies", "absent_copies", "problems"}
 
 // writeFixityReport verifies objects, and replaces the file at path only with a complete report.
-func writeFixityReport(ctx context.Context, run *operatorRun, options operator.ObjectCheckOptions, path string) (report *operator.CheckReport, err error) {
+func writeFixityReport(ctx context.Context, check checkFunction, options client.CheckOptions, path string) (report *operator.CheckReport, err error) {
 	if err := checkReportPath(path); err != nil {
 		return nil, err
 	}
@@ -33,7 +34,7 @@ func writeFixityReport(ctx context.Context, run *operatorRun, options operator.O
 			})
 		}
 		if err = writer.Write(fixityColumns); err == nil {
-			report, err = run.CheckObjects(ctx, options)
+			report, err = check(ctx, options)
 		}
 		writer.Flush()
 		return errors.Join(err, writer.Error())

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -25,81 +27,73 @@ func describeDanglingNames(report operator.NameReport) string {
 }
 
 type fsckFlags struct {
-	operator.ObjectCheckOptions
-	checksNames bool
-	reportPath  string
+	client.CheckOptions
+	reportPath string
 }
+
+// checkFunction runs a check in the operator's session or at a gateway.
+type checkFunction func(context.Context, client.CheckOptions) (*client.CheckReport, error)
 
 func newFsckCommand() *cobra.Command {
 	f := &fsckFlags{}
-	command := newOperatorCommand(&cobra.Command{
+	command := newJobCommand(&cobra.Command{
 		Use:   "fsck",
 		Short: "List the files that are lost, unreachable, at risk or over the copy limit",
 		Long: `Classify every file, a sample or a prefix, and list one page of those with a problem. The counts and the exit code
-cover all checked files.
+cover all checked files. The command needs the cluster file, or a token from 'holdfast credentials create --role audit'.
 
 Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a file or name is unreadable,
 3 no object has the prefix, 4 the check could not be completed.`,
 		Example: `  holdfast fsck --cluster-file cluster-file.json --verify --sample 0.01
   holdfast fsck --cluster-file cluster-file.json --prefix photos/1970/ --report fixity.csv`,
 	}, func(ctx context.Context, run *operatorRun) error {
-		if err := f.validateFlags(run.command); err != nil {
-			return err
-		}
-		report, err := f.runCheck(ctx, run)
-		if err != nil {
-			return err
-		}
-		if err := cliutil.PrintResult(run.command, report, describeCheck(report)); err != nil {
-			return err
-		}
-		return getCheckError(report)
+		return f.runCheck(ctx, run.command, run.RunCheck)
+	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, _ []string) error {
+		f.OnProgress = func(line string) { command.PrintErrln(cliutil.EscapeText(line)) }
+		return f.runCheck(ctx, command, archive.RunCheck)
 	})
 	flags := command.Flags()
-	flags.IntVar(&f.Limit, "limit", 1000, "most files to list")
-	flags.Var(&f.After, "after", "list the files after an earlier run's next_cursor")
+	flags.IntVar(&f.Limit, "limit", client.DefaultFindingLimit, "most files to list")
+	flags.StringVar(&f.After, "after", "", "list the files after an earlier run's next_cursor")
 	flags.BoolVar(&f.Verify, "verify", false, "read back every copy on an online peer; bad copies stop counting")
-	flags.BoolVar(&f.checksNames, "names", false, "also check that every S3 name has its file and reference, and name the listed files")
+	flags.BoolVar(&f.ChecksNames, "names", false, "also check that every S3 name has its file and reference, and name the listed files")
 	flags.Float64Var(&f.SampleFraction, "sample", 0, "check a random `FRACTION` of the files, such as 0.01")
 	flags.StringVar(&f.Prefix, "prefix", "", "check only the objects in `BUCKET[/PREFIX]`")
 	flags.StringVar(&f.reportPath, "report", "", "write a fixity report to this CSV `FILE`, with a row for each checked object; implies --verify")
 	return command
 }
 
-func (f *fsckFlags) isByName() bool { return f.Prefix != "" || f.reportPath != "" }
-
+// validateFlags also refuses the zero values that CheckOptions takes for absent ones.
 func (f *fsckFlags) validateFlags(command *cobra.Command) error {
-	isSet := command.Flags().Changed
-	isFractionValid := f.SampleFraction > 0 && f.SampleFraction <= 1
-	switch {
-	case f.Limit < 1 || f.Limit > operator.MaxFindings:
-		return cliutil.UsageErrorf("--limit is %d; expected 1 to %d", f.Limit, operator.MaxFindings)
-	case isSet("sample") && !isFractionValid:
-		return cliutil.UsageErrorf("--sample is %v; expected more than 0 and at most 1", f.SampleFraction)
-	case isSet("prefix") && (f.Prefix == "" || f.Prefix[0] == '/'):
-		return cliutil.UsageErrorf("--prefix is %q; expected BUCKET or BUCKET/PREFIX", f.Prefix)
-	case isSet("report") && f.reportPath == "":
-		return cliutil.UsageErrorf("--report is empty; expected a file path")
-	case isSet("after") && (f.isByName() || isSet("sample")):
-		return cliutil.UsageErrorf("--after cannot be combined with --sample, --prefix or --report")
-	case f.checksNames && f.isByName():
-		return cliutil.UsageErrorf("--names cannot be combined with --prefix or --report, which name the files already")
+	for _, name := range []string{"limit", "after", "sample", "prefix", "report"} {
+		if value := command.Flags().Lookup(name).Value.String(); command.Flags().Changed(name) && (value == "" || value == "0" && name != "report") {
+			return cliutil.UsageErrorf("--%s is %q; expected another value, or no such flag", name, value)
+		}
+	}
+	if err := f.Validate(); err != nil {
+		return cliutil.UsageErrorf("--%w", err)
+	}
+	if err := new(operator.Cursor).Set(f.After); err != nil && f.After != "" {
+		return cliutil.UsageErrorf("--after: %w", err)
 	}
 	return nil
 }
 
-func (f *fsckFlags) runCheck(ctx context.Context, run *operatorRun) (*operator.CheckReport, error) {
-	switch {
-	case f.reportPath != "":
-		return writeFixityReport(ctx, run, f.ObjectCheckOptions, f.reportPath)
-	case f.Prefix != "":
-		return run.CheckObjects(ctx, f.ObjectCheckOptions)
+func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, check checkFunction) (err error) {
+	f.ReportsObjects = f.reportPath != ""
+	if err := f.validateFlags(command); err != nil {
+		return err
 	}
-	report, err := run.CheckFiles(ctx, f.CheckOptions)
-	if err == nil && f.checksNames {
-		report.NameReport, err = run.CheckNames(ctx, false, report.Findings)
+	var report *client.CheckReport
+	if f.ReportsObjects {
+		report, err = writeFixityReport(ctx, check, f.CheckOptions, f.reportPath)
+	} else {
+		report, err = check(ctx, f.CheckOptions)
 	}
-	return report, err
+	if err != nil {
+		return err
+	}
+	return cmp.Or(cliutil.PrintResult(command, report, describeCheck(report)), getCheckError(report))
 }
 
 func describeCheck(report *operator.CheckReport) string {

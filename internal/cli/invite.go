@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/invitations"
 )
@@ -18,14 +20,19 @@ import (
 const optionalRecordTimeout = 3 * time.Second
 
 func newInviteCommand() *cobra.Command {
-	options := &invitations.Options{Lifetime: 30 * 24 * time.Hour}
-	command := newOperatorCommand(&cobra.Command{
+	options := &invitations.Options{Lifetime: invitations.DefaultLifetime}
+	command := newJobCommand(&cobra.Command{
 		Use:   "invite",
 		Short: "Print invitations that let peers join",
 		Long: `Print invitations, one a line. Any number of peers can join with each, unless --max-uses limits that, or --name
-makes it personal: then it admits one peer, which keeps its identity when its disk is wiped.`,
+makes it personal: then it admits one peer, which keeps its identity when its disk is wiped.
+
+The command needs the cluster file, or a token from 'holdfast credentials create --role invite', which cannot use --name or --gateway-addresses.`,
 		Example: "  holdfast invite --cluster-file cluster-file.json --count 500 --max-uses 1 --label newsletter > invitations.txt",
-	}, func(ctx context.Context, run *operatorRun) error { return runInvite(ctx, run, *options) })
+	}, func(ctx context.Context, run *operatorRun) error { return runInvite(ctx, run, *options) },
+		func(ctx context.Context, command *cobra.Command, archive *client.Client, _ []string) error {
+			return requestInvitations(ctx, command, archive, *options)
+		})
 	flags := command.Flags()
 	flags.StringVar(&options.PeerName, "name", "", "name of the one peer that the invitation is for")
 	flags.Var((*cliutil.Duration)(&options.Lifetime), "lifetime", "how long peers can join with it; 0 means no expiry")
@@ -57,6 +64,21 @@ func runInvite(ctx context.Context, run *operatorRun, options invitations.Option
 	return printInvitations(run.command, issued, options.GatewayAddresses)
 }
 
+func requestInvitations(ctx context.Context, command *cobra.Command, archive *client.Client, options invitations.Options) error {
+	if options.PeerName != "" || len(options.GatewayAddresses) > 0 {
+		return cliutil.UsageErrorf("--name and --gateway-addresses need --cluster-file; with a token, invite one volunteer with --max-uses 1 and --label")
+	}
+	if err := options.Validate(); err != nil {
+		return cliutil.WithExitCode(cliutil.ExitUsage, err)
+	}
+	lifetimeSeconds := uint32(min(math.Ceil(options.Lifetime.Seconds()), math.MaxUint32))
+	created, err := archive.CreateInvitations(ctx, client.InvitationRequest{Count: options.Count, MaxUses: options.MaxUses, Label: options.Label, LifetimeSeconds: &lifetimeSeconds})
+	if err != nil {
+		return err
+	}
+	return printInvitations(command, created.Invitations, created.GatewayAddresses)
+}
+
 // addGatewayAddresses gives options the registered gateways, unless it has addresses.
 func addGatewayAddresses(ctx context.Context, run *operatorRun, options *invitations.Options) error {
 	directory, err := run.GetCurrentDirectory(ctx)
@@ -84,12 +106,18 @@ func printInvitations(command *cobra.Command, issued []invitations.Issued, gatew
 
 func newInvitationsCommand() *cobra.Command {
 	return newParentCommand("invitations", "Show the invitations",
-		newOperatorCommand(&cobra.Command{Use: "list", Short: "List the invitations with their use"}, func(ctx context.Context, run *operatorRun) error {
+		newJobCommand(&cobra.Command{Use: "list", Short: "List the invitations with their use"}, func(ctx context.Context, run *operatorRun) error {
 			summaries, err := run.ListInvitations(ctx)
 			if err != nil {
 				return err
 			}
 			return printInvitationList(run.command, summaries)
+		}, func(ctx context.Context, command *cobra.Command, archive *client.Client, _ []string) error {
+			summaries, err := archive.ListInvitations(ctx)
+			if err != nil {
+				return err
+			}
+			return printInvitationList(command, summaries)
 		}))
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,19 @@ func listBuckets(ctx context.Context, command *cobra.Command, archive *client.Cl
 	return cliutil.PrintResult(command, client.BucketList{Buckets: buckets}, text.String())
 }
 
+// findListedObject is StatObject, also for a credential that may list names but not read them.
+func findListedObject(ctx context.Context, archive *client.Client, name client.Name) (client.Object, error) {
+	object, err := archive.StatObject(ctx, name)
+	if !errors.Is(err, client.ErrDenied) {
+		return object, err
+	}
+	page, err := archive.ListPage(ctx, name.Bucket, client.ListOptions{Prefix: name.Key, Limit: 1})
+	if len(page.Objects) == 0 || page.Objects[0].Key != name.Key {
+		return object, cmp.Or(err, client.ErrNotFound)
+	}
+	return page.Objects[0], nil
+}
+
 // listKeys shows the object with exactly that name and the keys under it. Text is printed page by page.
 func listKeys(ctx context.Context, command *cobra.Command, archive *client.Client, name client.Name, isRecursive bool) error {
 	result, entryCount := client.Page{Objects: []client.Object{}, Prefixes: []string{}}, 0
@@ -66,7 +80,7 @@ func listKeys(ctx context.Context, command *cobra.Command, archive *client.Clien
 		return err
 	}
 	if !isPrefix(name) {
-		object, err := archive.StatObject(ctx, name)
+		object, err := findListedObject(ctx, archive, name)
 		if err == nil {
 			err = addPage(client.Page{Objects: []client.Object{object}})
 		}

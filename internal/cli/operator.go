@@ -13,6 +13,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
+const defaultOperatorTimeout = 30 * time.Second
+
 var exitCodesByLinkCode = map[link.Code]cliutil.ExitCode{
 	link.CodeInvalid: cliutil.ExitUsage, link.CodeNotFound: cliutil.ExitNotFound, link.CodeUnavailable: cliutil.ExitUnavailable,
 	link.CodeDenied: cliutil.ExitDenied, link.CodeConflict: cliutil.ExitConflict, link.CodeCorrupt: cliutil.ExitCorrupt,
@@ -29,7 +31,7 @@ type operatorRun struct {
 // newOperatorCommand adds --cluster-file and --timeout to command, and makes it run action.
 func newOperatorCommand(command *cobra.Command, action func(context.Context, *operatorRun) error) *cobra.Command {
 	clusterFilePath := command.Flags().String("cluster-file", "", "the file that 'holdfast init' wrote")
-	timeout := command.Flags().Duration("timeout", 30*time.Second, "how long to wait for each answer")
+	timeout := command.Flags().Duration("timeout", defaultOperatorTimeout, "how long to wait for each answer")
 	cliutil.RequireFlags(command, "cluster-file")
 	if command.Args == nil {
 		command.Args = cobra.NoArgs

@@ -172,7 +172,7 @@ func newGatewayCommand() *cobra.Command {
 				config.DiskCacheBytes = 0
 			}
 			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
-				config.Logger = logger
+				config.Logger, config.OpenSession = logger, openOperatorSession
 				return gatewayd.Run(ctx, config)
 			})
 		},

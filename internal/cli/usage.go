@@ -72,8 +72,7 @@ func sumPrefix(ctx context.Context, archive *client.Client, name client.Name) (u
 func listKeyAndPrefix(ctx context.Context, archive *client.Client, name client.Name) iter.Seq2[client.Object, error] {
 	return func(yield func(client.Object, error) bool) {
 		if !isPrefix(name) {
-			// A credential that may only list cannot read an object's metadata.
-			if object, err := archive.StatObject(ctx, name); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) && (!yield(object, err) || err != nil) {
+			if object, err := findListedObject(ctx, archive, name); !errors.Is(err, client.ErrNotFound) && (!yield(object, err) || err != nil) {
 				return
 			}
 		}

@@ -82,7 +82,7 @@ func TestBackupReachesCoordinatorThatItCannotDial(t *testing.T) {
 	clusterFile.CoordinatorAddresses = directory.CoordinatorAddresses
 	session := operator.NewSession(&clusterFile, 5*time.Second, c.configs[0].Logger)
 	defer session.Close()
-	_, err := session.Backup(t.Context(), filepath.Join(t.TempDir(), "catalog.backup"))
+	_, err := operator.SaveBackup(t.Context(), filepath.Join(t.TempDir(), "catalog.backup"), session.WriteBackup)
 	testutil.RequireNoError(t, err)
 }
 

@@ -90,7 +90,7 @@ func TestInterruptedBackupKeepsEarlierBackup(t *testing.T) {
 				cluster.ApplyToNodes(cluster.StartNode, coordinators...)
 			}
 		}
-		_, err := cluster.openSession(hook).Backup(ctx, path)
+		_, err := operator.SaveBackup(ctx, path, cluster.openSession(hook).WriteBackup)
 		if cancel(); err == nil || !strings.Contains(err.Error(), "run backup again") {
 			t.Errorf("after a %s, Backup returned %v; expected the advice to run it again", fault, err)
 		}

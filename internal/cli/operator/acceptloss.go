@@ -177,13 +177,12 @@ func (a *lossAcceptance) stageGroups(ctx context.Context, write func(*wire.State
 	if a.BackupFile == nil || write == nil {
 		return nil
 	}
-	_, err := readBackup(a.BackupFile.content, a.ClusterFile.Key, func(chunk *wire.StateChunk) error {
+	return a.BackupFile.ReadChunks(func(chunk *wire.StateChunk) error {
 		if a.report.Groups[chunk.GroupId].Source != SourceBackup {
 			return nil
 		}
 		return write(chunk)
 	})
-	return err
 }
 
 // exportHistory omits the backup, which is read once for all its groups.

@@ -16,36 +16,25 @@ import (
 // exportRenewInterval is how often the exports that wait for their turn are kept open.
 const exportRenewInterval = 30 * time.Second
 
-// BackupSummary describes a backup file.
-type BackupSummary struct {
-	Created     time.Time `json:"created"`
-	Epoch       uint32    `json:"epoch"`
-	ShardCount  uint32    `json:"shard_count"`
-	RecordBytes int64     `json:"record_bytes"`
+// SaveBackup replaces the file at path only with the complete output of write, which is the WriteBackup of a session or a client.
+func SaveBackup(ctx context.Context, path string, write func(context.Context, io.Writer) (BackupSummary, error)) (summary BackupSummary, err error) {
+	err = fsutil.WriteStreamAtomic(path, 0o600, func(output io.Writer) (err error) {
+		summary, err = write(ctx, output)
+		return err
+	})
+	return summary, err
 }
 
-func summarizeBackup(header *wire.BackupHeader, recordBytes int64) BackupSummary {
-	return BackupSummary{
-		Created: time.UnixMilli(header.CreatedMs).UTC(), Epoch: header.Directory.Epoch, ShardCount: header.Directory.Settings.ShardCount, RecordBytes: recordBytes,
-	}
-}
-
-// Backup atomically writes every key of every group to path. It holds one chunk in memory at a time.
-func (s *Session) Backup(ctx context.Context, path string) (BackupSummary, error) {
+// WriteBackup writes every key of every group to output, encrypted. It holds one chunk in memory at a time.
+func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSummary, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	header, recordBytes := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}, int64(0)
-	err = fsutil.WriteStreamAtomic(path, 0o600, func(output io.Writer) error {
-		return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
-			return s.exportGroups(ctx, len(directory.Groups), func(chunk *wire.StateChunk) error {
-				recordBytes += int64(len(chunk.Records))
-				return write(chunk)
-			})
-		})
+	header := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}
+	return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
+		return s.exportGroups(ctx, len(directory.Groups), write)
 	})
-	return summarizeBackup(header, recordBytes), err
 }
 
 // exportGroups fixes all groups' views, and then reads one after another.

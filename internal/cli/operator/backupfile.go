@@ -1,9 +1,16 @@
 package operator
 
+// A backup file starts with backupMagic, a 4-byte big-endian version and the key's fingerprint. Its messages are a
+// wire.BackupHeader, and every group's wire.StateChunk values in order. docs/formats.md has the layout of each version.
+
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -12,32 +19,38 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// A backup file is backupMagic, a 4-byte big-endian version, the key's fingerprint, a wire.BackupHeader, every group's
-// wire.StateChunk values in order, and the HMAC-SHA-256 of all that. Each message follows its varint length.
 const (
-	backupMagic     = "HFBACKUP"
-	backupVersion   = 1
-	fingerprintSize = 8
-	preambleSize    = len(backupMagic) + 4 + fingerprintSize
+	backupMagic = "HFBACKUP"
+	// The first three releases wrote plainBackupVersion.
+	plainBackupVersion = 1
+	backupVersion      = 2
+	fingerprintSize    = 8
+	preambleSize       = len(backupMagic) + 4 + fingerprintSize
+	saltSize           = 32
 )
 
-func makePreamble(key crypt.Key) []byte {
-	fingerprint := key.Derive("backup fingerprint v1", nil)
-	return append(binary.BigEndian.AppendUint32([]byte(backupMagic), backupVersion), fingerprint[:fingerprintSize]...)
+// BackupSummary describes a backup file.
+type BackupSummary = client.BackupSummary
+
+func summarizeBackup(header *wire.BackupHeader, recordBytes int64) BackupSummary {
+	return BackupSummary{
+		Created: time.UnixMilli(header.CreatedMs).UTC(), Epoch: header.Directory.GetEpoch(), ShardCount: header.Directory.GetSettings().GetShardCount(), RecordBytes: recordBytes,
+	}
 }
 
-func newBackupMAC(key crypt.Key) hash.Hash {
-	macKey := key.Derive("backup checksum v1", nil)
-	return hmac.New(sha256.New, macKey[:])
+func makePreamble(key crypt.Key, version uint32) []byte {
+	fingerprint := key.Derive("backup fingerprint v1", nil)
+	return append(binary.BigEndian.AppendUint32([]byte(backupMagic), version), fingerprint[:fingerprintSize]...)
 }
 
 // IsReplaceable reports whether an existing file is empty or starts like a backup, so that overwriting it destroys
@@ -55,78 +68,161 @@ func IsReplaceable(path string, info fs.FileInfo) bool {
 	return err == nil && (len(start) == 0 || string(start) == backupMagic)
 }
 
+// messageCipher seals the messages of one backup. The nonce is the message's index, so none can be moved or dropped.
+type messageCipher struct {
+	aead         cipher.AEAD
+	messageCount uint64
+}
+
+func newMessageCipher(key crypt.Key, salt []byte) (*messageCipher, error) {
+	fileKey := key.Derive("backup encryption v2", salt)
+	block, err := aes.NewCipher(fileKey[:])
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCM(block)
+	return &messageCipher{aead: aead}, err
+}
+
+func (c *messageCipher) takeNonce() []byte {
+	c.messageCount++
+	return binary.BigEndian.AppendUint64(make([]byte, 4), c.messageCount-1)
+}
+
 // writeBackup writes a backup file with the chunks that produce passes to its argument.
-func writeBackup(output io.Writer, key crypt.Key, header *wire.BackupHeader, produce func(write func(*wire.StateChunk) error) error) error {
-	mac := newBackupMAC(key)
-	writer := io.MultiWriter(output, mac)
-	if _, err := writer.Write(makePreamble(key)); err != nil {
+func writeBackup(output io.Writer, key crypt.Key, header *wire.BackupHeader, produce func(write func(*wire.StateChunk) error) error) (BackupSummary, error) {
+	digest, salt, summary := sha256.New(), make([]byte, saltSize), summarizeBackup(header, 0)
+	writer := io.MultiWriter(output, digest)
+	_, _ = rand.Read(salt) // It never fails.
+	sealer, err := newMessageCipher(key, salt)
+	writeBytes := func(data []byte) error {
+		if err == nil {
+			_, err = writer.Write(data)
+		}
 		return err
 	}
-	if _, err := protodelim.MarshalTo(writer, header); err != nil {
-		return err
+	writeMessage := func(message proto.Message) error {
+		plain, err := proto.Marshal(message)
+		if err != nil {
+			return err
+		}
+		return writeBytes(sealer.aead.Seal(binary.AppendUvarint(nil, uint64(len(plain)+sealer.aead.Overhead())), sealer.takeNonce(), plain, nil))
 	}
-	err := produce(func(chunk *wire.StateChunk) error {
-		_, err := protodelim.MarshalTo(writer, chunk)
-		return err
-	})
+	if err := writeBytes(append(makePreamble(key, backupVersion), salt...)); err != nil {
+		return summary, err
+	}
+	if err := writeMessage(header); err != nil {
+		return summary, err
+	}
+	if err := produce(func(chunk *wire.StateChunk) error {
+		summary.RecordBytes += int64(len(chunk.Records))
+		return writeMessage(chunk)
+	}); err != nil {
+		return summary, err
+	}
+	return summary, cmp.Or(writeBytes(summary.Encode()), writeBytes(digest.Sum(nil)))
+}
+
+// backupReader reads the bytes before a backup's checksum.
+type backupReader struct {
+	*bufio.Reader
+	checksum hash.Hash
+	// cipher is nil for plainBackupVersion.
+	cipher *messageCipher
+}
+
+// openBackupReader returns a reader that is at the first message.
+func openBackupReader(body *io.SectionReader, key crypt.Key) (*backupReader, error) {
+	start := make([]byte, preambleSize+saltSize)
+	count, _ := body.ReadAt(start, 0) // A failed read fails again below.
+	if count < preambleSize || !bytes.HasPrefix(start, []byte(backupMagic)) {
+		return nil, link.Errorf(link.CodeCorrupt, "the file is not the output of holdfast backup")
+	}
+	version := binary.BigEndian.Uint32(start[len(backupMagic):])
+	if version != plainBackupVersion && version != backupVersion {
+		return nil, fmt.Errorf("the backup has format version %d; this program reads versions %d and %d", version, plainBackupVersion, backupVersion)
+	}
+	if !bytes.Equal(start[:preambleSize], makePreamble(key, version)) {
+		return nil, link.Errorf(link.CodeDenied, "the backup was made with another cluster key; pass the cluster file of its cluster")
+	}
+	reader := &backupReader{checksum: sha256.New()}
+	var err error
+	if version == plainBackupVersion {
+		macKey := key.Derive("backup checksum v1", nil)
+		reader.checksum, start = hmac.New(sha256.New, macKey[:]), start[:preambleSize]
+	} else if reader.cipher, err = newMessageCipher(key, start[preambleSize:]); err != nil {
+		return nil, err
+	}
+	reader.Reader = bufio.NewReader(io.TeeReader(body, reader.checksum))
+	_, err = reader.Discard(len(start))
+	return reader, describeDamage(err)
+}
+
+func describeDamage(err error) error {
 	if err == nil {
-		_, err = output.Write(mac.Sum(nil))
+		return nil
 	}
-	return err
+	return link.Errorf(link.CodeCorrupt, "the backup is truncated or damaged: %v", err)
+}
+
+func (r *backupReader) readMessage(message proto.Message) error {
+	size, err := binary.ReadUvarint(r)
+	if err == nil && size > 2*link.MaxMessageSize {
+		err = fmt.Errorf("a message has %d bytes", size)
+	}
+	var data []byte
+	if err == nil {
+		data = make([]byte, size)
+		_, err = io.ReadFull(r, data)
+	}
+	if err == nil && r.cipher != nil {
+		data, err = r.cipher.aead.Open(data[:0], r.cipher.takeNonce(), data, nil)
+	}
+	if err == nil {
+		err = proto.Unmarshal(data, message)
+	}
+	return describeDamage(err)
 }
 
 // readBackup passes each chunk of a backup file to visit. The chunks are authentic only if it then returns no error.
 func readBackup(input *io.SectionReader, key crypt.Key, visit func(*wire.StateChunk) error) (*wire.BackupHeader, error) {
-	mac, bodySize := newBackupMAC(key), input.Size()-sha256.Size
-	reader := bufio.NewReader(io.TeeReader(io.NewSectionReader(input, 0, max(bodySize, 0)), mac))
-	if err := checkPreamble(reader, key); err != nil {
+	bodySize := max(input.Size()-sha256.Size, 0)
+	reader, err := openBackupReader(io.NewSectionReader(input, 0, bodySize), key)
+	if err != nil {
 		return nil, err
 	}
-	readMessage := func(message proto.Message) error {
-		if err := (protodelim.UnmarshalOptions{MaxSize: link.MaxMessageSize}).UnmarshalFrom(reader, message); err != nil {
-			return link.Errorf(link.CodeCorrupt, "the backup is truncated or damaged: %v", err)
-		}
-		return nil
-	}
-	header := &wire.BackupHeader{}
-	if err := readMessage(header); err != nil {
+	header, recordBytes := &wire.BackupHeader{}, int64(0)
+	if err := reader.readMessage(header); err != nil {
 		return nil, err
 	}
 	for groupID, sequence := uint32(0), uint64(0); int(groupID) < len(header.Directory.GetGroups()); {
 		chunk := &wire.StateChunk{}
-		if err := readMessage(chunk); err != nil {
+		if err := reader.readMessage(chunk); err != nil {
 			return nil, err
 		}
 		if chunk.GroupId != groupID || chunk.Sequence != sequence {
 			return nil, link.Errorf(link.CodeCorrupt, "the backup is damaged: chunk %d of group %d is missing", sequence, groupID)
 		}
-		if err := visit(chunk); err != nil {
-			return nil, err
-		}
+		recordBytes += int64(len(chunk.Records))
 		if sequence++; chunk.Last {
 			groupID, sequence = groupID+1, 0
 		}
+		if err := visit(chunk); err != nil {
+			return nil, err
+		}
 	}
+	var expectedEnd []byte
+	if reader.cipher != nil {
+		expectedEnd = summarizeBackup(header, recordBytes).Encode()
+	}
+	end, endErr := io.ReadAll(io.LimitReader(reader, client.BackupSummaryBytes+1))
 	checksum := make([]byte, sha256.Size)
-	if _, err := input.ReadAt(checksum, bodySize); err != nil {
+	_, checksumErr := input.ReadAt(checksum, bodySize)
+	if err := errors.Join(endErr, checksumErr); err != nil {
 		return nil, err
 	}
-	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) || !hmac.Equal(checksum, mac.Sum(nil)) {
+	if !bytes.Equal(end, expectedEnd) || !hmac.Equal(checksum, reader.checksum.Sum(nil)) {
 		return nil, link.Errorf(link.CodeCorrupt, "the backup is damaged: its checksum does not match")
 	}
 	return header, nil
-}
-
-func checkPreamble(reader io.Reader, key crypt.Key) error {
-	preamble := make([]byte, preambleSize)
-	if _, err := io.ReadFull(reader, preamble); err != nil || !bytes.HasPrefix(preamble, []byte(backupMagic)) {
-		return link.Errorf(link.CodeCorrupt, "the file is not the output of holdfast backup")
-	}
-	if version := binary.BigEndian.Uint32(preamble[len(backupMagic):]); version != backupVersion {
-		return fmt.Errorf("the backup has format version %d; this program reads version %d", version, backupVersion)
-	}
-	if !bytes.Equal(preamble, makePreamble(key)) {
-		return link.Errorf(link.CodeDenied, "the backup was made with another cluster key; pass the cluster file of its cluster")
-	}
-	return nil
 }

@@ -8,13 +8,14 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // MaxFindings is the largest page of findings.
-const MaxFindings = 50_000
+const MaxFindings = client.MaxFindingLimit
 
 // Cursor is a position in the order of findings. The zero value precedes all.
 type Cursor struct{ volumeID, generation uint64 }
@@ -49,46 +50,21 @@ type CheckOptions struct {
 	SampleFraction float64
 }
 
-// Finding is a file and its problems.
-type Finding struct {
-	FileID   string   `json:"file_id"`
-	VolumeID string   `json:"volume_id"`
-	Problems []string `json:"problems"`
-	// Names are the first maxFindingNames names of the file. CheckNames and CheckObjects set them.
-	Names []string `json:"names,omitempty"`
-	// AbsentHolders have a copy on record and are not online.
-	AbsentHolders []AbsentHolder `json:"absent_holders,omitempty"`
-}
-
-// AbsentHolder is a peer whose return would make a copy reachable.
-type AbsentHolder struct {
-	PeerID string `json:"peer_id"`
-	Name   string `json:"name"`
-	State  string `json:"state"`
-}
+// The results of a check are those of the HTTP API.
+type (
+	Finding      = client.Finding
+	AbsentHolder = client.AbsentHolder
+	CheckReport  = client.CheckReport
+	NameReport   = client.NameReport
+	ObjectResult = client.CheckedObject
+)
 
 func convertFinding(finding *wire.Finding) Finding {
 	result := Finding{FileID: hex.EncodeToString(finding.File.FileId), VolumeID: fmt.Sprintf("%016x", finding.VolumeId), Problems: finding.Problems}
 	for _, absent := range finding.AbsentCopies {
-		result.AbsentHolders = append(result.AbsentHolders, AbsentHolder{fmt.Sprintf("%016x", absent.PeerId), absent.PeerName, absent.State})
+		result.AbsentHolders = append(result.AbsentHolders, AbsentHolder{PeerID: fmt.Sprintf("%016x", absent.PeerId), Name: absent.PeerName, State: absent.State})
 	}
 	return result
-}
-
-// CheckReport has the counts of all checked files, and one page of findings.
-type CheckReport struct {
-	FileCount     int64            `json:"file_count"`
-	ProblemCounts map[string]int64 `json:"problem_counts"`
-	Findings      []Finding        `json:"findings"`
-	// NextCursor is empty on the last page.
-	NextCursor string `json:"next_cursor"`
-	// UnrecordedCopies are on online peers, and the catalog has no record of their generations.
-	UnrecordedCopies int64 `json:"unrecorded_copies"`
-	// UnrecordedPeers are the peers that list them. Their claims are not verified.
-	UnrecordedPeers []string `json:"unrecorded_peers,omitempty"`
-	// RecoveringShards may lack files since an accepted loss.
-	RecoveringShards int64 `json:"recovering_shards"`
-	NameReport
 }
 
 // Problems lists the keys of CheckReport.ProblemCounts, the most severe first.

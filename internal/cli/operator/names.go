@@ -21,16 +21,6 @@ const (
 	maxFindingNames = 100
 )
 
-// NameReport counts the names whose file or reference is missing. The shards of a backup are not from one instant,
-// and packs have no names, so a restore can leave both.
-type NameReport struct {
-	// DanglingNames are the objects and retained versions that have no file.
-	DanglingNames int64 `json:"dangling_names"`
-	// UnreferencedNames have a file that does not record them, and could be deleted. Recover adds their references.
-	UnreferencedNames  int64    `json:"unreferenced_names"`
-	FirstDanglingNames []string `json:"first_dangling_names,omitempty"`
-}
-
 // nameCheck is one run of CheckNames.
 type nameCheck struct {
 	*Session
@@ -124,7 +114,7 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 				// A completion after the backup deleted it. No object lacks it, and the sweep aborts its upload.
 				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(page.Keys[index]))
 			case !missing.HasFile:
-				c.report.addDanglingName(page.Keys[index])
+				addDanglingName(&c.report, page.Keys[index])
 			default:
 				err = c.addUnreferencedName(ctx, shard, request.References[missing.Index])
 			}
@@ -136,7 +126,7 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 	return nil
 }
 
-func (r *NameReport) addDanglingName(key []byte) {
+func addDanglingName(r *NameReport, key []byte) {
 	if r.DanglingNames++; r.DanglingNames <= maxListedNames {
 		r.FirstDanglingNames = append(r.FirstDanglingNames, describeName(key))
 	}

@@ -21,15 +21,6 @@ import (
 // ProblemDanglingName is the problem of an object whose file is not in the catalog.
 const ProblemDanglingName = "dangling_name"
 
-// ObjectResult is the outcome of one object's check.
-type ObjectResult struct {
-	Name, SHA256 string
-	Size         int64
-	// GoodCopies are on online peers and, with CheckOptions.Verify, were read back intact.
-	GoodCopies, BadCopies, AbsentCopies int
-	Problems                            []string
-}
-
 // ObjectCheckOptions configures CheckObjects, which ignores After.
 type ObjectCheckOptions struct {
 	CheckOptions
@@ -153,7 +144,7 @@ func (c *objectCheck) addObject(key []byte, object *wire.ObjectRecord, finding *
 	}
 	if finding == nil && len(object.FileId) > 0 {
 		result.Problems = []string{ProblemDanglingName}
-		c.report.addDanglingName(key)
+		addDanglingName(&c.report.NameReport, key)
 	}
 	if c.OnObject == nil {
 		return nil

@@ -20,6 +20,7 @@ type Backup struct {
 	Directory *wire.Directory
 	// lengths has an entry for each group.
 	lengths map[uint32]*wire.HistoryLength
+	key     crypt.Key
 	file    *os.File
 	content *io.SectionReader
 }
@@ -30,14 +31,14 @@ func OpenBackup(path string, key crypt.Key) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	backup := &Backup{file: file}
-	if err := backup.verifyContent(key); err != nil {
+	backup := &Backup{key: key, file: file}
+	if err := backup.verifyContent(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	return backup, nil
 }
 
-func (b *Backup) verifyContent(key crypt.Key) error {
+func (b *Backup) verifyContent() error {
 	info, err := b.file.Stat()
 	if err != nil {
 		return err
@@ -45,7 +46,7 @@ func (b *Backup) verifyContent(key crypt.Key) error {
 	b.content = io.NewSectionReader(b.file, 0, info.Size())
 	b.lengths = map[uint32]*wire.HistoryLength{}
 	var recordBytes int64
-	header, err := readBackup(b.content, key, func(chunk *wire.StateChunk) error {
+	header, err := readBackup(b.content, b.key, func(chunk *wire.StateChunk) error {
 		recordBytes += int64(len(chunk.Records))
 		err := consensus.DecodeRecords(chunk.Records, func(key, value []byte) error {
 			length, err := catalog.MeasureRecord(chunk.GroupId, key, value)
@@ -62,6 +63,12 @@ func (b *Backup) verifyContent(key crypt.Key) error {
 	if err == nil {
 		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
 	}
+	return err
+}
+
+// ReadChunks passes each decrypted chunk to visit.
+func (b *Backup) ReadChunks(visit func(*wire.StateChunk) error) error {
+	_, err := readBackup(b.content, b.key, visit)
 	return err
 }
 

@@ -8,12 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
+	// DefaultLifetime is that of an invitation for which none is given.
+	DefaultLifetime = 30 * 24 * time.Hour
 	// MaxCount keeps the records of one call, which are committed together, under about a megabyte.
 	MaxCount     = 5000
 	maxUsesLimit = 1_000_000
@@ -48,11 +51,7 @@ func (o *Options) Validate() error {
 }
 
 // Issued is a new invitation.
-type Issued struct {
-	// Text is a secret, and is not on record.
-	Text string `json:"invitation"`
-	ID   string `json:"invitation_id"`
-}
+type Issued = client.Invitation
 
 // Create issues invitations and records them through the root group's leader. Unlimited invitations work without a
 // record, so they are returned together with the error of a failed one.
@@ -71,7 +70,7 @@ func Create(ctx context.Context, authority *identity.Authority, root link.Caller
 		if options.Lifetime > 0 {
 			record.ExpiresMs = now.Add(options.Lifetime).UnixMilli()
 		}
-		issued[index], request.Invitations = Issued{text, fmt.Sprintf("%016x", id)}, append(request.Invitations, record)
+		issued[index], request.Invitations = Issued{Text: text, ID: fmt.Sprintf("%016x", id)}, append(request.Invitations, record)
 	}
 	if _, err := wire.RecordInvitations.Call(ctx, root, request); err != nil {
 		if options.MaxUses > 0 {
@@ -92,18 +91,7 @@ func Use(ctx context.Context, root link.Caller, invitationID, peerID uint64) err
 }
 
 // Summary describes an invitation on record.
-type Summary struct {
-	ID string `json:"invitation_id"`
-	// State is "open", "used_up", "expired" or "revoked".
-	State     string    `json:"state"`
-	UseCount  uint32    `json:"use_count"`
-	MaxUses   uint32    `json:"max_uses"`
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	PeerName  string    `json:"name,omitempty"`
-	Label     string    `json:"label,omitempty"`
-	CreatedBy string    `json:"created_by,omitempty"`
-}
+type Summary = client.InvitationSummary
 
 // List returns the invitations on record, the oldest first.
 func List(ctx context.Context, root link.Caller) ([]Summary, error) {

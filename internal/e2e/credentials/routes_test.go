@@ -76,6 +76,10 @@ var routeCases = []routeCase{
 	{"GET /v1/buckets", bucketUsers},
 	{"GET /v1/deleted", smithListers},
 	{"GET /v1/usage", smithListers},
+	{"POST /v1/fsck", "audit"},
+	{"POST /v1/backups", "backup"},
+	{"POST /v1/invitations", "invite"},
+	{"GET /v1/invitations", "invite"},
 
 	{"PUT /v1/files", clusterWriters},
 	{"GET /v1/files/{hash}", clusterReaders},

@@ -7,14 +7,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -74,9 +75,14 @@ func TestBackupsDuringMovesHaveOneNameOfEachObject(t *testing.T) {
 			return err
 		})
 	}
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
 	for range backupCount {
-		backup, err := os.ReadFile(c.TakeBackup())
+		file, err := operator.OpenBackup(c.TakeBackup(), clusterFile.Key)
 		c.Require(err)
+		var backup []byte
+		c.Require(file.ReadChunks(func(chunk *wire.StateChunk) error { backup = append(backup, chunk.Records...); return nil }))
+		c.Require(file.Close())
 		for index := range objectCount {
 			if key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, "archive", fmt.Sprintf("photo-%02d-", index)); !bytes.Contains(backup, key) {
 				t.Fatalf("the backup has no key that starts with %q", key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -51,8 +52,20 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, CheckHealth: d.checkHealth, Metrics: metrics,
 		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
-		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress),
+		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress), OpenSession: d.getSessionOpener(),
 	}))
+}
+
+// getSessionOpener returns httpapi.Config.OpenSession. The cluster file's coordinators may have been replaced since the start.
+func (d *daemon) getSessionOpener() func(*slog.Logger) httpapi.OperatorSession {
+	if d.config.OpenSession == nil {
+		return nil
+	}
+	return func(logger *slog.Logger) httpapi.OperatorSession {
+		clusterFile := *d.config.Cluster
+		clusterFile.CoordinatorAddresses = d.cluster.GetDirectory().GetCoordinatorAddresses()
+		return d.config.OpenSession(&clusterFile, logger)
+	}
 }
 
 func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *dashboard.Dashboard {

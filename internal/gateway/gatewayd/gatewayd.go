@@ -86,6 +86,8 @@ type Config struct {
 	// gateway. It is off because that can serve deleted files and accept revoked credentials. Turn it on for one start if the catalog
 	// has no quorum and no gateway kept running; see journal/gateway-confirmation.md.
 	TrustDisk bool
+	// OpenSession, if not nil, lets tokens run the operator's jobs. Each job closes its session.
+	OpenSession func(*identity.ClusterFile, *slog.Logger) httpapi.OperatorSession
 	// PeerSendDelay is hub.Config.PeerSendDelay.
 	PeerSendDelay time.Duration
 	// SizeScale is gateway.Config.SizeScale.

@@ -305,7 +305,7 @@ var plantedBugs = []struct {
 		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
 	}},
 	{"BackupAlwaysFails", RuleOperator, smallCluster, takeBackup, []SourceEdit{
-		{"internal/cli/operator/backup.go", "path string) (BackupSummary, error) {", "path string) (BackupSummary, error) {\npath += \"/missing/file\""},
+		{"internal/cli/operator/backup.go", "fsutil.WriteStreamAtomic(path,", "fsutil.WriteStreamAtomic(path+\"/missing/file\","},
 	}},
 }
 

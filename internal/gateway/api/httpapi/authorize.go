@@ -18,6 +18,9 @@ import (
 // noAction marks an operation that needs no credential.
 const noAction auth.Action = 0
 
+// auditedActions give a request's context its auth.Actor.
+const auditedActions = auth.ActionWrite | auth.ActionDelete | auth.ActionPurge | auth.ActionBackUp | auth.ActionInvite
+
 // scope says which resource an operation's action applies to.
 type scope uint8
 
@@ -89,7 +92,7 @@ func (h *Handler) authorizeRequest(current *exchange, found *operation) (err err
 	} else {
 		err = current.credential.Authorize(found.action, found.getResource(current))
 	}
-	if found.action&(auth.ActionWrite|auth.ActionDelete|auth.ActionPurge) != 0 {
+	if found.action&auditedActions != 0 {
 		current.ctx = auth.NewActorContext(current.ctx, current.request, current.credential, current.requestID)
 		auth.GetActor(current.ctx).ReplacedVersion = current.request.Header.Get(client.ReplacesHeader)
 	}

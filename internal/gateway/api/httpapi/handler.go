@@ -35,6 +35,8 @@ type Config struct {
 	// Names may be nil.
 	Names   *NamesConfig
 	Keyring *auth.Keyring
+	// OpenSession may be nil. logger receives the progress of the session's job.
+	OpenSession func(logger *slog.Logger) OperatorSession
 	// CheckHealth returns the error of /healthz, or nil.
 	CheckHealth func() error
 	// IsSlow, which may be nil, reports whether clients and load balancers should use other gateways.
@@ -94,9 +96,9 @@ type operation struct {
 
 // route maps the methods of one path to operations. HEAD uses get.
 type route struct {
-	get, put, delete, options *operation
-	hasHash, hasKey           bool
-	allow                     string
+	get, put, post, delete, options *operation
+	hasHash, hasKey                 bool
+	allow                           string
 }
 
 // Handler serves the API.
@@ -151,6 +153,9 @@ func NewHandler(config Config) *Handler {
 		addSubresource("versions", define("count_versions", auth.ActionMonitor, h.serveFileVersions))
 		h.addNameRoutes(metrics)
 		h.addTakedownRoutes(metrics)
+	}
+	if config.OpenSession != nil {
+		h.addJobRoutes(metrics)
 	}
 	h.unroutedMetrics = metrics.bindOperation("unrouted")
 	h.metricsHandler = newMetricsHandler(config)
@@ -217,6 +222,8 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 		result = found.get
 	case http.MethodPut:
 		result = found.put
+	case http.MethodPost:
+		result = found.post
 	case http.MethodDelete:
 		result = found.delete
 	case http.MethodOptions:

@@ -1,0 +1,30 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// RunCheck runs the checks that options select. They must be valid. Progress goes to the session's logger.
+func (s *Session) RunCheck(ctx context.Context, options client.CheckOptions) (*CheckReport, error) {
+	selection := CheckOptions{Limit: cmp.Or(options.Limit, client.DefaultFindingLimit), Verify: options.Verify, SampleFraction: options.SampleFraction}
+	if options.IsByName() {
+		if !options.ReportsObjects {
+			options.OnObject = nil
+		}
+		return s.CheckObjects(ctx, ObjectCheckOptions{selection, options.Prefix, options.OnObject})
+	}
+	if options.After != "" {
+		if err := selection.After.Set(options.After); err != nil {
+			return nil, link.Errorf(link.CodeInvalid, "%v", err)
+		}
+	}
+	report, err := s.CheckFiles(ctx, selection)
+	if err == nil && options.ChecksNames {
+		report.NameReport, err = s.CheckNames(ctx, false, report.Findings)
+	}
+	return report, err
+}
