@@ -1,0 +1,39 @@
+# Credentials of least privilege
+
+## Problem
+
+A donor needed a token that could read its whole bucket, and every nightly job needed the cluster key. The checks were five methods that each handler combined.
+
+## One function
+
+`Credential.Allows` takes a set of actions and a resource. Each HTTP route declares both, and an S3 operation that is not named needs its whole key or bucket, so a new one is refused by default.
+The name store checks again for what only it knows: the source of a copy, and whether a put replaces something. A table of routes against twelve credentials runs on a real cluster.
+
+A prefix ends at a slash, because `smith` would otherwise cover `smithson`. It also covers the key without that slash: the commands and rclone look that up before they list.
+A listing above the prefix is refused, as in S3. Filtering it would make a page's cost depend on keys that the client cannot see.
+
+Takedowns use the permission to purge. A credential of the whole cluster that has it can destroy any content already, so a further flag would protect nothing.
+
+## Quotas
+
+A bucket's keys are in every shard, so no one state machine knows its size.
+
+| Option | Why not |
+| --- | --- |
+| Give each shard a share | One large file exceeds a share while the bucket is nearly empty. |
+| Let each gateway use a cached sum, and a share of the space left | A client that alternates between gateways, as the Go client does, passes the quota without any concurrency. |
+| Commit a reservation, read all shards, and then commit the name | Exact, but a further Raft entry for each write, and reservations that must expire. |
+| Read all shards for each write, and add this gateway's writes in progress | Chosen. Concurrent reads share calls, and buckets without a quota pay nothing. |
+
+A write in progress may be in the counters already, so adding it refuses writes that fit. A write that seems too large therefore waits for the earlier ones, and reads again.
+
+## Jobs
+
+| Option | Why not |
+| --- | --- |
+| A certificate with fewer rights for the servers' protocol | Every method would need a second authorization, and the jobs a route to the coordinators. |
+| Relay allowed methods through the gateway | Little code, but the internal messages become a public API, and a backup's records would reach the token in plain. |
+| The gateway runs the job | Chosen. It has the key already. A job ends with its gateway, which a run with the cluster file does not. |
+
+Because the backup is encrypted where the key is, a symmetric key suffices. Its checksum is plain, so that the job can detect a truncated download without that key.
+The spool uses counter mode without authentication: its key never leaves the process, and the existing checksums of the plain blocks detect damage.
