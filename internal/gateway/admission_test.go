@@ -57,9 +57,9 @@ func TestGatewayWithoutCPUTimeRefusesQuicklyAndNamesTheCause(t *testing.T) {
 		resume := exhaustCPU(t, g)
 		expectRead(t, g, c.generateFile(1000, 10), ErrNotFound)
 		startedAt := time.Now()
-		expectRefusal := func(err error) {
-			if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "CPU") || time.Since(startedAt) > time.Second {
-				t.Errorf("a request returned %v after %v; expected %v for CPU time within 1s", err, time.Since(startedAt), ErrOverloaded)
+		expectRefusal := func(err error, timeout time.Duration) {
+			if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "CPU") || time.Since(startedAt) > timeout {
+				t.Errorf("a request returned %v after %v; expected %v for CPU time within %v", err, time.Since(startedAt), ErrOverloaded, timeout)
 			}
 		}
 		var requests sync.WaitGroup
@@ -67,11 +67,12 @@ func TestGatewayWithoutCPUTimeRefusesQuicklyAndNamesTheCause(t *testing.T) {
 			file := c.addFile(seed, 1000, 1)
 			requests.Go(func() {
 				_, err := readRange(t.Context(), g, file, 0, -1)
-				expectRefusal(err)
+				expectRefusal(err, time.Second)
 			})
 			requests.Go(func() {
 				_, err := g.Receive(t.Context(), iotest.ErrReader(errors.New("the body was read")), 3<<20)
-				expectRefusal(err)
+				// The first uploads of an overload wait longer, because they may be a batch.
+				expectRefusal(err, 2*time.Second)
 			})
 		}
 		time.Sleep(100 * time.Millisecond)

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+var errNoCPUTime = fmt.Errorf("%w: it has no CPU time for further requests", ErrOverloaded)
+
 // priority indexes a class's queues.
 type priority uint8
 
@@ -28,11 +30,12 @@ type classState struct {
 	waitingCount, inFlightCount int
 	// backlogBytes is the cost of the waiting requests, with that of deferred ones divided by deferredDivisor.
 	backlogBytes int64
-	// startedBytes counts the cost of the requests that have left the queues in their turn.
-	startedBytes int64
+	// servedBytes counts the cost of the requests that have finished, or of the hits that have left the queues in their turn.
+	servedBytes int64
 	// lightBytes is the part of limit.usedBytes that was admitted with priorityLight.
-	lightBytes      int64
-	overloadedUntil time.Time
+	lightBytes int64
+	// waitingSince is when the queues were last empty.
+	overloadedUntil, waitingSince time.Time
 	// reservedCredit is what the class can still spend before earlier classes.
 	reservedCredit int64
 }
@@ -41,17 +44,31 @@ func (s *classState) isOverloaded(now time.Time) bool { return now.Before(s.over
 
 func (s *classState) hasUrgentWaiter() bool { return s.waitingCount > s.queues[priorityDeferred].Len() }
 
-// isBacklogged uses the rate at which requests have started while p waited.
+// isBacklogged uses the rate at which requests were served while p waited. That must be long enough to outlast a short stall.
 func (s *classState) isBacklogged(p *Permit, now time.Time) bool {
-	return s.waitingCount+s.inFlightCount > minOverloadCount &&
-		float64(s.backlogBytes)*now.Sub(p.queuedAt).Seconds() > float64(s.startedBytes-p.startedBytes)*maxBacklogTime.Seconds()
+	waitTime, maxTime := now.Sub(p.queuedAt), classConfigs[p.class].maxBacklogTime
+	return s.waitingCount+s.inFlightCount > minOverloadCount && waitTime >= maxTime/4 &&
+		float64(s.backlogBytes)*waitTime.Seconds() > float64(s.servedBytes-p.servedBytes)*maxTime.Seconds()
 }
 
-func (s *classState) describeShortage(class Class) string {
-	if s.limit.hasRoom() {
-		return "it has no CPU time for further requests"
+func (s *classState) refuseWaiter(p *Permit, now time.Time) {
+	s.overloadedUntil = now.Add(overloadTime)
+	if p.burst.recordRefusal(); s.limit.hasRoom() {
+		s.finishWait(p, errNoCPUTime)
+	} else {
+		s.finishWait(p, fmt.Errorf("%w: %ss are finishing slowly, and %d bytes of them are in flight", ErrOverloaded, p.class, s.limit.usedBytes))
 	}
-	return fmt.Sprintf("%ss are finishing slowly, and %d bytes of them are in flight", class, s.limit.usedBytes)
+}
+
+// trimQueue refuses the oldest of too many ordinary requests during an overload. It would not get a turn, and its
+// client would meanwhile open further connections. A burst at a gateway that has caught up gets its time, or else
+// such bursts would prolong the overload for ever.
+func (s *classState) trimQueue(now time.Time) {
+	if queue := &s.queues[priorityOrdinary]; queue.Len() > minOverloadCount && s.isOverloaded(now) && now.Sub(s.waitingSince) > checkInterval {
+		if oldest := queue.Front().Value.(*Permit); !oldest.continuesTransfer() {
+			s.refuseWaiter(oldest, now)
+		}
+	}
 }
 
 // selectPriority lets a new page compete like a new read during an overload.
@@ -68,6 +85,9 @@ func (s *classState) selectPriority(p *Permit, now time.Time) priority {
 }
 
 func (s *classState) enqueue(p *Permit, rank priority) {
+	if s.waitingCount == 0 {
+		s.waitingSince = time.Now()
+	}
 	p.priority, p.element = rank, s.queues[rank].PushBack(p)
 	s.waitingCount, s.backlogBytes = s.waitingCount+1, s.backlogBytes+p.getBacklogBytes()
 }

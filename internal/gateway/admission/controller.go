@@ -44,13 +44,15 @@ type classConfig struct {
 	minLimit int64
 	// slowFraction is the part of its timeout after which a request counts as slow.
 	slowFraction float64
+	// maxBacklogTime is long for uploads, because a client prefers a late one to a refused one, and sends them in large batches.
+	maxBacklogTime time.Duration
 }
 
 var classConfigs = [ClassCount]classConfig{
-	ClassHit:      {name: "hit"},
-	ClassRead:     {name: "read", minLimit: 4 << 20, slowFraction: 0.5},
-	ClassUpload:   {name: "upload", minLimit: 8 << 20, slowFraction: 0.5},
-	ClassDownload: {name: "download", minLimit: 64 << 20, slowFraction: 1},
+	ClassHit:      {name: "hit", maxBacklogTime: 1500 * time.Millisecond},
+	ClassRead:     {name: "read", minLimit: 4 << 20, slowFraction: 0.5, maxBacklogTime: 1500 * time.Millisecond},
+	ClassUpload:   {name: "upload", minLimit: 8 << 20, slowFraction: 0.5, maxBacklogTime: 5 * time.Second},
+	ClassDownload: {name: "download", minLimit: 64 << 20, slowFraction: 1, maxBacklogTime: 5 * time.Second},
 }
 
 const (
@@ -65,9 +67,8 @@ const (
 	lightDivisor = 2
 
 	// A class becomes overloaded when it has over minOverloadCount requests, which one client's parallel transfers do not
-	// reach, and needs over maxBacklogTime to start those that wait. It stays so for overloadTime after that, and after each refusal.
+	// reach, and needs over its maxBacklogTime to start those that wait. It stays so for overloadTime after that, and after each refusal.
 	minOverloadCount = 64
-	maxBacklogTime   = 1500 * time.Millisecond
 	overloadTime     = 2 * time.Second
 	// A waiting request is checked every checkInterval. An overloaded class refuses it at its first check.
 	checkInterval = 400 * time.Millisecond
@@ -164,10 +165,11 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 		c.mutex.Unlock()
 		return nil
 	}
-	p.queuedAt, p.startedBytes, p.result = time.Now(), state.startedBytes, make(chan error, 1)
+	p.queuedAt, p.servedBytes, p.result = time.Now(), state.servedBytes, make(chan error, 1)
 	p.isLight = state.shares.addDemand(getClient(ctx).addressHash, p.costBytes)
 	state.enqueue(p, state.selectPriority(p, p.queuedAt))
 	c.startWaiters()
+	state.trimQueue(p.queuedAt)
 	c.mutex.Unlock()
 
 	err, result := p.waitForResult(ctx), ResultAdmitted
@@ -211,9 +213,7 @@ func (c *Controller) checkWaiter(p *Permit, cancellation error) {
 	case cancellation != nil:
 		state.finishWait(p, cancellation)
 	case isOverloaded && (!p.continuesTransfer() || now.Sub(latestStart) > continuationGrace):
-		state.overloadedUntil = now.Add(overloadTime)
-		p.burst.recordRefusal()
-		state.finishWait(p, fmt.Errorf("%w: %s", ErrOverloaded, state.describeShortage(p.class)))
+		state.refuseWaiter(p, now)
 	case !isOverloaded && now.Add(checkInterval).After(latestStart) && (!state.limit.isCongested() || now.Sub(latestStart) > continuationGrace):
 		c.startRequest(p)
 		state.finishWait(p, nil)
@@ -245,7 +245,10 @@ func (c *Controller) startWaiters() {
 			return
 		}
 		p := state.selectWaiter(now)
-		if state.startedBytes += p.costBytes; state.reservedCredit > 0 {
+		if p.class == ClassHit {
+			state.servedBytes += p.costBytes
+		}
+		if state.reservedCredit > 0 {
 			state.reservedCredit -= p.getStartCredit()
 		}
 		c.startRequest(p)

@@ -149,6 +149,25 @@ func TestParallelTransfersOfOneClientAreNeverRefused(t *testing.T) {
 	})
 }
 
+func TestBatchOfSmallUploadsWaitsInsteadOfBeingRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var catalog fifoServer
+		var results outcomes
+		var workers sync.WaitGroup
+		c := newTestController(func() {})
+		for range 2000 {
+			workers.Go(func() {
+				for range 5 {
+					results.runRequest(t.Context(), c, ClassUpload, 16, func() { catalog.consumeTime(time.Millisecond) })
+				}
+			})
+		}
+		if workers.Wait(); results.timely.Load()+results.late.Load() != results.offered.Load() {
+			t.Errorf("%d of %d uploads ran; expected all", results.timely.Load()+results.late.Load(), results.offered.Load())
+		}
+	})
+}
+
 func TestFailedRequestsLowerNoLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestController(func() {})

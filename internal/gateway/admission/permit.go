@@ -30,13 +30,13 @@ type Permit struct {
 	// isCounted means that the limit includes costBytes.
 	isCounted bool
 	timer     *time.Timer
-	// element is not nil while the request waits. startedBytes is that of its class at queuedAt.
-	element      *list.Element
-	priority     priority
-	isLight      bool
-	queuedAt     time.Time
-	startedBytes int64
-	result       chan error
+	// element is not nil while the request waits. servedBytes is that of its class at queuedAt.
+	element     *list.Element
+	priority    priority
+	isLight     bool
+	queuedAt    time.Time
+	servedBytes int64
+	result      chan error
 }
 
 // NewPermit returns the state of a request for length bytes that has just arrived. The caller closes it.
@@ -172,7 +172,7 @@ func (p *Permit) Finish(isSuccess bool) {
 	}
 	p.isInFlight = false
 	p.setCounted(false)
-	state.inFlightCount--
+	state.inFlightCount, state.servedBytes = state.inFlightCount-1, state.servedBytes+p.costBytes
 	c.startWaiters()
 }
 

@@ -31,7 +31,9 @@ type Upload struct {
 	Size   int64
 
 	uploader *Uploader
+	// permit lasts until Close, so that it covers the commit of a name too.
 	permit   admission.Permit
+	isStored bool
 	// FoundGeneration is that of wire.CommitUploadRequest.
 	FoundGeneration uint64
 	// The bytes are in data or in spooled.
@@ -49,7 +51,7 @@ type Upload struct {
 // Close releases the caller's reference. The data remains until the background writes end.
 func (u *Upload) Close() {
 	if !u.isClosed.Swap(true) {
-		u.permit.Close()
+		u.permit.Finish(u.isStored)
 		u.releaseReference()
 	}
 }

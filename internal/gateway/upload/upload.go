@@ -61,7 +61,7 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 	}
 	startedAt, id := time.Now(), u.config.Key.ComputeFileID(upload.SHA256)
 	upload.permit.BeginStore(upload.Size)
-	defer func() { upload.permit.Finish(err == nil) }()
+	defer func() { upload.isStored = err == nil }()
 	shard, err := u.config.Shards.GetFileShard(ctx, id)
 	if err == nil {
 		sealer, key := newSealer(upload, id), newSessionKey(ctx, id, upload)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
@@ -44,6 +45,27 @@ func TestRejectionDoesNotWaitForBody(t *testing.T) {
 	server := startServer(t, Config{Backend: &memoryBackend{}, StallTimeout: time.Hour})
 	expectStatus(t, server.sendHead("PUT", filesPath, writerToken, 1<<40), 413)
 	expectStatus(t, server.sendHead("PUT", filesPath, "wrong", 10), 401)
+}
+
+func TestRefusalBeforeAShortBodyKeepsTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startServerOn(t, testutil.NewPipeListener(), Config{Backend: refusingBackend{&memoryBackend{}}})
+		for body, expectedClose := range map[string]bool{"whole body": false, "half": true} {
+			connection := server.sendHead("PUT", filesPath, writerToken, int64(len("whole body")))
+			fmt.Fprint(connection, body)
+			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			if err != nil || response.StatusCode != http.StatusServiceUnavailable || response.Close != expectedClose {
+				t.Errorf("after %q, the response is %+v, %v; expected status 503 and Close %t", body, response, err, expectedClose)
+			}
+		}
+	})
+}
+
+// refusingBackend reads no body.
+type refusingBackend struct{ *memoryBackend }
+
+func (refusingBackend) Put(context.Context, io.Reader, int64, func([32]byte) error) (StoredFile, error) {
+	return StoredFile{}, gateway.ErrOverloaded
 }
 
 func TestTruncatedUploadIsRejected(t *testing.T) {

@@ -26,6 +26,9 @@ const (
 	maxBacklogBytes = 8 << 20
 	// MaxWriteTimeout is the longest that a write waits with DefaultStallTimeout.
 	MaxWriteTimeout = DefaultStallTimeout * (1 + maxBacklogBytes/MinProgressBytes)
+	// An unread body of up to maxDiscardedBytes is awaited for discardTimeout, to keep its connection.
+	maxDiscardedBytes = 64 << 10
+	discardTimeout    = 100 * time.Millisecond
 )
 
 // LimitUnreadBody prepares for a response that leaves the request's body unread. Before such a response, net/http
@@ -85,12 +88,27 @@ func (r *Reader) readBefore(deadline time.Time, controller *http.ResponseControl
 // Finish keeps the connection open if the body was read to its end, and otherwise bounds the wait for the rest.
 // hasReceivedAll is for a caller that stops at Content-Length, without reading io.EOF.
 func (r *Reader) Finish(hasReceivedAll bool) {
-	if hasReceivedAll || errors.Is(r.err, io.EOF) {
+	if hasReceivedAll || errors.Is(r.err, io.EOF) || r.discardShortBody() {
 		r.writer.Header().Del("Connection")
 	}
 	if r.err == nil && r.request.ContentLength != 0 {
 		_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(r.stallTimeout))
 	}
+}
+
+// discardShortBody reports whether it has read a short body that was not needed. A new connection would cost more.
+func (r *Reader) discardShortBody() bool {
+	request, controller := r.request, http.NewResponseController(r.writer)
+	if r.err != nil || request.ProtoMajor != 1 || request.ContentLength <= 0 || request.ContentLength > maxDiscardedBytes || request.Header["Expect"] != nil {
+		return false
+	}
+	_ = controller.SetReadDeadline(time.Now().Add(discardTimeout))
+	if _, err := io.Copy(io.Discard, request.Body); err != nil {
+		return false
+	}
+	r.err = io.EOF
+	_ = controller.SetReadDeadline(time.Time{})
+	return true
 }
 
 // HasTimedOut reports whether a read failed because the client was slower than the minimum rate.
