@@ -4,8 +4,9 @@
 
 **Cause.** The kernel still accepts its connections, nginx has no active health check, and the example waits 15 minutes for a header.
 
-**Partial fix.** With `least_conn`, the waiting requests turn later ones to the other gateways. One of ten sequential requests waits, instead of five.
+**First attempt.** With `least_conn`, the waiting requests turned later ones to the other gateways. One of ten sequential requests waited, instead of five, and four or five of a burst of ten.
+A shorter timeout would fail or repeat large downloads, because a gateway verifies a whole response before its header.
 
-**Open.** Those that reach it still wait. In the tester's bursts of ten, whose clients leave after 40 s, four or five still do. A shorter timeout would fail or repeat large downloads, because a gateway verifies a whole response before its header.
+**Fix.** The example's upstream is now [HAProxy](gateway-health.md#haproxy), which checks the gateways and repeats such a read at another.
 
-**Test.** `TestNginxExample/HungGateway` shows both parts.
+**Test.** `TestExamplesWithHungGateway/ReadThroughNginx`.

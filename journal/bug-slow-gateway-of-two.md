@@ -1,4 +1,4 @@
-# One slow gateway of two does not report it (open)
+# One slow gateway of two does not report it
 
 **Found by** the model that wrote [the detection](slow-gateways.md). `/healthz` stays 200, so a load balancer keeps sending it requests. Reads are slower; none is wrong.
 
@@ -32,4 +32,7 @@ own link is slow, so every server has the same measurements. One main site and o
 
 Three gateways have the same ambiguity if two of them share a site.
 
-**Not tried.** Peers are on the clients' side of both links, so their round trips could decide it. They are untrusted, and their modems' queues can be ten times the threshold of 40 ms.
+**Fix: peers as the third observer.** They are on the clients' side of both links. With one neighbour, a round is late only if two thirds of up to nine random peers also answer a ping 40 ms later than at best.
+Their modems' queues are independent, and one that delays both gateways makes both *delayed* and neither slow. A lying peer is one vote of nine. `TestSlowGatewayOfTwoReportsIt` has seven cases with a fake clock; it was not run on real links.
+
+**Limit.** A gateway with fewer than three peers, or whose link was already slow when they connected, does not report it.

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// requestTimeout is how long running requests may continue once no balancer sends new ones.
+	// requestTimeout is how long running requests may continue once no balancer sends new ones. The ports close at least
+	// minShutdownTime before its end, so that no request begins just before it.
 	requestTimeout    = 2 * time.Minute
+	minShutdownTime   = 10 * time.Second
 	drainPollInterval = 10 * time.Millisecond
 )
 
@@ -74,7 +76,8 @@ func (d *daemon) stopServing(ctx context.Context, endpoints []endpoint) {
 	d.drain.leavePool(ctx)
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	waitWhile(requestContext, func() bool { return d.drain.earlierRequestCount.Load() > 0 })
+	closeTime := time.Now().Add(requestTimeout - minShutdownTime)
+	waitWhile(ctx, func() bool { return d.drain.earlierRequestCount.Load() > 0 && time.Now().Before(closeTime) })
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.peers.WaitForMovingPeers(ctx) })
 	for _, current := range endpoints {

@@ -144,7 +144,8 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *Location, isAbsentFro
 		r.otherGateways.copyTombstones(key.id)
 	}
 	switch {
-	case file == nil && isAbsentFromIndex && key.mode == lookupFast:
+	// A reachable leader gives no answer for the files that an accepted loss has forgotten, which do exist.
+	case file == nil && isAbsentFromIndex && key.mode == lookupFast && s.hasRenewalFailed.Load():
 		file = r.pacedLocator.locateFile(s, key, new(atomic.Bool))
 	case file == nil || s.isDeleted(file) || s.mayPredateDelete(file):
 		file = r.searchPeers(s, key)
