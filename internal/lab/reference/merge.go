@@ -58,7 +58,7 @@ func (h *host) buildPhaseReport(ctx context.Context, phase *Phase, plan *workloa
 	load := total.Load
 	report := &PhaseReport{
 		Name: phase.Name, Causes: load.Causes, Latencies: map[string]Latency{}, ViolationExamples: load.Violations,
-		Attribution: load.Attribution, Unfinished: load.Unfinished, KilledShardCount: total.KilledShardCount,
+		Attribution: load.Attribution, Unfinished: load.Unfinished, FailedChecks: load.FailedChecks, KilledShardCount: total.KilledShardCount,
 		GatewayCores:             summarizeCores(total.GatewayCores, 0, plan.Duration),
 		StalledShare:             stats.DivideOrZero(load.StalledTime.Seconds(), (load.StalledTime + load.PlayedTime).Seconds()),
 		ReadBytes:                load.ReceivedBytes,

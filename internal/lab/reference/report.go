@@ -63,6 +63,7 @@ type PhaseReport struct {
 	Causes           map[string]int64   `json:"causes"`
 	Attribution      map[string]int64   `json:"attribution"`
 	Unfinished       map[string]int64   `json:"unfinished_by_kind"`
+	FailedChecks     map[string]int64   `json:"failed_health_checks"`
 	KilledShardCount int                `json:"shards_of_killed_leaders"`
 	Latencies        map[string]Latency `json:"latencies"`
 	StalledShare     float64            `json:"stalled_share"`
@@ -168,6 +169,9 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 	}
 	if p.KilledShardCount > 0 {
 		table.AddRow("  Failures", "the killed coordinators led %d shards; %d misses involved the killed gateway", p.KilledShardCount, p.FaultyMissCount)
+	}
+	if len(p.FailedChecks) > 0 {
+		table.AddRow("  Health checks", "failed without a fault, by gateway: %s", formatMap("%s: %d", p.FailedChecks))
 	}
 	table.AddRow("  Photos", "single %v; in galleries %v", p.Latencies[workload.LatencySinglePhoto], p.Latencies[workload.LatencyGalleryPhoto])
 	if p.RecoverySeconds != nil {

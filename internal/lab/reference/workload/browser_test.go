@@ -145,6 +145,18 @@ func TestBrokenBodyIsRetriedOnceAndOnlyDuringAFault(t *testing.T) {
 	}
 }
 
+func TestConnectionThatBreaksAfterTheLastByteIsNoFailure(t *testing.T) {
+	data := generateContent(100_000)
+	r, v := startGateways(t, &Plan{FaultyGateways: map[int]bool{0: true}, Outages: []Outage{{0, time.Hour}}}, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write(data)
+		_ = http.NewResponseController(writer).Flush()
+		panic(http.ErrAbortHandler)
+	})
+	if result := r.runRead(t.Context(), v, Request{File: File{Size: int64(len(data))}}); result.hasFailed() || result.route.IsRetry {
+		t.Errorf("outcome is %+v; expected success without a retry", result)
+	}
+}
+
 func TestSafariAcceptsOnlyItsWholeRange(t *testing.T) {
 	data := generateContent(100_000)
 	for expectedCause, handler := range map[string]http.HandlerFunc{causeAborted: serveHalf(data), causeViolation: func(writer http.ResponseWriter, _ *http.Request) {

@@ -110,8 +110,8 @@ func NewClient(store Store, options ClientOptions) *Client {
 	return c
 }
 
-// monitorHealth checks a gateway as a load balancer does, until ctx ends.
-func (c *Client) monitorHealth(ctx context.Context, gatewayIndex int) {
+// monitorHealth checks a gateway as a load balancer does, until ctx ends. It passes each failure to onFailure.
+func (c *Client) monitorHealth(ctx context.Context, gatewayIndex int, onFailure func(error)) {
 	defer c.isUnhealthy[gatewayIndex].Store(false)
 	for syncutil.Sleep(ctx, healthInterval) {
 		checkContext, cancel := context.WithTimeout(ctx, healthInterval)
@@ -120,7 +120,9 @@ func (c *Client) monitorHealth(ctx context.Context, gatewayIndex int) {
 			err = SendRequest(c.transport, request, io.Discard)
 		}
 		cancel()
-		c.isUnhealthy[gatewayIndex].Store(err != nil)
+		if c.isUnhealthy[gatewayIndex].Store(err != nil); err != nil {
+			onFailure(err)
+		}
 	}
 }
 

@@ -118,6 +118,9 @@ func (r *phaseRun) fetchResponse(ctx context.Context, c *connection, read Reques
 	switch err = copyResponse(response, destination); {
 	case err == nil && (body.offset == offset || read.IsSafari && body.offset < body.end):
 		return content.ErrWrongLength
+	case err != nil && body.offset == body.end && classifyError(err) == causeConnection:
+		// Every byte has arrived, and only the end of the HTTP/2 stream has not.
+		return nil
 	case err != nil && ctx.Err() == nil && classifyError(err) == causeConnection && !r.plan.hadFault(c.gatewayIndex, sentAt, time.Since(r.origin)):
 		return fmt.Errorf("%w: %w", errTruncatedBody, err)
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -136,6 +137,8 @@ type Result struct {
 	Causes map[string]int64
 	// Attribution counts misses by "TIMING KIND ADDRESSING CAUSE STAGE", and Unfinished the unfinished reads by kind.
 	Attribution, Unfinished map[string]int64
+	// FailedChecks counts the health checks that a gateway without a fault failed, by "GATEWAY_INDEX REASON".
+	FailedChecks            map[string]int64
 	PlayedTime, StalledTime time.Duration
 	// Histograms has each slice's encoded histogram by name. Those of a period are named by FormatPeriodName.
 	Histograms map[string][]string
@@ -148,7 +151,7 @@ type Result struct {
 func NewResult(plan *Plan) *Result {
 	return &Result{
 		Seconds: make([]Counts, (plan.Duration+time.Second-1)/time.Second), Histograms: map[string][]string{},
-		Causes: map[string]int64{}, Attribution: map[string]int64{}, Unfinished: map[string]int64{},
+		Causes: map[string]int64{}, Attribution: map[string]int64{}, Unfinished: map[string]int64{}, FailedChecks: map[string]int64{},
 	}
 }
 
@@ -170,6 +173,7 @@ func (r *Result) Add(other *Result) {
 	}
 	addCounts(r.Causes, other.Causes)
 	addCounts(r.Attribution, other.Attribution)
+	addCounts(r.FailedChecks, other.FailedChecks)
 	addCounts(r.Unfinished, other.Unfinished)
 	for name, encodings := range other.Histograms {
 		r.Histograms[name] = append(r.Histograms[name], encodings...)
@@ -280,6 +284,19 @@ func (r *recorder) recordMiss(request Request, o outcome) {
 	} else if index := rand.IntN(r.missCount); index < MaxExampleCount {
 		r.result.Misses[index] = miss
 	}
+}
+
+func (r *recorder) recordFailedCheck(gatewayIndex int, offset time.Duration, err error) {
+	if offset < 0 || offset >= r.plan.Duration || r.plan.hadFault(gatewayIndex, offset-healthInterval, offset) {
+		return
+	}
+	body := struct{ Code string }{classifyError(err)}
+	if status, hasStatus := errors.AsType[*StatusError](err); hasStatus {
+		_ = json.Unmarshal([]byte(status.Body), &body) // Without a code, the status is the reason.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.FailedChecks[fmt.Sprint(gatewayIndex, " ", body.Code)]++
 }
 
 func (r *recorder) recordUpload(request Request, o outcome) {

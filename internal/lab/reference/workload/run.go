@@ -41,7 +41,9 @@ func (c *Client) RunPlan(ctx context.Context, plan *Plan, files []File, origin t
 	defer r.visitors.close()
 	loadContext, cancel := context.WithDeadline(ctx, origin.Add(plan.Duration+plan.Drain))
 	for index := range c.isUnhealthy {
-		r.all.Go(func() { c.monitorHealth(loadContext, index) })
+		r.all.Go(func() {
+			c.monitorHealth(loadContext, index, func(err error) { r.recorder.recordFailedCheck(index, time.Since(origin), err) })
+		})
 	}
 	r.measured.Add(2)
 	r.all.Go(func() {
