@@ -36,6 +36,8 @@ const (
 	confirmationDelay = 250 * time.Millisecond
 	// unknownRoundTrip lets the first exchange with a distant gateway finish.
 	unknownRoundTrip = 200 * time.Millisecond
+	// A gateway that used saturatedCPUShare of its processors during a late round is busy, and not slow.
+	saturatedCPUShare = 0.75
 	// Sampling ends after inactivityTimeout without RecordActivity.
 	inactivityTimeout = 10 * time.Second
 )
@@ -43,7 +45,8 @@ const (
 var loadPadding [roundBytes]byte
 
 // loadMonitor decides whether the local gateway is slow. It is delayed when two thirds of its neighbours answer late,
-// which happens when its own network or CPU has a queue. It is slow when those neighbours are not delayed themselves.
+// which happens when its own network or CPU has a queue. It is slow when those neighbours are not delayed themselves,
+// unless its own work fills its processors: it then serves at full capacity, and its exclusion would overload the others.
 //
 // A gateway reports that it is delayed before it asks them, so of any set of gateways the last to report cannot
 // count the others: they are never all slow. See journal/slow-gateways.md.
@@ -56,6 +59,7 @@ type loadMonitor struct {
 	exclusion    exclusion
 	// The remaining fields belong to MonitorLoad. minRoundTime is 0 before the first round.
 	arePeersLate func(context.Context, time.Duration) bool
+	getCPUTime   func() time.Duration
 	lastRoundAt  time.Time
 	minRoundTime time.Duration
 	roundCount   int
@@ -78,8 +82,9 @@ func (v *View) GetLoad(activeCallCount int64) *wire.GatewayLoad {
 }
 
 // MonitorLoad updates IsSlow until ctx ends. arePeersLate reports whether most of the gateway's peers answer threshold later than at best.
-func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool) {
-	v.load.arePeersLate = arePeersLate
+// getCPUTime returns the process's CPU time per processor.
+func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool, getCPUTime func() time.Duration) {
+	v.load.arePeersLate, v.load.getCPUTime = arePeersLate, getCPUTime
 	for {
 		select {
 		case <-ctx.Done():
@@ -176,12 +181,16 @@ func (m *loadMonitor) endExclusion() {
 
 // runRounds starts or extends an exclusion while only this gateway is delayed, and ends one when the others are too.
 func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
-	isLate := m.isRoundLate(ctx, neighbours)
+	isLate, isBusy := m.runRound(ctx, neighbours)
 	if isLate && !m.isDelayed() {
 		m.wasRoundLate.Store(true)
-		isLate = syncutil.Sleep(ctx, confirmationDelay) && m.isRoundLate(ctx, neighbours)
+		if !syncutil.Sleep(ctx, confirmationDelay) {
+			return
+		}
+		isLate, isBusy = m.runRound(ctx, neighbours)
 	}
 	m.wasRoundLate.Store(isLate)
+	isImpaired := isLate && !isBusy
 	m.lastRoundAt = time.Now()
 	m.roundCount++
 	// A lost answer neither starts nor ends an exclusion, because a full link loses many.
@@ -192,12 +201,12 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 		})
 	}
 	if !m.exclusion.isActive() {
-		if isLate && isReported(ctx, len(neighbours)-len(neighbours)/3, false) {
+		if isImpaired && isReported(ctx, len(neighbours)-len(neighbours)/3, false) {
 			m.exclusion.startWithBackoff()
 		}
 		return
 	}
-	if isLate {
+	if isImpaired {
 		m.exclusion.setRemainingTime(max(m.exclusion.getRemainingTime(), minExclusion+roundTimeout))
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout) // The next round must precede the exclusion's end.
@@ -207,9 +216,11 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	}
 }
 
-// isRoundLate also asks the peers if there is one neighbour, because that neighbour's link could cause the delay.
-func (m *loadMonitor) isRoundLate(ctx context.Context, neighbours []*gateway) bool {
-	return m.areNeighboursLate(ctx, neighbours) && (len(neighbours) > 1 || m.arePeersLate(ctx, lateThreshold))
+// runRound also asks the peers if there is one neighbour, because that neighbour's link could cause the delay.
+func (m *loadMonitor) runRound(ctx context.Context, neighbours []*gateway) (isLate, isBusy bool) {
+	start, startCPUTime := time.Now(), m.getCPUTime()
+	isLate = m.areNeighboursLate(ctx, neighbours) && (len(neighbours) > 1 || m.arePeersLate(ctx, lateThreshold))
+	return isLate, (m.getCPUTime() - startCPUTime).Seconds() >= saturatedCPUShare*time.Since(start).Seconds()
 }
 
 // areNeighboursLate tries small exchanges first, because on a full link the large ones delay every later call for seconds.

@@ -50,6 +50,15 @@ type testGateway struct {
 	isConfirmed  func() bool
 	// network carries the connections that the gateway dials.
 	network *delayNetwork
+	// isBusy makes the gateway's CPU time follow the wall clock. Otherwise it stands still.
+	isBusy atomic.Bool
+}
+
+func (g *testGateway) getCPUTime() time.Duration {
+	if g.isBusy.Load() {
+		return time.Duration(time.Now().UnixNano())
+	}
+	return 0
 }
 
 func startCluster(t testing.TB, gatewayCount int, heartbeatInterval time.Duration) *testCluster {
@@ -96,6 +105,7 @@ func (c *testCluster) serveGateway(g *testGateway) {
 		AdvertiseAddress:     g.proxy.GetAddress(),
 		LastSeenPath:         g.lastSeenPath,
 		IsDirectoryConfirmed: g.isConfirmed,
+		GetCPUTime:           g.getCPUTime,
 		Logger:               slog.New(slog.DiscardHandler),
 	})
 	g.timeouts = c.timeouts

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/cputime"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
@@ -45,6 +46,8 @@ type Config struct {
 	ServerProtocols map[string]func(net.Conn)
 	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.
 	LastSeenPath string
+	// GetCPUTime defaults to cputime.GetPerProcessor.
+	GetCPUTime func() time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -120,6 +123,9 @@ func (h *Hub) listPeerGateways(current *settings) []string {
 
 // New returns a hub. It accepts peers once Serve has been called, and either SetDirectory too or a timeout has passed.
 func New(config Config) *Hub {
+	if config.GetCPUTime == nil {
+		config.GetCPUTime = cputime.GetPerProcessor
+	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
@@ -167,7 +173,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	h.dataLinks.setContext(ctx)
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
-	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate) })
+	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate, h.config.GetCPUTime) })
 
 	err := link.Serve(ctx, noKeepaliveListener{listener}, h.config.Authority.NewServerTLS(), h.acceptConnection)
 

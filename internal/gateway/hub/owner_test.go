@@ -167,6 +167,30 @@ func TestOnlyMinorityOfGatewaysIsSlow(t *testing.T) {
 	})
 }
 
+func TestGatewayThatItsOwnWorkDelaysIsNotSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second)
+		delayed := c.gateways[0]
+		observeFor := func(duration time.Duration) (wasSlow bool) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				delayed.view.RecordActivity()
+				wasSlow = wasSlow || delayed.IsSlow()
+			}
+			return wasSlow
+		}
+		observeFor(3 * time.Second)
+		delayed.isBusy.Store(true)
+		delayed.network.delay.Store(int64(50 * time.Millisecond))
+		if wasSlow, isDelayed := observeFor(6*time.Second), delayed.view.GetLoad(0).Delayed; wasSlow || !isDelayed {
+			t.Errorf("with full processors, IsSlow was %t and Delayed is %t; expected false and true", wasSlow, isDelayed)
+		}
+		delayed.isBusy.Store(false)
+		if !observeFor(3 * time.Second) {
+			t.Error("with idle processors, the delayed gateway is not slow")
+		}
+	})
+}
+
 func TestDistantGatewayIsNotSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		distant := startClusterOn(t, new(livenesstest.PipeNetwork), 3, 5*time.Second).gateways[0]
