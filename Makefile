@@ -39,9 +39,9 @@ test-race-simulation:
 test-windows:
 	GO=$(GO) sh tools/wine-test.sh -timeout 5m $(TEST_FLAGS) $(PEER_PACKAGES)
 
-# The same tests, built for 32-bit ARM. They need qemu-arm, from Debian's qemu-user.
+# The same tests, built for 32-bit ARM. They need qemu-arm, from Debian's qemu-user, under which a test cannot start itself.
 test-arm:
-	CGO_ENABLED=0 GOOS=linux GOARCH=arm GOARM=6 $(GO) test -exec qemu-arm -timeout 20m $(TEST_FLAGS) $(PEER_PACKAGES)
+	CGO_ENABLED=0 GOOS=linux GOARCH=arm GOARM=6 $(GO) test -exec qemu-arm -skip TestKernelBootIDIsEqualInTwoProcesses -timeout 20m $(TEST_FLAGS) $(PEER_PACKAGES)
 
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS='--loop-disks --read-errors'.
 check: build

@@ -53,6 +53,9 @@ func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err 
 	if max(int64(f.quota), int64(f.uplink)) > wire.MaxDeclaredBytes {
 		return change, cliutil.UsageErrorf("--quota is %v and --uplink is %v; expected at most 64TiB", f.quota, f.uplink)
 	}
+	if f.pause < 0 {
+		return change, cliutil.UsageErrorf("--pause is %v; expected a duration such as 8h, or 0", f.pause)
+	}
 	if command.Flags().Changed("quota") {
 		change.QuotaBytes = new(int64(f.quota))
 	}

@@ -201,9 +201,14 @@ func (u *update) tryProgram(ctx context.Context, config Config) error {
 	config.Logger.Info("trying a new program", "version", u.program.Version)
 	arguments := append(config.Updates.BuildArguments(config.DataDirectory), "--"+TrialFlag)
 	var status Status
-	err := u.program.RunTrial(ctx, arguments, u.trialDuration, func() bool {
+	err := u.program.RunTrial(ctx, arguments, u.trialDuration, func() selfupdate.Health {
 		status, _ = callControl(ctx, config.DataDirectory, Change{}) // The zero status is not serving.
-		return status.Serving && !status.Loading && status.Version == u.program.Version && len(status.ConnectedGateways) > 0
+		if !status.Serving || status.Version != u.program.Version || len(status.ConnectedGateways) == 0 {
+			return selfupdate.HealthDown
+		} else if status.Loading {
+			return selfupdate.HealthLoading
+		}
+		return selfupdate.HealthServing
 	})
 	switch {
 	case err == nil && status.DeclinesUpdates:

@@ -12,7 +12,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -115,6 +117,21 @@ func (d *desktop) stopProgram() {
 		}
 		return errors.New("the background program is running")
 	})
+}
+
+// killProgram ends the process of the program that this test has installed, as a power cut would.
+func (d *desktop) killProgram() {
+	d.T.Helper()
+	links, err := filepath.Glob("/proc/[0-9]*/exe")
+	d.Require(err)
+	for _, link := range links {
+		if target, _ := os.Readlink(link); target == d.getProfilePath("holdfast") {
+			pid, err := strconv.Atoi(filepath.Base(filepath.Dir(link)))
+			d.Require(err)
+			d.Require(syscall.Kill(pid, syscall.SIGKILL))
+		}
+	}
+	d.waitForText("This page is not connected")
 }
 
 func (d *desktop) evaluateScript(expression string) (string, error) {

@@ -9,8 +9,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/page"
@@ -69,6 +72,17 @@ func (d *desktop) requireSoleService(file clustertest.File) {
 	d.WaitForHolders(file, "online", 4)
 }
 
+func (d *desktop) waitForSentMegabytes(minimum float64) {
+	d.T.Helper()
+	d.WaitUntil(func() error {
+		text, err := d.evaluateScript(`document.getElementById("sent").innerText`)
+		if megabytes, _ := strconv.ParseFloat(strings.TrimSuffix(text, " MB"), 64); megabytes < minimum {
+			return errors.Join(err, fmt.Errorf("the page shows %q as sent; expected at least %v MB", text, minimum))
+		}
+		return nil
+	})
+}
+
 func (d *desktop) leaveArchive(directory string) {
 	d.T.Helper()
 	d.pressKeys("#leave-panel summary", kb.Enter)
@@ -91,7 +105,7 @@ func TestNewUserJoinsUpdatesAndLeaves(t *testing.T) {
 	file := d.Upload(clustertest.MakeContent(3_000_000))
 	d.WaitForHolders(file, "online", 4)
 	d.requireSoleService(file)
-	d.waitForText("Sent to the archive\n\n3.")
+	d.waitForSentMegabytes(3)
 	d.takeScreenshot("serving")
 
 	p.publishRelease(d.Cluster, cliutil.ExitSuccess, p.buildRelease("v1.1.0"))
@@ -110,7 +124,7 @@ func TestNewUserJoinsUpdatesAndLeaves(t *testing.T) {
 	d.stopProgram()
 	d.Require(d.runLoginItem())
 	d.openPage("Version v1.1.0.")
-	d.waitForText("Sent to the archive\n\n3.")
+	d.waitForSentMegabytes(3)
 	d.requireSoleService(file)
 	d.leaveArchive(directory)
 	d.WaitForHolders(file, "online", 3)
@@ -136,6 +150,10 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d.pressKeys("#quota", "99999999"+kb.Enter)
 	d.waitForText("expected at most the size of the disk")
 	d.pressKeys("#updates", " ")
+	d.pressKeys("#has-quiet", " ")
+	quietStart, quietEnd := time.Now().Add(6*time.Hour), time.Now().Add(7*time.Hour)
+	d.pressKeys("#quiet-start", quietStart.Format("0304PM"))
+	d.pressKeys("#quiet-end", quietEnd.Format("0304PM"))
 	d.pressKeys("#quota", "1.5"+kb.Enter)
 	d.waitForText("of 1.5 GB")
 	d.pressKeys("#move-panel summary", kb.Enter)
@@ -143,14 +161,21 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d.waitForText("already has a peer's files")
 	d.takeScreenshot("settings")
 	d.pressKeys("#move-button", "")
-	d.pressKeys("#destination", `"`+d.formatPath(destination)+`"`+kb.Enter)
+	if *usesWine {
+		d.pressKeys("#destination", `"`+d.formatPath(destination)+`"`+kb.Enter)
+	} else {
+		d.interruptMove(source, destination)
+	}
 	d.waitForText("The copies were moved to " + d.formatPath(destination) + ".\n")
 	d.requireSoleService(file)
 	if entries, err := os.ReadDir(source); err != nil || len(entries) > 0 {
 		t.Errorf("after the move, the source has %v, %v", entries, err)
 	}
-	if settings, err := os.ReadFile(filepath.Join(destination, "holdfast-peer.json")); !strings.Contains(string(settings), `"declines_updates": true`) {
-		t.Errorf("after the move, the settings are %s, %v", settings, err)
+	settings, err := os.ReadFile(filepath.Join(destination, "holdfast-peer.json"))
+	for _, expected := range []string{`"declines_updates": true`, quietStart.Format(`"15:04-`) + quietEnd.Format(`15:04"`)} {
+		if !strings.Contains(string(settings), expected) {
+			t.Errorf("after the move, the settings are %s, %v; expected %s", settings, err, expected)
+		}
 	}
 
 	// The drive is missing at the next login.
@@ -173,6 +198,38 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d.waitForText("All is well")
 	d.Require(d.StartNode(other))
 	d.leaveArchive(destination)
+}
+
+// interruptMove cancels one move, kills the program during a second one, and logs in again. A named pipe among the
+// source's files holds each move after the first pack.
+func (d *desktop) interruptMove(source, destination string) {
+	d.T.Helper()
+	pipePath := filepath.Join(source, "packs", "ffffffffffffffff.index")
+	startMove := func() *os.File {
+		d.Require(syscall.Mkfifo(pipePath, 0o600))
+		pipe, err := os.OpenFile(pipePath, os.O_RDWR, 0)
+		d.Require(err)
+		d.pressKeys("#destination", `"`+destination+`"`+kb.Enter)
+		d.waitForText("50% done")
+		return pipe
+	}
+	pipe := startMove()
+	d.takeScreenshot("moving")
+	d.pressKeys("#cancel-move", kb.Enter)
+	d.WaitUntil(func() error {
+		_, err := pipe.Write([]byte{0})
+		return errors.Join(err, d.checkText("because the move was cancelled"))
+	})
+	d.waitForText("All is well")
+	if entries, err := os.ReadDir(destination); errors.Join(err, pipe.Close()) != nil || len(entries) > 0 {
+		d.T.Errorf("after a cancelled move, the destination has %v, %v", entries, err)
+	}
+
+	d.pressKeys("#move-panel summary", kb.Enter)
+	pipe = startMove()
+	d.killProgram()
+	d.Require(errors.Join(pipe.Close(), os.Remove(pipePath), d.runLoginItem()))
+	d.openPage("The copies were moved")
 }
 
 // checkIsolation lets another site and another user try to quit the program, which then still serves the page.

@@ -109,7 +109,7 @@ func (p *peerHandler) Call(ctx context.Context, request link.Request) (link.Resp
 }
 
 func (p *peerHandler) dispatchRequest(ctx context.Context, request link.Request) (link.Response, error) {
-	if request.Method == wire.ReadArchive.ID && p.principal.Role == identity.RolePeer {
+	if request.Method == wire.ReadArchive.ID && p.principal.Role == identity.RolePeer && p.hub.getSession(p.principal.PeerID) != nil {
 		return p.hub.config.ServerMux.Call(ctx, request)
 	}
 	isAllowed := request.Method == wire.Enroll.ID ||

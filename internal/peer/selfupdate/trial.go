@@ -12,17 +12,29 @@ import (
 
 const (
 	trialCheckInterval = 500 * time.Millisecond
-	// trialStartTimeout allows a slow disk's indexes to be read.
-	trialStartTimeout = 10 * time.Minute
-	trialStopTimeout  = 30 * time.Second
+	// A trial ends once the program has been down for maxDownTime, or has not passed after maxStartTime of further attempts.
+	maxDownTime      = time.Minute
+	maxStartTime     = 10 * time.Minute
+	trialStopTimeout = 30 * time.Second
 )
 
 // ErrTrialEnded means that the program exited successfully before the end of its trial.
 var ErrTrialEnded = errors.New("the new program stopped during its trial")
 
-// RunTrial runs the staged program until isWorking has been true for duration, and then stops it. The error wraps
+// Health is the state of a program on trial.
+type Health int
+
+// The values of Health.
+const (
+	HealthDown Health = iota
+	// HealthLoading is that of a program which answers, but is still reading its disk.
+	HealthLoading
+	HealthServing
+)
+
+// RunTrial runs the staged program until it has been serving for duration, and then stops it. The error wraps
 // ErrBadProgram if the program fails, also as it stops.
-func (p *Program) RunTrial(ctx context.Context, arguments []string, duration time.Duration, isWorking func() bool) error {
+func (p *Program) RunTrial(ctx context.Context, arguments []string, duration time.Duration, getHealth func() Health) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	command := exec.CommandContext(ctx, p.path, arguments...)
@@ -39,7 +51,7 @@ func (p *Program) RunTrial(ctx context.Context, arguments []string, duration tim
 		_ = command.Wait() // ProcessState has the result.
 		close(exited)
 	}()
-	err = waitUntilWorking(exited, duration, isWorking)
+	err = waitUntilServing(exited, duration, getHealth)
 	isInterrupted := ctx.Err() != nil
 	stop()
 	if <-exited; !command.ProcessState.Success() && !isInterrupted {
@@ -48,22 +60,27 @@ func (p *Program) RunTrial(ctx context.Context, arguments []string, duration tim
 	return err
 }
 
-func waitUntilWorking(exited <-chan struct{}, duration time.Duration, isWorking func() bool) error {
+func waitUntilServing(exited <-chan struct{}, duration time.Duration, getHealth func() Health) error {
 	ticker := time.NewTicker(trialCheckInterval)
 	defer ticker.Stop()
-	for startTime, lastFailureTime := time.Now(), time.Now(); time.Since(startTime) < trialStartTimeout+duration; {
+	startTime := time.Now()
+	for upTime, servingSince := startTime, startTime; time.Since(upTime) < maxDownTime && time.Since(startTime) < maxStartTime+duration; {
 		select {
 		case <-exited:
 			return ErrTrialEnded
 		case <-ticker.C:
 		}
-		if !isWorking() {
-			lastFailureTime = time.Now()
-		} else if time.Since(lastFailureTime) >= duration {
+		health := getHealth()
+		if health != HealthDown {
+			upTime = time.Now()
+		}
+		if health != HealthServing {
+			servingSince = time.Now()
+		} else if time.Since(servingSince) >= duration {
 			return nil
 		}
 	}
-	return fmt.Errorf("the new program did not serve a gateway within %v", trialStartTimeout)
+	return fmt.Errorf("the new program did not serve a gateway within %v", time.Since(startTime).Round(time.Second))
 }
 
 // FollowTrial returns a context for the program that is on trial. It ends with the standard input, which the old program

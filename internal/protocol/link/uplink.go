@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -99,6 +100,7 @@ func (u *Uplink) refillTokens(now time.Time) {
 	if u.limit > 0 {
 		u.rate = min(u.rate, u.limit)
 	}
+	u.rate = min(u.rate, math.MaxInt/4) // Budgets that derive from it must fit a 32-bit int.
 	capacity, _ := u.controller.GetCapacity()
 	quantum := min(cmp.Or(u.rate, capacity)*quantumDuration.Seconds(), maxBatchSize)
 	u.quantum = max(int(quantum), segmentSize)

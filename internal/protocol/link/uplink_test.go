@@ -85,3 +85,16 @@ func TestPausedConnectionDoesNotHoldUplink(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	})
 }
+
+// A 32-bit peer crashed with such a limit; "make test-arm" runs this test there.
+func TestUplinkWithHugeLimitSends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, remote := startPipeConn(t, Options{Uplink: NewUplink(10e12)})
+		startPlainConn(t, remote, Options{Handler: CallerFunc(func(context.Context, Request) (Response, error) { return Response{}, nil })})
+		for range 3 {
+			_, err := conn.Call(t.Context(), Request{Payload: make([]byte, 1<<20)})
+			testutil.RequireNoError(t, err)
+			time.Sleep(time.Second)
+		}
+	})
+}
