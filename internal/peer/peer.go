@@ -68,6 +68,7 @@ type daemon struct {
 	releaser      releaser
 	traffic       trafficLimiter
 	updater       updater
+	positions     positionBuffer
 	isOnTrial     bool
 	startTotals   Totals
 	stop          context.CancelCauseFunc
@@ -258,6 +259,9 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 		workers.Go(func() { releaseIdleMemory(serveCtx, d.activityWakeup) })
 	}
 	err := d.serve(serveCtx, config.Invitation, invitation)
+	if d.isOwnDirectory(d.directory) {
+		_ = d.savePositions() // Other peers have them too.
+	}
 	switch cause := context.Cause(serveCtx); {
 	case errors.Is(cause, errLeft):
 		return errLeft

@@ -1,12 +1,15 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -17,7 +20,17 @@ import (
 const (
 	positionsFileName   = "holdfast-positions"
 	positionRecordBytes = 128
+	// maxUnsavedTime is how long an idle peer keeps positions only in memory. The root group's changes every few seconds,
+	// which would keep the disk from spinning down.
+	maxUnsavedTime = 12 * time.Hour
 )
+
+// positionBuffer has the positions that the file lacks, by record index.
+type positionBuffer struct {
+	mutex    sync.Mutex
+	unsaved  map[uint32][]byte
+	saveTime time.Time
+}
 
 func checkPeerPosition(request *wire.PeerPosition) error {
 	if request.RecordIndex >= wire.MaxShardCount || len(request.Sealed) >= positionRecordBytes {
@@ -30,6 +43,11 @@ func checkPeerPosition(request *wire.PeerPosition) error {
 func (d *daemon) handleReadPosition(_ context.Context, request *wire.PeerPosition) (*wire.PeerPosition, error) {
 	if err := checkPeerPosition(request); err != nil {
 		return nil, err
+	}
+	d.positions.mutex.Lock()
+	defer d.positions.mutex.Unlock()
+	if sealed, isUnsaved := d.positions.unsaved[request.RecordIndex]; isUnsaved {
+		return &wire.PeerPosition{Sealed: sealed}, nil
 	}
 	file, err := os.Open(filepath.Join(d.directory, positionsFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -49,14 +67,38 @@ func (d *daemon) handleStorePosition(_ context.Context, request *wire.PeerPositi
 	if err := checkPeerPosition(request); err != nil {
 		return nil, err
 	}
+	d.positions.mutex.Lock()
+	if d.positions.unsaved == nil {
+		d.positions.unsaved = map[uint32][]byte{}
+	}
+	d.positions.unsaved[request.RecordIndex] = request.Sealed
+	isDeferred := d.store.IsIdle() && time.Since(d.positions.saveTime) < maxUnsavedTime
+	if d.positions.mutex.Unlock(); isDeferred {
+		return nil, nil
+	}
+	return nil, d.savePositions()
+}
+
+func (d *daemon) savePositions() error {
+	d.positions.mutex.Lock()
+	defer d.positions.mutex.Unlock()
+	if len(d.positions.unsaved) == 0 {
+		return nil
+	}
 	// Without its settings, the directory is the mount point of a drive that is away.
 	if _, err := os.Stat(filepath.Join(d.directory, settingsFileName)); err != nil {
-		return nil, err
+		return err
 	}
 	file, err := os.OpenFile(filepath.Join(d.directory, positionsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	_, err = file.WriteAt(append([]byte{byte(len(request.Sealed))}, request.Sealed...), int64(request.RecordIndex)*positionRecordBytes)
-	return nil, errors.Join(err, file.Close())
+	for recordIndex, sealed := range d.positions.unsaved {
+		_, writeErr := file.WriteAt(append([]byte{byte(len(sealed))}, sealed...), int64(recordIndex)*positionRecordBytes)
+		err = cmp.Or(err, writeErr)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		d.positions.unsaved, d.positions.saveTime = nil, time.Now()
+	}
+	return err
 }

@@ -45,7 +45,8 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 	}
 }
 
-func (s *Store) isIdle() bool {
+// IsIdle reports whether the disk should be left to spin down, because no recent request has used it.
+func (s *Store) IsIdle() bool {
 	return time.Since(s.openTime)-time.Duration(s.lastRequestTime.Load()) >= idleTimeout
 }
 
@@ -144,7 +145,7 @@ func (s *Store) runProbes(ctx context.Context) {
 		}
 		if isSuspect := s.hasRecentError.Swap(false) || s.isFailing.Load(); isSuspect || probeTime.After(syncTime) {
 			syncTime = probeTime.Add(syncProbeInterval)
-			if isSuspect || s.isReadOnly.Load() || !s.isIdle() {
+			if isSuspect || s.isReadOnly.Load() || !s.IsIdle() {
 				err = s.checkDisk()
 			}
 			if err == nil {

@@ -33,7 +33,7 @@ type scrubber struct {
 func (s *Store) runScrubber(ctx context.Context) {
 	var idleDueTime time.Time
 	for pause := minScrubDelay + rand.N(maxScrubDelay-minScrubDelay); syncutil.Sleep(ctx, pause); {
-		if s.isIdle() && time.Now().Before(idleDueTime) {
+		if s.IsIdle() && time.Now().Before(idleDueTime) {
 			pause = idleTimeout / 2
 			continue
 		}
