@@ -130,15 +130,20 @@ func (c *Credential) Authorize(action Action, resource Resource) error {
 	if missing := action &^ c.actions; missing != 0 {
 		return fmt.Errorf("%w: the %s credential %s cannot %s", ErrForbidden, FormatAccess(c.access), c.AccessKey, actionVerbs[bits.TrailingZeros16(uint16(missing))])
 	}
-	allowed := make([]string, len(c.scopes))
-	for index, entry := range c.scopes {
-		allowed[index] = entry.bucket + "/" + entry.prefix
-	}
-	refusal := fmt.Errorf("%w: credential %s is limited to names under %q", ErrForbidden, c.AccessKey, allowed)
+	refusal := fmt.Errorf("%w: credential %s is limited to names under %q", ErrForbidden, c.AccessKey, c.ListScopes())
 	if resource.kind == kindCluster {
 		return fmt.Errorf("%w, but the request needs one of the whole cluster", refusal)
 	}
 	return refusal
+}
+
+// ListScopes returns BUCKET/PREFIX for each part of the archive that the credential is limited to, or nothing if it has all.
+func (c *Credential) ListScopes() []string {
+	scopes := make([]string, len(c.scopes))
+	for index, entry := range c.scopes {
+		scopes[index] = entry.bucket + "/" + entry.prefix
+	}
+	return scopes
 }
 
 // AuthorizeActor is Authorize for the actor of ctx. It allows everything to a context without one.

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/staticpage"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 )
 
@@ -24,18 +25,10 @@ const (
 	requestTimeout  = 20 * time.Second
 	defaultPageSize = 100
 	maxPageSize     = 100_000
-	// contentSecurityPolicy allows no inline code, no other origin, no form submission and no HTML parsed from strings.
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 )
 
 //go:embed assets
 var assets embed.FS
-
-// assetTypes does not depend on the system's media types, which on Windows can be wrong for scripts.
-var assetTypes = map[string]string{
-	"html": "text/html; charset=utf-8", "js": "text/javascript; charset=utf-8", "css": "text/css; charset=utf-8", "svg": "image/svg+xml",
-}
 
 // apiError is the body of a failed request, in the form that the HTTP API uses.
 type apiError struct {
@@ -50,8 +43,8 @@ func (e *apiError) Error() string { return e.Message }
 // token; every path under /dashboard/api/ needs one.
 func (d *Dashboard) Wrap(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /dashboard/{$}", serveAsset)
-	mux.HandleFunc("GET /dashboard/{name}", serveAsset)
+	mux.HandleFunc("GET /dashboard/{$}", staticpage.ServeAssets(assets))
+	mux.HandleFunc("GET /dashboard/{name}", staticpage.ServeAssets(assets))
 	mux.Handle("GET /dashboard/api/overview", d.serveJSON(d.getOverview))
 	mux.Handle("GET /dashboard/api/reads", d.serveJSON(d.getReads))
 	mux.Handle("GET "+readCountsPath, d.serveJSON(d.getReadCounts))
@@ -73,27 +66,9 @@ func (d *Dashboard) Wrap(next http.Handler) http.Handler {
 		if request.ContentLength != 0 {
 			_ = controller.SetReadDeadline(time.Now().Add(requestTimeout))
 		}
-		header := writer.Header()
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
-		header.Set("Cross-Origin-Opener-Policy", "same-origin")
-		header.Set("Cross-Origin-Resource-Policy", "same-origin")
-		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Cache-Control", "no-store")
+		staticpage.SetHeaders(writer.Header())
 		mux.ServeHTTP(writer, request)
 	})
-}
-
-func serveAsset(writer http.ResponseWriter, request *http.Request) {
-	name := cmp.Or(request.PathValue("name"), "index.html")
-	content, err := assets.ReadFile("assets/" + name)
-	if err != nil {
-		http.NotFound(writer, request)
-		return
-	}
-	_, extension, _ := strings.Cut(name, ".")
-	writer.Header().Set("Content-Type", assetTypes[extension])
-	_, _ = writer.Write(content) // A failure means that the client left.
 }
 
 func (d *Dashboard) serveJSON(getBody func(*http.Request) (any, error)) http.HandlerFunc {

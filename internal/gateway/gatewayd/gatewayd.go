@@ -227,7 +227,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	acceptAll := func(*http.Request) bool { return true }
 	apiHandler := d.wrapReads(readproxy.EndpointAPI, api, httpapi.IsArchivePath, httpapi.IsFileRead)
 	endpoints := []endpoint{
-		d.newEndpoint(d.routeHealthChecks(apiHandler, api, acceptAll, false), tlsConfig, httpListener),
+		d.newEndpoint(d.routeHealthChecks(d.addFileBrowser(apiHandler), api, acceptAll, false), tlsConfig, httpListener),
 		{serve: d.proxiedReads.Serve, shutdown: d.proxiedReads.Shutdown},
 	}
 	if config.S3Address != "" {

@@ -214,7 +214,7 @@ func (h *Handler) findOperation(current *exchange) (*operation, error) {
 		found = h.subresourceRoutes[subresource]
 	}
 	if found == nil {
-		return nil, newError(http.StatusNotFound, "unknown_route", "path %.200q is not part of the API, which is under /v1/; the dashboard is at /dashboard/", request.URL.Path)
+		return nil, newError(http.StatusNotFound, "unknown_route", "path %.200q is not part of the API, which is under /v1/; the file browser is at /files/, and the dashboard at /dashboard/", request.URL.Path)
 	}
 	var result *operation
 	switch request.Method {

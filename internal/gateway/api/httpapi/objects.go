@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
@@ -20,10 +22,21 @@ import (
 const maxContentTypeBytes = 1024
 
 func (h *Handler) serveObjectRead(current exchange) (status int, err error) {
-	err = h.config.Names.Store.Visit(current.ctx, current.name, func(object *names.Object) (err error) {
+	versionID, err := current.parseVersionID("version_id")
+	// A version needs a token, also where the object needs none.
+	if err == nil && versionID != nil && current.credential == nil {
+		err = h.authorizeRequest(&current, &operation{action: auth.ActionRead, scope: scopeKey})
+	}
+	if err != nil {
+		return 0, err
+	}
+	err = h.config.Names.Store.VisitVersion(current.ctx, current.name, versionID, func(object *names.Object) (err error) {
 		status, err = h.sendObject(current, object)
 		return err
 	})
+	if errors.Is(err, names.ErrDeleteMarker) {
+		err = fmt.Errorf("%w: %w", names.ErrNoVersion, err)
+	}
 	return status, err
 }
 

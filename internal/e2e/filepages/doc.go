@@ -1,0 +1,2 @@
+// Package filepages tests the gateway's file browser in Chromium, on real processes.
+package filepages

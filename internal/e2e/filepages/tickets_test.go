@@ -1,0 +1,103 @@
+//go:build unix
+
+package filepages
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+)
+
+func (p *page) formatTicketRequest(kind, key string) string {
+	return "/files/api/" + kind + "-ticket?" + url.Values{"bucket": {p.bucket}, "key": {key}}.Encode()
+}
+
+// requestTicket returns the ticket's path and query.
+func (p *page) requestTicket(token, kind, key string) string {
+	p.T.Helper()
+	var issued struct{ URL string }
+	p.Require(json.Unmarshal(p.RequireStatus(http.StatusOK, http.MethodGet, p.formatTicketRequest(kind, key), nil, "Authorization", "Bearer "+token).Body, &issued))
+	return issued.URL
+}
+
+// startRequest sends no credential.
+func (p *page) startRequest(url string) *http.Response {
+	p.T.Helper()
+	request, err := http.NewRequestWithContext(p.T.Context(), http.MethodGet, url, nil)
+	p.Require(err)
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	p.Require(err)
+	return response
+}
+
+func (p *page) fetchURL(url string) clustertest.Response {
+	p.T.Helper()
+	response := p.startRequest(url)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	p.Require(err)
+	return clustertest.Response{StatusCode: response.StatusCode, Header: response.Header, Body: body}
+}
+
+func testTickets(p *page) {
+	gateway, reader := p.Manifest().Gateways[0], p.createCredential("--read-only", "--prefix", "tickets/open")
+	p.putObject("open/a", "text/plain", "first")
+	p.putObject("open/a", "text/plain", "second")
+	p.putObject("open-not/a", "text/plain", "secret")
+	for path, status := range map[string]int{
+		p.formatTicketRequest("content", "open-not/a"): 403, p.formatTicketRequest("zip", ""): 403, p.formatTicketRequest("zip", "open"): 400,
+		p.formatTicketRequest("zip", "open/absent/"): 404,
+	} {
+		p.RequireStatus(status, http.MethodGet, path, nil, "Authorization", "Bearer "+reader.Token)
+		p.RequireStatus(http.StatusUnauthorized, http.MethodGet, path, nil, "Authorization", "")
+	}
+	p.RequireStatus(http.StatusForbidden, http.MethodGet, p.formatTicketRequest("zip", ""), nil, "Authorization", "Bearer "+p.createCredential("--role", "audit").Token)
+
+	page, err := p.API.ListVersionPage(p.T.Context(), p.bucket, client.VersionListOptions{Key: "open/a"})
+	p.Require(err)
+	versionPath := p.getObjectPath("open/a") + "?version_id=" + page.Versions[0].VersionID
+	if body := p.RequireStatus(http.StatusOK, http.MethodGet, versionPath, nil, "Authorization", "Bearer "+reader.Token).Body; string(body) != "first" {
+		p.T.Errorf("the version has %q", body)
+	}
+	p.RequireCommand(cliutil.ExitSuccess, "bucket", "set", p.bucket, "--public-read")
+	content, archive := gateway+p.requestTicket(reader.Token, "content", "open/a"), gateway+p.requestTicket(reader.Token, "zip", "open/")
+	for url, status := range map[string]int{
+		content: 200, archive: 200, gateway + versionPath: 401, strings.Replace(content, "open", "open-not", 1): 403,
+		strings.Replace(content, "version_id=", "version_id="+page.Versions[0].VersionID, 1): 403,
+	} {
+		if response := p.fetchURL(url); response.StatusCode != status || strings.Contains(url, reader.Token) {
+			p.T.Errorf("%s has status %d; expected %d", url, response.StatusCode, status)
+		}
+	}
+	p.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", reader.AccessKey)
+	if statuses := fmt.Sprint(p.fetchURL(content).StatusCode, p.fetchURL(archive).StatusCode); statuses != "401 401" {
+		p.T.Errorf("the tickets of a revoked credential have the statuses %s", statuses)
+	}
+}
+
+func testAbortedArchive(p *page) {
+	// The files before the last one exceed what the gateway and the connection can read ahead.
+	p.putObject("a0", "video/mp4", string(clustertest.MakeContent(4<<20)))
+	for index := range 12 {
+		p.RequireStatus(http.StatusOK, http.MethodPut, p.getObjectPath(fmt.Sprint("b", index))+"?copy_from=aborted-zip/a0", nil)
+	}
+	p.putObject("c", "text/plain", "the last file of the aborted archive")
+	response := p.startRequest(p.Manifest().Gateways[0] + p.requestTicket(p.Manifest().Token, "zip", ""))
+	defer response.Body.Close()
+	p.RequireStatus(http.StatusNoContent, http.MethodDelete, p.getObjectPath("c")+"?purge=true", nil)
+	body, err := io.ReadAll(response.Body)
+	if _, openErr := zip.NewReader(bytes.NewReader(body), int64(len(body))); !errors.Is(err, io.ErrUnexpectedEOF) || openErr == nil {
+		p.T.Errorf("the response has status %d and ends with %v after %d of %d bytes; it opens with %v", response.StatusCode, err, len(body), response.ContentLength, openErr)
+	}
+}

@@ -1,0 +1,133 @@
+//go:build unix
+
+package filepages
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/chromedp"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+)
+
+// writeFiles returns a new directory named "album".
+func (p *page) writeFiles(contents map[string]string) string {
+	directory := filepath.Join(p.T.TempDir(), "album")
+	for name, content := range contents {
+		path := filepath.Join(directory, name)
+		p.Require(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)))
+	}
+	return directory
+}
+
+func (p *page) chooseFiles(selector string, paths ...string) {
+	p.T.Helper()
+	p.runActions(chromedp.SetUploadFiles(chromedp.CSS(selector), paths))
+}
+
+func testUpload(p *page) {
+	// The sizes are around the boundaries of SHA-256's padding and of the chunks in which the page reads a file.
+	contents := map[string]string{"inner/stuck é#?%.txt": "stuck", "caf\u00e9": "accent"}
+	for _, size := range []int{55, 56, 64, 119, 2<<20 + 70} {
+		contents[fmt.Sprint("size-", size)] = string(clustertest.MakeContent(size))
+	}
+	contents["empty"] = ""
+	p.putObject("album/cafe\u0301", "text/plain", "accent")
+	var isCutOff atomic.Bool
+	var sentCount atomic.Int64
+	target, err := url.Parse(p.Manifest().Gateways[0])
+	p.Require(err)
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && isCutOff.Load() && strings.Contains(request.URL.Path, "stuck") {
+			panic(http.ErrAbortHandler)
+		} else if request.Method == http.MethodPut && !strings.Contains(request.URL.Path, "stuck") {
+			sentCount.Add(1)
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	p.T.Cleanup(proxy.Close)
+	directory := p.writeFiles(contents)
+
+	isCutOff.Store(true)
+	p.signIn(proxy.URL, p.Manifest().Token, "upload/")
+	p.waitForRows("album/")
+	p.chooseFiles("#directory-input", directory)
+	p.waitForText(".job", "6 uploaded")
+	p.waitForText(".job", "1 already stored")
+	p.waitForText(".job [role=status]", "Trying again")
+	p.waitForScript(`document.querySelector(".job progress").value > 0.9`)
+	p.checkLayout("upload")
+	p.pressControl("Stop")
+	p.finishJob("Stopped before the end")
+
+	// A new visit sends only what is left, and outlasts the outage.
+	p.signIn(proxy.URL, p.Manifest().Token, "upload/")
+	p.waitForRows("album/")
+	sentCount.Store(0)
+	p.chooseFiles("#directory-input", directory)
+	p.waitForText(".job", "7 already stored")
+	p.waitForText(".job [role=status]", "Trying again")
+	isCutOff.Store(false)
+	if p.finishJob("Finished: 7 already stored, 1 uploaded"); sentCount.Load() != 0 {
+		p.T.Errorf("the page has sent %d stored files again", sentCount.Load())
+	}
+	p.expectObject("album/caf\u00e9", "")
+	for name, content := range contents {
+		if name != "caf\u00e9" && content != "" {
+			p.expectObject("album/"+name, content)
+		}
+	}
+	if response := p.RequireStatus(http.StatusOK, http.MethodHead, p.getObjectPath("album/inner/stuck é#?%.txt"), nil); response.Header.Get("Content-Type") != "text/plain" || response.Header["X-Holdfast-Mtime"] == nil {
+		p.T.Errorf("the upload has the headers %v", response.Header)
+	}
+
+	// Other content of the same size replaces nothing until the user asks for that.
+	changed := strings.Repeat("a", 64)
+	p.chooseFiles("#directory-input", p.writeFiles(map[string]string{"size-64": changed}))
+	p.waitForText(".job [role=status]", "Finished: 1 failed")
+	p.expectObject("album/size-64", contents["size-64"])
+	p.pressControl("Replace 1 existing file")
+	p.waitForText(".job [role=status]", "Finished: 1 uploaded")
+	p.expectObject("album/size-64", changed)
+	p.expectNoScriptError()
+}
+
+func testDroppedVideoPlays(p *page) {
+	program, err := exec.LookPath("ffmpeg")
+	if err != nil {
+		testutil.ReportMissingPrerequisite(p.T, err)
+	}
+	directory := p.writeFiles(map[string]string{"inner/notes": "notes"})
+	ctx, cancel := context.WithTimeout(p.T.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	p.Require(exec.CommandContext(ctx, program, "-nostdin", "-f", "lavfi", "-i", "testsrc=duration=3:rate=5:size=160x120", filepath.Join(directory, "film.webm")).Run())
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, "video/")
+	p.waitForText("#listing-status", "This folder is empty")
+	for _, eventType := range []input.DispatchDragEventType{"dragEnter", "dragOver", "drop"} {
+		data := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{directory}, DragOperationsMask: 1}
+		_, err := chromedp.Call(p.browser, input.DispatchDragEvent, input.DispatchDragEventParams{Type: eventType, X: 700, Y: 120, Data: data})
+		p.Require(err)
+	}
+	p.finishJob("Finished: 2 uploaded")
+	p.expectObject("album/inner/notes", "notes")
+	p.pressControl("album/")
+	p.pressControl("film.webm")
+	p.waitForScript(`document.querySelector("video")?.duration > 2`)
+	p.evaluateScript(`Object.assign(document.querySelector("video"), { muted: true, currentTime: 2 }).play()`)
+	p.waitForScript(`document.querySelector("video").ended`)
+	p.expectNoScriptError()
+}

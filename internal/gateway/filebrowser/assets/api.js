@@ -1,0 +1,109 @@
+// The gateway's HTTP API. A path is "BUCKET/KEY", and that of a directory ends with a slash.
+
+const requestTimeoutMs = 60000;
+const maxRetryDelayMs = 15000;
+const maxVersionAttempts = 8;
+
+export const connection = { token: "", onUnauthorized: () => {} };
+
+export function splitPath(path) {
+  const index = path.indexOf("/");
+  return { bucket: path.slice(0, index), key: path.slice(index + 1) };
+}
+
+export const isDirectory = (path) => path.endsWith("/");
+export const getParent = (path) => path.slice(0, path.slice(0, -1).lastIndexOf("/") + 1);
+export const getBaseName = (path) => path.slice(getParent(path).length);
+
+export const formatBucketURL = (bucket, resource = "") => `/v1/buckets/${encodeURIComponent(bucket)}${resource}`;
+
+export function formatKeyURL(resource, path) {
+  const { bucket, key } = splitPath(path);
+  return formatBucketURL(bucket, `/${resource}/${encodeURIComponent(key)}`);
+}
+
+// Unlike fetch, XMLHttpRequest reports the progress of an upload. An error's status is 0 if there was no answer.
+function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, onProgress }) {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const request = new XMLHttpRequest(), abort = () => request.abort();
+    request.open(method, `${url}?${new URLSearchParams(query)}`);
+    request.responseType = "json";
+    request.timeout = body ? 0 : requestTimeoutMs;
+    // A browser removes a key such as ".." from a URL. With Holdfast-Path the gateway refuses that, instead of addressing the bucket.
+    for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${connection.token}`, "Holdfast-Path": url })) request.setRequestHeader(name, value);
+    request.upload.onprogress = (event) => onProgress?.(event.loaded);
+    request.onloadend = () => {
+      signal?.removeEventListener("abort", abort);
+      const { status, response } = request;
+      // A body that is cut off or is not from a gateway is no success.
+      const isComplete = response !== null || status === 204 || request.getResponseHeader("Content-Length") === "0";
+      if (status >= 200 && status < 300 && isComplete) return resolve(response);
+      if (signal?.aborted) return reject(signal.reason);
+      if (status === 401) connection.onUnauthorized(response?.message);
+      const message = response?.message ?? (status ? `the gateway's answer has status ${status} and no valid body` : "the gateway did not answer");
+      reject(Object.assign(new Error(message), { status, code: response?.code, version: response?.version }));
+    };
+    signal?.addEventListener("abort", abort);
+    request.send(body);
+  });
+}
+
+export const isTemporary = (error) => [0, 408, 502, 503, 504].includes(error.status);
+
+function waitForDelay(delayMs, signal) {
+  return new Promise((resolve) => {
+    const finish = () => { signal.removeEventListener("abort", finish); resolve(); };
+    signal.addEventListener("abort", finish);
+    setTimeout(finish, delayMs);
+  });
+}
+
+// Returns the answer's JSON. With options.onRetry, it repeats the request after temporary failures until options.signal ends it.
+// That function gets each failure, and may throw. The attempts of a change share an idempotency key, and name what they replace.
+export async function callAPI(method, url, options = {}) {
+  const headers = { ...options.headers };
+  if (method !== "GET") Object.assign(headers, { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-"), "Holdfast-Replaces": "none" });
+  for (let delayMs = 500, versionCount = 0; ;) {
+    try {
+      return await sendOnce(method, url, { ...options, headers });
+    } catch (error) {
+      if (error.status === 428 && ++versionCount <= maxVersionAttempts) {
+        headers["Holdfast-Replaces"] += `, ${error.version}`;
+        continue;
+      }
+      if (!options.onRetry || !isTemporary(error)) throw error;
+      await options.onRetry(error);
+      await waitForDelay(delayMs * (0.5 + Math.random()), options.signal);
+      delayMs = Math.min(2 * delayMs, maxRetryDelayMs);
+    }
+  }
+}
+
+// Returns null instead of a 404.
+export const findResource = (url, options) => callAPI("GET", url, options).catch((error) => { if (error.status !== 404) throw error; return null; });
+
+// Returns {entries, after} for a page of a directory. An entry is an object with its path, or only the path of a subdirectory.
+export async function listPage(directory, { isDeleted, isRecursive, after = "", limit = 1000 }, options) {
+  const { bucket, key } = splitPath(directory), query = { prefix: key, delimiter: isRecursive ? "" : "/", after, limit };
+  const page = await callAPI("GET", formatBucketURL(bucket, isDeleted ? "/deleted" : ""), { ...options, query });
+  const entries = [...page.prefixes.map((prefix) => ({ key: prefix })), ...page.objects ?? page.versions];
+  return { entries: entries.map((entry) => ({ ...entry, path: `${bucket}/${entry.key}` })), after: page.next_after };
+}
+
+// Yields the objects of the selected entries, one page in memory at a time.
+export async function* listSelectedObjects(entries, isDeleted, options) {
+  for (const entry of entries) {
+    if (entry.sha256) {
+      yield entry;
+      continue;
+    }
+    for (let page = { after: "" }; page.after !== undefined;) {
+      page = await listPage(entry.path, { isDeleted, isRecursive: true, after: page.after }, options);
+      yield* page.entries;
+    }
+  }
+}
+
+// Returns {url}, which works without the token. kind is "content" or "zip".
+export const requestTicket = (kind, path, versionID = "") => callAPI("GET", `/files/api/${kind}-ticket`, { query: { ...splitPath(path), version_id: versionID } });

@@ -1,0 +1,108 @@
+// Creating, moving, deleting and restoring. Each takes entries of listPage.
+import { createHTML, createNote, formatQuantity } from "../dashboard/dom.js";
+import { callAPI, findResource, formatBucketURL, formatKeyURL, getBaseName, getParent, isDirectory, listSelectedObjects, splitPath } from "./api.js";
+import { createJob } from "./jobs.js";
+import { putObject } from "./upload.js";
+import { createName, escapeName, openForm } from "./widgets.js";
+
+const describeEntries = (entries) => (entries.length === 1 ? escapeName(getBaseName(entries[0].path)) : formatQuantity(entries.length, "item"));
+const createField = (label, input) => createHTML("label", {}, label, input);
+const createTextInput = (value) => createHTML("input", { value, required: "", autocapitalize: "none", autocomplete: "off", spellcheck: "false" });
+
+// Refuses a path that could not be downloaded into a directory.
+function checkPath(path) {
+  if (path.replace(/\/$/, "").split("/").some((element) => ["", ".", ".."].includes(element))) throw new Error("the name has an empty part, or one that is . or ..");
+}
+
+function runOnObjects(verb, entries, isDeleted, change) {
+  const job = createJob(`${verb} ${describeEntries(entries)}`);
+  job.runTasks(listSelectedObjects(entries, isDeleted, job.requestOptions), (object) => change(object, job.requestOptions));
+}
+
+// Creates a bucket if directory is empty. onCreated gets the new path.
+export function askForDirectory(directory, onCreated) {
+  const input = createTextInput("");
+  openForm({
+    title: directory ? "New folder" : "New bucket", submitLabel: "Create",
+    fields: [createField("Name", input), directory ? [] : createNote("3 to 63 lowercase letters, digits, dots and hyphens.")],
+    async submit() {
+      const name = input.value.trim(), path = `${directory}${name}/`;
+      checkPath(path);
+      if (directory) await putObject(path, { query: { overwrite: false }, body: new Blob([], { type: "application/x-directory" }) });
+      else await callAPI("PUT", formatBucketURL(name));
+      onCreated(path);
+    },
+  });
+}
+
+// Returns the path that entry gets, if the user has typed text.
+function chooseTarget(entry, text, entryCount) {
+  const isWholeName = entryCount === 1 && text.includes("/") && !isDirectory(text);
+  if (isWholeName) return entry.sha256 ? text : `${text}/`;
+  return `${text.replace(/\/$/, "")}/${getBaseName(entry.path)}`;
+}
+
+async function moveObject(object, target, options) {
+  let isRepeated = false;
+  const query = { move_from: object.path, source_sha256: object.sha256, overwrite: false };
+  try {
+    await callAPI("PUT", formatKeyURL("objects", target), { ...options, query, onRetry(error) { isRepeated = true; options.onRetry(error); } });
+  } catch (error) {
+    // The retry of a move that has succeeded finds no source.
+    if (!isRepeated || error.code !== "not_found" || (await findResource(formatKeyURL("metadata", target), options))?.sha256 !== object.sha256) throw error;
+  }
+  return "moved";
+}
+
+export function askForMove(entries, onStarted) {
+  const input = createTextInput(entries.length === 1 ? entries[0].path.replace(/\/$/, "") : getParent(entries[0].path));
+  const directories = entries.filter((entry) => !entry.sha256), isInSource = (path) => directories.some((directory) => path.startsWith(directory.path));
+  openForm({
+    title: `Move or rename ${describeEntries(entries)}`, submitLabel: "Move",
+    fields: [
+      createField(entries.length === 1 ? "New name, with its bucket and folders" : "Destination folder, with its bucket", input),
+      createNote(`${entries.length === 1 ? "End it with / to move into that folder. " : ""}Existing files are never replaced.`),
+    ],
+    submit() {
+      const targets = new Map(entries.map((entry) => [entry, chooseTarget(entry, input.value.trim(), entries.length)]));
+      for (const [entry, target] of targets) {
+        checkPath(target);
+        if (target === entry.path || isInSource(target)) throw new Error("the destination is the same as the source, or inside it");
+      }
+      runOnObjects("Move", entries, false, (object, options) => {
+        const entry = targets.has(object) ? object : directories.find((directory) => object.path.startsWith(directory.path));
+        const target = targets.get(entry) + object.path.slice(entry.path.length);
+        // The listing would reach such a target, and move it again.
+        if (isInSource(target)) throw new Error("its destination is inside a folder that is being moved");
+        return moveObject(object, target, options);
+      });
+      onStarted();
+    },
+  });
+  input.setSelectionRange(getParent(entries[0].path).length, input.value.length);
+}
+
+export async function askForDeletion(entries, onStarted) {
+  const { buckets } = await callAPI("GET", "/v1/buckets"), { bucket } = splitPath(entries[0].path);
+  const retentionHours = Math.floor(buckets.find(({ name }) => name === bucket)?.retention_s / 3600);
+  const retention = retentionHours >= 48 ? formatQuantity(Math.floor(retentionHours / 24), "day") : formatQuantity(retentionHours, "hour");
+  openForm({
+    title: `Delete ${describeEntries(entries)}?`, submitLabel: "Delete", isDangerous: true,
+    fields: [
+      entries.some((entry) => !entry.sha256) ? createHTML("p", {}, "Folders are deleted with everything in them.") : [],
+      createHTML("p", {}, retentionHours ? `You can restore the files for ${retention}, under “Show deleted”.` : ["This is final: ", createName(bucket), " keeps deleted files for less than an hour."]),
+    ],
+    submit() {
+      runOnObjects("Delete", entries, false, (object, options) => callAPI("DELETE", formatKeyURL("objects", object.path), options).then(() => "deleted"));
+      onStarted();
+    },
+  });
+}
+
+// version is a retained version with its path.
+export const restoreVersion = (version, mayOverwrite, options = {}) =>
+  callAPI("PUT", formatKeyURL("undelete", version.path), { ...options, query: { version: version.version_id, overwrite: mayOverwrite } });
+
+export function startRestore(entries) {
+  runOnObjects("Restore", entries, true, (version, options) => restoreVersion(version, false, options).then(() => "restored"));
+}

@@ -1,0 +1,138 @@
+// The table of a directory's entries, of its deleted ones, or of a search's results. A view is {directory, search, isDeleted}.
+import { createHTML, formatBytes, formatCount, formatQuantity } from "../dashboard/dom.js";
+import { callAPI, listPage } from "./api.js";
+import { openPreview } from "./preview.js";
+import { createButton, createName, escapeName, formatError, formatLocalTime, getElement, showNotice } from "./widgets.js";
+
+const pageSize = 200;
+// The catalog has no index of words, so a search reads names. It pauses after this many, or after a page of results.
+const maxSearchedNames = 50000;
+
+// The view is in the URL's fragment, which no server or proxy receives.
+export function formatViewURL({ directory, search = "", isDeleted = false }) {
+  return `#${new URLSearchParams([["path", directory], ["search", search], ["deleted", isDeleted ? "1" : ""]].filter(([, value]) => value))}`;
+}
+
+export function parseViewURL(fragment) {
+  const parameters = new URLSearchParams(fragment.slice(1)), path = parameters.get("path") ?? "";
+  return { directory: path && !path.endsWith("/") ? `${path}/` : path, search: parameters.get("search") ?? "", isDeleted: parameters.has("deleted") };
+}
+
+const foldText = (text) => text.normalize("NFKD").replace(/\p{Mn}/gu, "").toLowerCase();
+
+// Returns the buckets, or the prefixes to which the credential is limited.
+async function listRoots(session, isDeleted, signal) {
+  if (session.scopes.length) return session.scopes;
+  const { buckets } = await callAPI("GET", isDeleted ? "/v1/deleted" : "/v1/buckets", { signal });
+  return buckets.map((bucket) => `${bucket.name ?? bucket}/`);
+}
+
+export class Listing {
+  #session;
+  #view;
+  #onSelectionChange;
+  #controller = new AbortController();
+  #checkboxes = new Map();
+  // #after continues the listing, and is undefined at its end.
+  #after = "";
+  #searchedCount = 0;
+  #isLoading = false;
+
+  constructor(session, view, onSelectionChange) {
+    [this.#session, this.#view, this.#onSelectionChange] = [session, view, onSelectionChange];
+    getElement("rows").replaceChildren();
+    getElement("listing").hidden = true;
+    getElement("date-heading").textContent = view.isDeleted ? "Deleted" : "Modified";
+    const isSelectable = view.isDeleted ? session.may_write : session.may_delete && view.directory;
+    getElement("listing").classList.toggle("unselectable", !isSelectable);
+  }
+
+  close() {
+    this.#controller.abort();
+  }
+
+  listSelectedEntries() {
+    return [...this.#checkboxes].filter(([, checkbox]) => checkbox.checked).map(([entry]) => entry);
+  }
+
+  // isSelected gets each entry.
+  selectEntries(isSelected) {
+    for (const [entry, checkbox] of this.#checkboxes) checkbox.checked = isSelected(entry);
+    this.#reportSelection();
+  }
+
+  #reportSelection() {
+    const count = this.listSelectedEntries().length;
+    Object.assign(getElement("select-all"), { checked: count > 0 && count === this.#checkboxes.size, indeterminate: count > 0 && count < this.#checkboxes.size });
+    this.#onSelectionChange(count);
+  }
+
+  async #readEntries() {
+    const { directory, search, isDeleted } = this.#view, { signal } = this.#controller;
+    if (!directory) {
+      const roots = await listRoots(this.#session, isDeleted, signal);
+      this.#after = undefined;
+      return roots.map((path) => ({ path }));
+    }
+    const page = await listPage(directory, { isDeleted, isRecursive: Boolean(search), after: this.#after, limit: search ? 1000 : pageSize }, { signal });
+    this.#after = page.after;
+    this.#searchedCount += page.entries.length;
+    const words = foldText(search).split(/\s+/), hasWords = (text) => words.every((word) => text.includes(word));
+    // An empty object that is named like a directory only marks that directory.
+    return page.entries.filter((entry) => !(entry.sha256 && entry.path.endsWith("/") && !entry.size) && hasWords(foldText(entry.path.slice(directory.length))));
+  }
+
+  #describeEnd() {
+    const { directory, search, isDeleted } = this.#view, count = this.#checkboxes.size, hasMore = this.#after !== undefined;
+    if (search) return `${formatQuantity(count, "match", "matches")} among ${hasMore ? "the first " : ""}${formatQuantity(this.#searchedCount, "name")}.`;
+    if (count) return hasMore ? `The first ${formatCount(count)} items.` : `${formatQuantity(count, "item")}.`;
+    return isDeleted ? "Nothing here was deleted." : directory ? "This folder is empty." : "There are no buckets yet.";
+  }
+
+  // Adds a page of rows, and returns the first of them, if any.
+  async loadMore() {
+    const status = getElement("listing-status"), more = getElement("more"), earlierCount = this.#checkboxes.size, searchLimit = this.#searchedCount + maxSearchedNames;
+    if (this.#view.directory && !this.#session.may_list) {
+      more.hidden = true;
+      return showNotice(status, "Your token can upload here, but cannot list files.");
+    }
+    if (this.#isLoading) return undefined;
+    this.#isLoading = true;
+    try {
+      do {
+        showNotice(status, this.#view.search ? `Searching; ${formatQuantity(this.#searchedCount, "name")} so far…` : "Loading…");
+        this.#addRows(await this.#readEntries());
+      } while (this.#view.search && this.#after !== undefined && this.#checkboxes.size < earlierCount + pageSize && this.#searchedCount < searchLimit);
+      showNotice(status, this.#describeEnd());
+      more.textContent = this.#view.search ? "Search further" : "Show more";
+    } catch (error) {
+      if (this.#controller.signal.aborted) return undefined;
+      showNotice(status, formatError(error), true);
+      more.textContent = "Try again";
+    }
+    this.#isLoading = false;
+    more.hidden = this.#after === undefined;
+    return getElement("rows").children[earlierCount];
+  }
+
+  #addRows(entries) {
+    getElement("rows").append(...entries.map((entry) => this.#createRow(entry)));
+    getElement("listing").hidden = !this.#checkboxes.size;
+    this.#reportSelection();
+  }
+
+  #createRow(entry) {
+    const name = entry.path.slice(this.#view.directory.length) || "(unnamed file)", date = entry.ended_at ?? entry.mtime ?? entry.stored_at;
+    const checkbox = createHTML("input", { type: "checkbox", "aria-label": `Select ${escapeName(name)}`, change: () => this.#reportSelection() });
+    const showFile = () => {
+      const files = [...this.#checkboxes.keys()].filter((other) => other.sha256);
+      openPreview(this.#session, files, files.indexOf(entry));
+    };
+    const control = entry.sha256 ? createButton(createName(name), showFile, { class: "name", "aria-haspopup": "dialog" })
+      : createHTML("a", { class: "name", href: formatViewURL({ directory: entry.path, isDeleted: this.#view.isDeleted }) }, createName(name));
+    this.#checkboxes.set(entry, checkbox);
+    return createHTML("tr", {},
+      createHTML("td", { class: "select" }, createHTML("label", {}, checkbox)), createHTML("td", {}, control),
+      createHTML("td", { class: "size" }, entry.sha256 ? formatBytes(entry.size) : ""), createHTML("td", { class: "date" }, date ? formatLocalTime(date) : ""));
+  }
+}

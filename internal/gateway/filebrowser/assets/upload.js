@@ -1,0 +1,82 @@
+// Uploads. Choosing the same files again resumes one, because a file is skipped if its name has its SHA-256 and its holders prove that.
+import { formatBytes, formatQuantity, sumValues } from "../dashboard/dom.js";
+import { callAPI, findResource, formatBucketURL, formatKeyURL, splitPath } from "./api.js";
+import { createJob } from "./jobs.js";
+import { hashFile } from "./sha256.js";
+import { createName } from "./widgets.js";
+
+// Stores a body, and creates its bucket if needed.
+export async function putObject(path, options) {
+  const send = () => callAPI("PUT", formatKeyURL("objects", path), options);
+  return send().catch(async (error) => {
+    if (error.code !== "bucket_not_found") throw error;
+    await callAPI("PUT", formatBucketURL(splitPath(path).bucket), { signal: options.signal, onRetry: options.onRetry });
+    return send();
+  });
+}
+
+// Returns the object of path, or else of a name that looks equal, as macOS and other systems write accents differently.
+async function findStoredObject(path, options) {
+  for (const candidate of new Set([path, path.normalize("NFC"), path.normalize("NFD")])) {
+    // The other form can be outside the credential's prefix.
+    const object = await findResource(formatKeyURL("metadata", candidate), options).catch((error) => { if (candidate === path || ![400, 403].includes(error.status)) throw error; });
+    if (object) return { ...object, path: candidate };
+  }
+  return null;
+}
+
+async function isConfirmed({ sha256, path }, options) {
+  return (await findResource(`/v1/files/${sha256}/confirmation`, { ...options, headers: { "X-Holdfast-Name": encodeURIComponent(path) } }))?.confirmed;
+}
+
+async function uploadFile({ path, file }, { session, mayOverwrite, requestOptions, onProgress }) {
+  if (file.size > session.max_file_bytes) throw new Error(`it has ${formatBytes(file.size)}; the limit is ${formatBytes(session.max_file_bytes)}`);
+  const stored = session.may_read && await findStoredObject(path, requestOptions), sha256 = await hashFile(file, requestOptions.signal);
+  if (stored && stored.sha256 !== sha256 && !mayOverwrite) throw Object.assign(new Error("the name exists with different content"), { code: "conflict" });
+  if (stored?.sha256 === sha256 && await isConfirmed(stored, requestOptions)) return "already stored";
+  await putObject(stored?.path ?? path, {
+    ...requestOptions, body: file, onProgress, query: { overwrite: mayOverwrite },
+    headers: { "X-Holdfast-Sha256": sha256, "X-Holdfast-Mtime": new Date(file.lastModified).toISOString() },
+    // A browser reports a file that has changed or gone as a failure of the network. This read then throws.
+    onRetry: async (error) => { await file.slice(0, 1).arrayBuffer(); requestOptions.onRetry(error); },
+  });
+  return "uploaded";
+}
+
+// Each of uploads has a file and its path.
+export async function startUpload(session, directory, uploads, mayOverwrite = false) {
+  const title = [`Upload ${formatQuantity(uploads.length, "file")} to `, createName(directory)];
+  const job = createJob(title, sumValues(uploads.map(({ file }) => file.size))), conflicts = [];
+  await job.runTasks(uploads.values(), async (upload) => {
+    let sentBytes = 0;
+    const onProgress = (byteCount) => { job.addBytes(byteCount - sentBytes); sentBytes = byteCount; };
+    try {
+      return await uploadFile(upload, { session, mayOverwrite, requestOptions: job.requestOptions, onProgress });
+    } catch (error) {
+      if (error.code === "conflict") conflicts.push(upload);
+      throw error;
+    } finally {
+      onProgress(upload.file.size);
+    }
+  });
+  if (conflicts.length && session.may_delete) {
+    job.addButton(`Replace ${formatQuantity(conflicts.length, "existing file")}`, (event) => {
+      event.target.nextElementSibling.focus();
+      event.target.remove();
+      startUpload(session, directory, conflicts, true);
+    });
+  }
+}
+
+// Adds the files under a dropped FileSystemEntry to uploads.
+export async function collectDroppedFiles(entry, directory, uploads) {
+  if (entry.isFile) {
+    uploads.push({ path: directory + entry.name, file: await new Promise((resolve, reject) => entry.file(resolve, reject)) });
+    return;
+  }
+  const reader = entry.createReader(), readChildren = () => new Promise((resolve, reject) => reader.readEntries(resolve, reject));
+  // Each call returns only some of the children.
+  for (let children = await readChildren(); children.length; children = await readChildren()) {
+    for (const child of children) await collectDroppedFiles(child, `${directory}${entry.name}/`, uploads);
+  }
+}

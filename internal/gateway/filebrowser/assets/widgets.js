@@ -1,0 +1,49 @@
+// Names, dialogs and notices. Users' text always becomes text nodes.
+import { createHTML } from "../dashboard/dom.js";
+
+export const getElement = (id) => document.getElementById(id);
+
+// Control and direction characters are shown as escapes, so that a name cannot hide or reverse its extension.
+export const escapeName = (name) =>
+  name.replace(/[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+export const createName = (name) => createHTML("bdi", {}, escapeName(name));
+export const createButton = (label, click, attributes = {}) => createHTML("button", { type: "button", click, ...attributes }, label);
+export const formatLocalTime = (text) => new Date(text).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+export const formatError = (error) => escapeName(error.message.charAt(0).toUpperCase() + error.message.slice(1));
+
+export function showNotice(element, text, isError = false) {
+  element.textContent = text;
+  element.classList.toggle("error", isError);
+}
+
+// Returns a listener that shows in element why action failed.
+export const reportErrors = (element, action) => async (event) => {
+  try {
+    showNotice(element, "");
+    await action(event);
+  } catch (error) {
+    showNotice(element, formatError(error), true);
+  }
+};
+
+// Shows a modal dialog, which is removed when it closes. The browser confines the focus to it, and returns that afterwards.
+export function openDialog(label, content, attributes = {}) {
+  const dialog = createHTML("dialog", { "aria-label": label, close: () => dialog.remove(), ...attributes }, content);
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+// Shows a form until it is cancelled, or submit returns anything but false. It shows the errors of submit.
+export function openForm({ title, fields, submitLabel, isDangerous = false, submit }) {
+  const message = createHTML("p", { role: "alert" });
+  const submitButton = createHTML("button", { class: isDangerous ? "danger" : "primary" }, submitLabel);
+  const submitForm = reportErrors(message, async () => { if (await submit() !== false) dialog.close(); });
+  const form = createHTML("form", { submit: (event) => { event.preventDefault(); submitForm(); } },
+    createHTML("h2", {}, title), fields, message, createHTML("div", { class: "toolbar end" }, createButton("Close", () => dialog.close()), submitButton));
+  const dialog = openDialog(title, form);
+}
+
+export function startDownload(url, fileName) {
+  createHTML("a", { href: url, download: fileName }).click();
+}

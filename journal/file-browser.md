@@ -1,0 +1,32 @@
+# The file browser
+
+Staff could not browse, upload or download an album without the commands. The page calls the existing HTTP API with its user's token, so every limit of a credential applies without new checks.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| How an `<img>` or a download is authorized | A cookie | Every page of the host, on any port, could then send authorized reads. |
+| | `fetch` into a blob | A video would have to arrive whole, and a blob of stored HTML or SVG has the page's origin. |
+| | An S3 link | The S3 endpoint is optional, and the page does not know its public address. |
+| | A signed URL that the gateway turns into a request of its HTTP API | Chosen. Ranges, players, admission and the read meter need no second implementation. |
+| A ZIP that is whole or an error | Verify all of it first, as for one file | The gateway would hold an album on its disk, and the browser would wait for minutes without a byte. |
+| | Stream it in chunks | Behind an HTTP/1.0 proxy, a cut response looks complete. |
+| | Stream it with an exact `Content-Length`, and write the directory last | Chosen. Entries are uncompressed, so a dry run of the same writer gives the length. The list is in memory, hence the limit of 20,000 files. |
+| What a resumed upload skips | Equal size and time | It would report other content as stored. |
+| | `crypto.subtle` | It needs the whole file in memory, and is absent over plain HTTP. |
+| | SHA-256 in the page's own script | Chosen. It ran at 68 MB/s at a load average above 100, which exceeds the uplinks. The gateway checks every hash. |
+| Search | An index of words | It would add rows to the catalog for each name. The page reads listings instead, in steps. |
+
+The browser tests found two bugs before the first commit:
+
+- The page's own content security policy was set before a read was passed to the API, which replaced it in a 200 but not in a 304. Chromium applied the 304's header to its cached SVG, which so lost its sandbox and had the gateway's origin.
+- Two tickets for one name within a second were equal URLs, so the preview showed the image from before a restore. A ticket now names its version.
+
+One run on real processes, with four peers over loopback and Chromium over HTTP/2, at a load average above 100:
+
+| 201 files, 200 MB | Result |
+| --- | --- |
+| Upload; the same again | 16 s; 8 s, with nothing sent |
+| ZIP | 1.1 s, and equal to the source after `unzip` |
+| ZIP whose last file was purged meanwhile | Chromium reported a failed download |
+
+An archive of 4.7 GB of zeros, written without a cluster, had its measured length, and passed `unzip -t`.
