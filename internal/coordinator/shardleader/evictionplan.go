@@ -136,10 +136,11 @@ func (j *trimJob) canReplaceCopy(table *roster.Table, evicted fileSlot, slots, o
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
 		return len(filterSlots(slots, fileSlot.mayBeFilled)) > j.Settings.GetCopyLimit()
 	}
-	// Read errors may pass, but an eviction is final, and the upload may fail. So an unreadable copy stays while only one
-	// group's is readable, or while a failing peer keeps an empty slot.
-	if !evicted.isReadable && !evicted.peer.Distrusted && (slices.ContainsFunc(others, func(slot fileSlot) bool { return !slot.hasCopy }) ||
-		countSlotGroups(table, others, func(slot fileSlot) bool { return slot.isReadable }) < wire.AcknowledgementGroups-1) {
+	// Read errors may pass, but an eviction is final, and the upload may fail. So an unreadable copy goes only if every
+	// slot has a copy, and its own is the only missing group.
+	copyCount := len(filterSlots(slots, func(slot fileSlot) bool { return slot.hasCopy }))
+	if !evicted.isReadable && !evicted.peer.Distrusted &&
+		(copyCount < j.Settings.GetCopyLimit() || countSlotGroups(table, others, isIntact) < wire.AcknowledgementGroups-1) {
 		return false
 	}
 	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)
