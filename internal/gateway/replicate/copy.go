@@ -322,6 +322,11 @@ func (j *copyJob) resumeFile(ctx context.Context, size int64, writer *peerwrite.
 	return err
 }
 
+// copiesLastCopy reports whether the job copies files at risk from their only reachable holder.
+func (j *copyJob) copiesLastCopy() bool {
+	return j.request.IsUrgent && j.request.DestinationPeerId != 0 && len(j.request.SourcePeerIds) == 1
+}
+
 // getFirstSource returns the first source that is not known to be unreachable, or else the last.
 func (j *copyJob) getFirstSource() uint64 {
 	index := 0
@@ -394,7 +399,13 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 	}(time.Now())
 	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
 	err = peer.GuardCall(ctx, peerwrite.BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
-		if _, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil); err != nil {
+		if j.copiesLastCopy() {
+			// A nearer deadline makes photos late; see journal/repair-priority.md.
+			request.DeadlineMs = int32(link.DeferredDeadline.Milliseconds())
+		} else {
+			caller = link.WithBackground(caller)
+		}
+		if _, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil); err != nil {
 			return err
 		}
 		j.transferredBytes.Add(int64(len(sealed)))

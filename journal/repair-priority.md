@@ -1,0 +1,45 @@
+# Priority for the repair of a last reachable copy
+
+**Problem.** Repair reads in the background, which gets one turn in 17 on a saturated uplink. A file whose last reachable holder leaves before the transfer ends is unreachable until one returns.
+
+## What priority could gain
+
+Simulated: the `slow` population, seeds 101 to 104, 600 members, the last quarter of a year with four outages of the largest ISP. The simulator otherwise gives repair what reads leave, and at least 2%.
+
+| Half of the source's uplink for | Unreachable, ppm | In an outage's worst hour, ppm |
+| --- | --- | --- |
+| Nothing | 2.8 | 198 |
+| The last reachable copy | 1.5 | 72 |
+| Every file at risk | 1.1 | 66 |
+| The last copy, and a second transfer from a busy source for a file at risk | 1.5 | 95 |
+
+Carbonite gains as much, from 192 to 62, so priority does not bring the outage to half of Carbonite's. The simulator does not delay the displaced reads.
+
+## What it costs reads
+
+Real processes on a shared, saturated machine. One holder with 20 Mbit/s has the only reachable copies, and serves Poisson reads of them, without a cache, while they are repaired.
+The load is a share of its uplink at the start, and falls as copies appear. A read misses after 1 s plus 2 s per MB. No read can move to another holder, which is the worst case.
+
+96 photos of 250 kB, one run each. Cells are the repair's duration / the reads that missed during it.
+
+| Reads of the repair | Load 0.6 | 0.9 | 1.2 |
+| --- | --- | --- | --- |
+| In the background | 14 s / 0 of 76 | 26 s / 0 of 229 | 56 s / 87 of 690 |
+| Deadline of 3 s, as a client's | 14 s / 0 of 75 | 12 s / 35 of 102 | 15 s / 78 of 181 |
+| **Deadline of 10 s** | 14 s / 0 of 76 | 25 s / 0 of 222 | 38 s / 41 of 462 |
+
+An earlier series at 1.1 took 43 s in the background and 41 s with 10 s. Without any deadline the foreground took 10 s at every load, and 19 reads missed even at 0.5.
+
+48 photos and three videos of 6 MB, which are 40% of the bytes read; three seeds.
+
+| Reads of the repair | Duration at load 0.7 | At 1.0 | Missed | p99 of the reads, which is a video |
+| --- | --- | --- | --- | --- |
+| In the background | 16 to 21 s | 16 to 32 s | 0 of 647 | 2.6 to 6.8 s |
+| Deadline of 3 s | 13 to 15 s | 14 to 17 s | 1 of 410 | 3.4 to 10.5 s |
+| **Deadline of 10 s** | 14 to 19 s | 16 to 27 s | 0 of 547 | 3.6 to 6.5 s |
+
+## Decision
+
+The last reachable copy is read with a deadline of 10 s, so it yields to every photo but not to a large download. That shortened the repair by 15% on average and by up to a third, and added no miss.
+Full priority would gain 1 to 2 ppm of reachability, and make a third of a busy holder's reads late, against a budget of 100 ppm for all misses.
+Files with two reachable copies stay in the background, because a mass departure puts a large part of the archive in that state. The simulator's results omit this priority.
