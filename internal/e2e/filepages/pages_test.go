@@ -41,9 +41,11 @@ func (p *page) downloadFile(label, fileName string) (content []byte) {
 	_, err := chromedp.Call(p.browser, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: outputDirectory})
 	p.Require(err)
 	p.pressControl(label)
-	// The browser gives a download its name only when it is complete.
+	// Chromium creates an empty file of that name, and then replaces it by the complete download.
 	p.WaitUntil(func() (err error) {
-		content, err = os.ReadFile(filepath.Join(outputDirectory, fileName))
+		if content, err = os.ReadFile(filepath.Join(outputDirectory, fileName)); err == nil && len(content) == 0 {
+			err = fmt.Errorf("%s is empty", fileName)
+		}
 		return err
 	})
 	return content
