@@ -30,6 +30,8 @@ var (
 	ErrTakenDown = errors.New("content was taken down")
 	// ErrQuotaExceeded means that a write would take its bucket past its quota.
 	ErrQuotaExceeded = errors.New("quota exceeded")
+	// ErrCursorExpired means that the change feed cannot continue at a cursor without a gap.
+	ErrCursorExpired = errors.New("cursor expired")
 	// ErrInvalidName means that a bucket name or a key is invalid.
 	ErrInvalidName = errors.New("invalid name")
 	// ErrTooLarge means that the file exceeds the gateway's size limit.
@@ -84,6 +86,8 @@ func (e *Error) Unwrap() error {
 		case "hash_mismatch":
 			return ErrHashMismatch
 		}
+	case http.StatusGone:
+		return ErrCursorExpired
 	case http.StatusUnavailableForLegalReasons:
 		return ErrTakenDown
 	case http.StatusRequestEntityTooLarge:

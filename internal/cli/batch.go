@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/glob"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
@@ -43,6 +44,14 @@ func addResendFlag(flags *pflag.FlagSet, options *transfer.Options) {
 
 func addDryRunFlag(flags *pflag.FlagSet, options *transfer.Options) {
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "show what would change, and change nothing")
+}
+
+func addExcludeFlag(flags *pflag.FlagSet, options *transfer.Options) {
+	flags.Func("exclude", "leave out the files and directories that match `PATTERN`, as in holdfast find; may be repeated", func(text string) error {
+		pattern, err := glob.Compile(text)
+		options.Exclude = append(options.Exclude, pattern)
+		return err
+	})
 }
 
 // addIgnoredRecursiveFlag accepts the flag that cp, mv and rm need for a prefix.
@@ -100,6 +109,9 @@ func (r *batchRun) printSummary(summary transfer.Summary, err error, verb, locat
 	text := fmt.Sprintf("%s%s: %d %s", &planned, cliutil.EscapeText(location), summary.DoneCount, verb)
 	if summary.DoneBytes > 0 {
 		text += " (" + cliutil.FormatBytes(summary.DoneBytes) + ")"
+	}
+	if summary.ExcludedCount > 0 {
+		text += fmt.Sprintf(", %d excluded", summary.ExcludedCount)
 	}
 	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, len(summary.Ignored), len(summary.Failed), summary.Seconds)
 	return errors.Join(err, cliutil.PrintResult(r.command, result, text))
@@ -198,9 +210,24 @@ func selectObjects(ctx context.Context, archive *client.Client, name client.Name
 		selected.objects = append(selected.objects, object)
 	}
 	if len(selected.objects) == 0 && name.Key != "" {
-		err = fmt.Errorf("%w: %v is no key or prefix", client.ErrNotFound, name)
+		err = newAbsentNameError(ctx, archive, name)
 	}
 	return selected, err
+}
+
+// newAbsentNameError returns client.ErrNotFound for a name that is neither a key nor a prefix.
+func newAbsentNameError(ctx context.Context, archive *client.Client, name client.Name) error {
+	return fmt.Errorf("%w: %v is no key or prefix%s", client.ErrNotFound, name, describeLookAlike(ctx, archive, name))
+}
+
+// describeLookAlike returns a clause about a stored spelling of name, or "".
+func describeLookAlike(ctx context.Context, archive *client.Client, name client.Name) string {
+	for _, candidate := range []client.Name{name, makePrefix(name)} {
+		if found, err := transfer.FindSpelling(ctx, archive, candidate); err == nil && found != candidate {
+			return fmt.Sprintf("; try %v, which has another Unicode normalization (%+q)", found, found.Key)
+		}
+	}
+	return ""
 }
 
 // checkNoPrefix refuses a key that is a prefix too. Once a recursive command has removed the key, its rerun would

@@ -103,7 +103,7 @@ func listKeys(ctx context.Context, command *cobra.Command, archive *client.Clien
 		options.After = page.NextAfter
 	}
 	if entryCount == 0 && name.Key != "" {
-		return fmt.Errorf("%w: %v is no key or prefix", client.ErrNotFound, name)
+		return newAbsentNameError(ctx, archive, name)
 	}
 	return cliutil.PrintResult(command, result, "")
 }

@@ -37,6 +37,8 @@ func (f *removeFlags) purgeNames(ctx context.Context, run *batchRun, name client
 		return cliutil.UsageErrorf("%v is a prefix; pass --recursive for every key under it", prefix)
 	case isKey:
 		keys = []string{name.Key}
+	case len(keys) == 0:
+		reportNoMatch(run, fmt.Sprintf("%v has no object or retained version%s", name, describeLookAlike(ctx, run.archive, name)))
 	}
 	purgeObject := run.archive.PurgeObject
 	if run.options.IsDryRun {

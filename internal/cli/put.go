@@ -36,10 +36,10 @@ A file without a destination has only its SHA-256, which is printed. A directory
 archive/NAME/. Running the command again skips the files whose holders prove that they have them.`,
 		Example: `  holdfast put photo.jpg
   holdfast put photo.jpg family/1998/
-  holdfast put scans family/letters`,
+  holdfast put scans family/letters --exclude .DS_Store --exclude '._*'`,
 		SuggestFor: []string{"upload"},
 		Args:       cobra.RangeArgs(1, 2),
-	}, []batchFlag{addOverwriteFlag, addResendFlag, addDryRunFlag, addIgnoredRecursiveFlag}, putPath, completePath, completeName)
+	}, []batchFlag{addOverwriteFlag, addResendFlag, addDryRunFlag, addExcludeFlag, addIgnoredRecursiveFlag}, putPath, completePath, completeName)
 }
 
 func putPath(ctx context.Context, run *batchRun) error {
@@ -77,6 +77,9 @@ func putPath(ctx context.Context, run *batchRun) error {
 		input = file
 	} else if destination.Bucket != "" && isPrefix(destination) {
 		return cliutil.UsageErrorf("the destination is %v; standard input needs a whole key", destination)
+	}
+	if len(run.options.Exclude) > 0 {
+		return cliutil.UsageErrorf("%s is no directory; --exclude applies to the files in one", path)
 	}
 	source := findRegularFile(input)
 	if source != nil && path != standardStreamPath {
@@ -149,6 +152,10 @@ func putFile(ctx context.Context, run *batchRun, file *client.LocalFile, modTime
 	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
 		return err
 	}
+	destination, err := run.batch.RespellName(ctx, destination, client.Name{})
+	if err != nil {
+		return err
+	}
 	object, isUnchanged, err := run.batch.UploadFile(ctx, file, modTime, destination)
 	if err != nil {
 		return err
@@ -203,8 +210,11 @@ func putDirectory(ctx context.Context, run *batchRun, directory string, destinat
 		}
 		destination = client.Name{Bucket: defaultBucket, Key: strings.Trim(filepath.Base(absolutePath), string(filepath.Separator))}
 	}
-	destination = makePrefix(destination)
 	if err := run.ensureBucket(ctx, destination.Bucket); err != nil {
+		return err
+	}
+	destination, err := run.batch.RespellName(ctx, makePrefix(destination), client.Name{})
+	if err != nil {
 		return err
 	}
 	tasks, err := run.batch.PlanUpload(ctx, directory, destination)

@@ -53,7 +53,11 @@ func removeFile(ctx context.Context, run *batchRun, hash string) (err error) {
 	if run.options.IsDryRun {
 		err = planFileRemoval(ctx, run, hash)
 	} else {
-		err = run.archive.Delete(ctx, hash)
+		// A delete succeeds for an unknown file too. It is sent in any case, because an earlier one may be pending.
+		_, lookupErr := run.archive.ListCopies(ctx, hash)
+		if err = run.archive.Delete(ctx, hash); err == nil && errors.Is(lookupErr, client.ErrNotFound) {
+			err = lookupErr
+		}
 	}
 	isAbsent := errors.Is(err, client.ErrNotFound)
 	if errors.Is(err, client.ErrDeletePending) {
@@ -62,7 +66,15 @@ func removeFile(ctx context.Context, run *batchRun, hash string) (err error) {
 	} else if err != nil && !isAbsent {
 		return err
 	}
+	if isAbsent {
+		reportNoMatch(run, "the archive has no file "+hash)
+	}
 	return run.printChange(hash, "deleted", isAbsent, map[string]string{"sha256": hash}, "")
+}
+
+// reportNoMatch keeps a mistyped name from passing for a delete. It is no error, so that a delete can be repeated.
+func reportNoMatch(run *batchRun, reason string) {
+	run.command.PrintErrln("nothing matched:", cliutil.EscapeText(reason))
 }
 
 func planFileRemoval(ctx context.Context, run *batchRun, hash string) error {
@@ -107,6 +119,9 @@ func (f *removeFlags) removeNames(ctx context.Context, run *batchRun) error {
 	}
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
+	}
+	if len(selected.objects) == 0 {
+		reportNoMatch(run, fmt.Sprintf("%v has no object%s", name, describeLookAlike(ctx, run.archive, name)))
 	}
 	deleteObject := run.archive.DeleteObject
 	if run.options.IsDryRun {

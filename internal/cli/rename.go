@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
 type copyFunction func(*client.Client, context.Context, client.Object, client.Name, client.CopyOptions) (client.Object, error)
@@ -26,7 +28,7 @@ func newMoveCommand() *cobra.Command {
 func newRenameCommand(commandName, summary, verb string, copyObject copyFunction) *cobra.Command {
 	var isRecursive bool
 	command := newBatchCommand(&cobra.Command{Use: commandName + " SOURCE BUCKET/KEY", Short: summary, Args: cobra.ExactArgs(2)},
-		[]batchFlag{addOverwriteFlag}, func(ctx context.Context, run *batchRun) error {
+		[]batchFlag{addOverwriteFlag, addDryRunFlag}, func(ctx context.Context, run *batchRun) error {
 			return copyNames(ctx, run, isRecursive, verb, copyObject)
 		}, completeName, completeName)
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under a prefix")
@@ -64,21 +66,39 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 	if err := prepareDestination(ctx, run, source, destination); err != nil {
 		return err
 	}
-	options := client.CopyOptions{Overwrite: run.options.Overwrite}
+	copyName := func(ctx context.Context, object client.Object, target client.Name) (result client.Object, err error) {
+		if run.options.IsDryRun {
+			return result, checkPlannedCopy(ctx, run, object, target)
+		}
+		result, err = copyObject(run.archive, ctx, object, target, client.CopyOptions{Overwrite: run.options.Overwrite})
+		return result, transfer.ExplainConflict(err)
+	}
 	if !selected.isPrefix {
 		if isPrefix(destination) {
 			destination.Key += path.Base(source.Key)
 		}
-		object, err := copyObject(run.archive, ctx, selected.objects[0], destination, options)
-		if err != nil {
-			return transfer.ExplainConflict(err)
+		if destination, err = run.batch.RespellName(ctx, destination, source); err != nil {
+			return err
 		}
-		return cliutil.PrintResult(run.command, object, "")
+		object, err := copyName(ctx, selected.objects[0], destination)
+		if err != nil {
+			return err
+		}
+		return run.printChange(formatCopy(source.String(), destination), verb, false, object, "")
 	}
-	destination = makePrefix(destination)
+	if destination, err = run.batch.RespellName(ctx, makePrefix(destination), makePrefix(source)); err != nil {
+		return err
+	}
+	keys := make([]string, len(selected.objects))
+	for index, object := range selected.objects {
+		keys[index] = destination.Key + strings.TrimPrefix(object.Key, selected.prefix)
+	}
+	if err := run.batch.RespellCopies(ctx, keys, destination, makePrefix(source)); err != nil {
+		return err
+	}
 	var tasks []transfer.Task
-	for _, object := range selected.objects {
-		target := client.Name{Bucket: destination.Bucket, Key: destination.Key + strings.TrimPrefix(object.Key, selected.prefix)}
+	for index, object := range selected.objects {
+		target := client.Name{Bucket: destination.Bucket, Key: keys[index]}
 		// After an interruption, the next run would take such a target for a source.
 		if target.Bucket == source.Bucket && strings.HasPrefix(target.Key, selected.prefix) {
 			return cliutil.UsageErrorf("the destination %v of %v is under the source; use a prefix that does not overlap", target, object.Name)
@@ -90,12 +110,34 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 			run.batch.RecordIgnored(object.String(), "marker", "a directory's marker has no counterpart at the top of a bucket, so it stays")
 			continue
 		}
-		tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			_, err := copyObject(run.archive, ctx, object, target, options)
-			return false, transfer.ExplainConflict(err)
-		}})
+		task := transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+			_, err := copyName(ctx, object, target)
+			return false, err
+		}}
+		if run.options.IsDryRun {
+			task.Path = formatCopy(task.Path, target)
+		}
+		tasks = append(tasks, task)
 	}
 	return run.runTasks(ctx, tasks, verb, destination.String())
+}
+
+func formatCopy(source string, destination client.Name) string {
+	return source + " -> " + destination.String()
+}
+
+// checkPlannedCopy returns the error that the name or the content of destination would cause.
+func checkPlannedCopy(ctx context.Context, run *batchRun, source client.Object, destination client.Name) error {
+	if err := names.Name(destination).Validate(); err != nil || run.options.Overwrite {
+		return err
+	}
+	existing, err := findListedObject(ctx, run.archive, destination)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	} else if err == nil && existing.SHA256 != source.SHA256 {
+		err = fmt.Errorf("%w: %v exists with different content", client.ErrConflict, destination)
+	}
+	return transfer.ExplainConflict(err)
 }
 
 // prepareDestination creates a missing bucket only if the destination argument has a slash, because "mv family/a.jpg
@@ -119,9 +161,19 @@ func attachName(ctx context.Context, run *batchRun, hash string, name client.Nam
 	if err := run.ensureBucket(ctx, name.Bucket); err != nil {
 		return err
 	}
-	object, err := run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: transfer.LookUpContentType(name.Key), Overwrite: run.options.Overwrite})
+	name, err := run.batch.RespellName(ctx, name, client.Name{})
 	if err != nil {
-		return transfer.ExplainConflict(err)
+		return err
 	}
-	return cliutil.PrintResult(run.command, object, "")
+	object := client.Object{File: client.File{SHA256: strings.ToLower(hash)}}
+	if !run.options.IsDryRun {
+		object, err = run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: transfer.LookUpContentType(name.Key), Overwrite: run.options.Overwrite})
+		err = transfer.ExplainConflict(err)
+	} else if _, err = run.archive.ListCopies(ctx, hash); err == nil {
+		err = checkPlannedCopy(ctx, run, object, name)
+	}
+	if err != nil {
+		return err
+	}
+	return run.printChange(formatCopy(hash, name), "copied", false, object, "")
 }

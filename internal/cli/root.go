@@ -31,7 +31,7 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
 	cliutil.AddJSONFlag(root)
 	addGroup(root, "Client commands:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newLinkCommand(),
 		newCopyCommand(), newMoveCommand(), newRemoveCommand(), newVersionsCommand(), newUndeleteCommand(), newTakedownCommand(), newUsageCommand(),
-		newBucketCommand(), newStatusCommand())
+		newFindCommand(), newChangesCommand(), newVerifyCommand(), newBucketCommand(), newStatusCommand())
 	addGroup(root, "Operator commands:", newClusterCommand(), newInitCommand(), newInviteCommand())
 	addGroup(root, "Administration commands:", newAdministrationCommands()...)
 	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newLogStoreCommand(), newPeerCommand())

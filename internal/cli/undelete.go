@@ -47,12 +47,7 @@ After an interruption, run the recursive command again.`,
 
 // parseAsOf accepts RFC 3339, and the format of formatLocalTime.
 func parseAsOf(text string, now time.Time) (time.Time, error) {
-	// RFC 3339 allows lower case, and a space in place of the T.
-	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
-	asOf, err := time.Parse(time.RFC3339, normalized)
-	if err != nil {
-		asOf, err = time.ParseInLocation("2006-01-02T15:04:05", normalized, now.Location())
-	}
+	asOf, err := parseTime(text, now.Location())
 	switch {
 	case err != nil || asOf.Unix() < 0:
 		return asOf, cliutil.UsageErrorf("--as-of is %.60q; expected a time such as 2024-05-31T09:00:00Z, or '2024-05-31 09:00:00' in local time", text)
@@ -60,6 +55,18 @@ func parseAsOf(text string, now time.Time) (time.Time, error) {
 		return asOf, cliutil.UsageErrorf("--as-of is %s, which is in the future; it is now %s", asOf.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return asOf.UTC(), nil
+}
+
+// parseTime accepts RFC 3339, and in location also a time without a zone and otherLayouts.
+func parseTime(text string, location *time.Location, otherLayouts ...string) (value time.Time, err error) {
+	// RFC 3339 allows lower case, and a space in place of the T.
+	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
+	for _, layout := range append([]string{time.RFC3339, "2006-01-02T15:04:05"}, otherLayouts...) {
+		if value, err = time.ParseInLocation(layout, normalized, location); err == nil {
+			break
+		}
+	}
+	return value, err
 }
 
 func (f *undeleteFlags) parseOptions(run *batchRun) (options client.UndeleteOptions, err error) {

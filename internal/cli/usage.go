@@ -63,7 +63,7 @@ func sumPrefix(ctx context.Context, archive *client.Client, name client.Name) (u
 		usage.VersionCount, usage.VersionBytes = usage.VersionCount+1, usage.VersionBytes+version.Size
 	}
 	if usage.TotalBytes = usage.ObjectBytes + usage.VersionBytes; usage.ObjectCount+usage.VersionCount == 0 {
-		return usage, fmt.Errorf("%w: %v is no key or prefix", client.ErrNotFound, name)
+		return usage, newAbsentNameError(ctx, archive, name)
 	}
 	return usage, nil
 }

@@ -56,7 +56,7 @@ func (t *exportBarrierTable) listBarriers(groupID uint32, exportID uint64) (barr
 
 // isAboutNames reports whether a method's answer can show a client that a name has changed.
 func isAboutNames(methodID uint16) bool {
-	return methodID == wire.ApplyName.ID || methodID == wire.WriteBatch.ID || methodID == wire.GetNames.ID || methodID == wire.ScanNames.ID
+	return slices.Contains([]uint16{wire.ApplyName.ID, wire.WriteBatch.ID, wire.GetNames.ID, wire.ScanNames.ID, wire.SearchObjects.ID, wire.ReadFeed.ID}, methodID)
 }
 
 // waitForBarriers precedes an answer that has been computed.

@@ -29,6 +29,8 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
 	handleOnLeader(c, mux, wire.GetNames, c.getNames)
 	handleOnLeader(c, mux, wire.ScanNames, (*shardleader.Leader).ScanNames)
+	handleOnLeader(c, mux, wire.SearchObjects, (*shardleader.Leader).SearchObjects)
+	handleOnLeader(c, mux, wire.ReadFeed, (*shardleader.Leader).ReadFeed)
 	handleOnLeader(c, mux, wire.InspectDelete, (*shardleader.Leader).InspectDelete)
 	handleOnLeader(c, mux, wire.SyncTakedown, (*shardleader.Leader).SyncTakedown)
 	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)

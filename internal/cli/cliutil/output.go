@@ -35,6 +35,18 @@ func PrintJSON(command *cobra.Command, result any) error {
 		command.Annotations = map[string]string{}
 	}
 	command.Annotations[printedAnnotation] = "true"
+	return printJSONLine(command, result)
+}
+
+// PrintItem is PrintResult for one of the lines that precede a command's result or error.
+func PrintItem(command *cobra.Command, item any, text string) error {
+	if IsJSON(command) {
+		return printJSONLine(command, item)
+	}
+	return PrintResult(command, nil, text)
+}
+
+func printJSONLine(command *cobra.Command, result any) error {
 	var encoded strings.Builder
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/glob"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -49,6 +50,8 @@ type Options struct {
 	Resend bool
 	// IsDryRun makes uploads compare, but neither send nor change anything. Summary.Planned then lists the tasks with work to do.
 	IsDryRun bool
+	// Exclude has patterns for the paths, relative to an uploaded directory, that are left out.
+	Exclude []glob.Pattern
 	// Log receives progress and problems: bars if it is a terminal, and otherwise lines.
 	Log io.Writer
 	// IsQuiet omits the progress.
@@ -67,6 +70,8 @@ type Summary struct {
 	DoneCount      int   `json:"done"`
 	DoneBytes      int64 `json:"done_bytes"`
 	UnchangedCount int   `json:"unchanged"`
+	// ExcludedCount counts the files and directories that Options.Exclude matched.
+	ExcludedCount int `json:"excluded,omitempty"`
 	// RemainingCount counts the files that an interruption or an outage left undone.
 	RemainingCount int       `json:"remaining"`
 	Failed         []Problem `json:"failed"`
@@ -181,6 +186,12 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 func (b *Batch) Run(ctx context.Context, tasks []Task) (Summary, error) {
 	b.summary.RemainingCount = len(tasks)
 	return b.runTasks(ctx, startProgress(b.options, tasks), slices.Values(tasks))
+}
+
+// RunReads is Run for tasks that change nothing in the archive.
+func (b *Batch) RunReads(ctx context.Context, tasks []Task) (Summary, error) {
+	b.isRepeatable = true
+	return b.Run(ctx, tasks)
 }
 
 // RunSequence is Run for tasks without a Size that are listed while others run, so that its memory does not grow with

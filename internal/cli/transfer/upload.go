@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/glob"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
@@ -33,38 +36,64 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 		}
 		storedObjects[object.Key] = object
 	}
-	var walk func(directory, keyPrefix string)
-	walk = func(directory, keyPrefix string) {
-		entries, err := os.ReadDir(directory)
-		if err != nil {
-			b.recordFailure(directory, err)
-		}
-		earlierTaskCount := len(tasks)
-		for _, entry := range entries {
-			localPath, name := fsutil.JoinPath(directory, entry.Name()), client.Name{Bucket: prefix.Bucket, Key: keyPrefix + entry.Name()}
-			switch info, err := entry.Info(); {
-			case ctx.Err() != nil:
-				return
-			case err != nil:
-				b.recordFailure(localPath, err)
-			case info.IsDir():
-				walk(localPath, name.Key+"/")
-			case info.Mode()&fs.ModeSymlink != 0:
-				b.RecordIgnored(localPath, "symlink", "it is a symbolic link")
-			case !info.Mode().IsRegular():
-				b.RecordIgnored(localPath, "special", "it is a device, pipe or socket")
-			case isPartialName(entry.Name()):
-				b.RecordIgnored(localPath, "partial", "it is an unfinished download")
-			default:
-				tasks = append(tasks, b.makeFileTask(localPath, info.Size(), name, storedObjects[name.Key]))
-			}
-		}
-		if err == nil && len(tasks) == earlierTaskCount && keyPrefix != "" {
-			tasks = append(tasks, b.makeMarkerTask(directory, client.Name{Bucket: prefix.Bucket, Key: keyPrefix}, storedObjects[keyPrefix]))
+	files := b.listLocalFiles(ctx, directory, "")
+	if len(files) == 1 && files[0].relativePath == "" && prefix.Key == "" {
+		return nil, ctx.Err() // The top of a bucket has no marker.
+	}
+	keys := make([]string, len(files))
+	for index, file := range files {
+		keys[index] = prefix.Key + file.relativePath
+	}
+	b.respellKeys(keys, maps.Keys(storedObjects))
+	for index, file := range files {
+		if name := (client.Name{Bucket: prefix.Bucket, Key: keys[index]}); strings.HasSuffix(name.Key, "/") {
+			tasks = append(tasks, b.makeMarkerTask(file.path, name, storedObjects[name.Key]))
+		} else {
+			tasks = append(tasks, b.makeFileTask(file.path, file.size, name, storedObjects[name.Key]))
 		}
 	}
-	walk(directory, prefix.Key)
 	return tasks, ctx.Err()
+}
+
+// localFile is a regular file, or a directory without one. The relativePath of a directory ends with a slash, or is empty.
+type localFile struct {
+	path, relativePath string
+	size               int64
+}
+
+func (b *Batch) listLocalFiles(ctx context.Context, directory, relativeDirectory string) (files []localFile) {
+	entries, readErr := os.ReadDir(directory)
+	if readErr != nil {
+		b.recordFailure(directory, readErr)
+	}
+	for _, entry := range entries {
+		localPath, relativePath := fsutil.JoinPath(directory, entry.Name()), relativeDirectory+entry.Name()
+		if entry.IsDir() {
+			relativePath += "/"
+		}
+		switch info, err := entry.Info(); {
+		case ctx.Err() != nil:
+			return nil
+		case slices.ContainsFunc(b.options.Exclude, func(pattern glob.Pattern) bool { return pattern.Matches(relativePath) }):
+			b.summary.ExcludedCount++
+		case err != nil:
+			b.recordFailure(localPath, err)
+		case entry.IsDir():
+			files = append(files, b.listLocalFiles(ctx, localPath, relativePath)...)
+		case info.Mode()&fs.ModeSymlink != 0:
+			b.RecordIgnored(localPath, "symlink", "it is a symbolic link")
+		case !info.Mode().IsRegular():
+			b.RecordIgnored(localPath, "special", "it is a device, pipe or socket")
+		case isPartialName(entry.Name()):
+			b.RecordIgnored(localPath, "partial", "it is an unfinished download")
+		default:
+			files = append(files, localFile{localPath, relativePath, info.Size()})
+		}
+	}
+	if readErr == nil && len(files) == 0 {
+		return []localFile{{directory, relativeDirectory, 0}}
+	}
+	return files
 }
 
 // isWriteOnly reports whether an upload continues without the listing that failed with err. It then sends every file, and the

@@ -65,7 +65,7 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 	case current != nil && current.VersionId == id:
 		log.recordChange(objectKey, change, result, max(current.ModifiedMs, current.EarlierModifiedMs))
 		t.endObject(current, result)
-		t.replaceObject(describeChangedName(change), current, nil)
+		t.replaceObject(describeChangedName(change), current, nil, change.ProposedMs)
 		result.HasReplaced = true
 		t.uncoverVersion(change)
 	case version != nil && version.VersionId == id:
@@ -89,7 +89,7 @@ func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
 		t.dropVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}, version)
 		// A later version may have been served under any date from this version's until now.
 		version.Retention, version.EarlierModifiedMs, version.CommittedMs = nil, max(version.ModifiedMs, version.EarlierModifiedMs), change.ProposedMs
-		t.replaceObject(describeChangedName(change), nil, version)
+		t.replaceObject(describeChangedName(change), nil, version, change.ProposedMs)
 	case version.Retention.IsDeleted:
 		t.write(makeDeletedKey(change.Bucket, change.Key), version)
 	}

@@ -276,7 +276,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 			result.References = append(result.References, &wire.FileReference{FileId: current.FileId, Reference: current.Reference})
 		}
 	}
-	t.replaceObject(describeChangedName(change), current, next)
+	t.replaceObject(describeChangedName(change), current, next, change.ProposedMs)
 	return wire.NameResult_STATUS_OK
 }
 
@@ -313,10 +313,11 @@ func (t *shardTransaction) readObject(key []byte) *wire.ObjectRecord {
 	return nil
 }
 
-// replaceObject changes an object or a part from current to next. Either may be nil.
-func (t *shardTransaction) replaceObject(name *wire.FileName, current, next *wire.ObjectRecord) {
+// replaceObject changes an object or a part from current to next. Either may be nil. Only an object needs timeMs.
+func (t *shardTransaction) replaceObject(name *wire.FileName, current, next *wire.ObjectRecord, timeMs int64) {
 	key := name.MakeRecordKey()
 	t.updateNameIndex(name, current, next)
+	t.appendToFeed(name, current, next, timeMs)
 	if next != nil {
 		t.write(key, next)
 		t.write(makeIDKey(prefixNamed, next.Reference), &wire.Empty{})
@@ -336,7 +337,7 @@ func (t *shardTransaction) releaseReference(object *wire.ObjectRecord, result *w
 func (t *shardTransaction) removeParts(uploadKey []byte, result *wire.NameResult) {
 	t.visitParts(uploadKey, func(name *wire.FileName, part *wire.ObjectRecord) {
 		t.releaseReference(part, result)
-		t.replaceObject(name, part, nil)
+		t.replaceObject(name, part, nil, 0)
 	})
 }
 
@@ -365,6 +366,7 @@ func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (abort
 		abortTime = command.BeforeMs
 		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
 		t.openChangeLog(false).advancePeriod(abortTime)
+		t.trimFeed(abortTime)
 	}
 	for _, entry := range command.References {
 		if len(entry.Reference) == wire.ReferenceSize && wire.GetReferenceTime(entry.Reference) < abortTime &&

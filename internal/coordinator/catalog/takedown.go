@@ -179,7 +179,7 @@ func (t *shardTransaction) removeName(name *wire.FileName, timeMs int64, result 
 		t.passDeleteMarkers(name.Bucket, name.Key, t.newDeleteMarkers(timeMs))
 	}
 	t.releaseReference(removed, result)
-	t.replaceObject(name, removed, nil)
+	t.replaceObject(name, removed, nil, timeMs)
 	return removed.GetReference()
 }
 

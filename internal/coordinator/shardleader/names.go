@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,8 @@ type nameService struct {
 
 	names          *nameLeases
 	retentionClock retentionClock
+	// searchMutex limits all searches to one core.
+	searchMutex sync.Mutex
 }
 
 // ApplyName commits a command on the name tables.

@@ -39,7 +39,7 @@ func (h *handler) listEntries(ctx context.Context, prefix names.Name) (entries [
 		}
 		for _, listed := range page.Entries {
 			object := listed.Object
-			entry := archiveEntry{modTime: cmp.Or(names.GetModTime(object), time.UnixMilli(object.ModifiedMs))}
+			entry := archiveEntry{modTime: cmp.Or(object.GetModTime(), time.UnixMilli(object.ModifiedMs))}
 			if object.Size > 0 || !strings.HasSuffix(listed.Key, "/") {
 				entry.content = names.SliceObject(object, 0, object.Size)
 			}

@@ -12,7 +12,7 @@ import (
 func TestModTimeRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := time.Unix(0, rapid.Int64().Draw(t, "nanoseconds"))
-		if actual := GetModTime(MakeAttributes("", expected).newObject()); !actual.Equal(expected) {
+		if actual := MakeAttributes("", expected).newObject().GetModTime(); !actual.Equal(expected) {
 			t.Fatalf("the time is %v; expected %v", actual, expected)
 		}
 	})
@@ -24,7 +24,7 @@ func FuzzGetModTime(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		// A listing encodes the time, so no metadata may make that fail.
-		if _, err := GetModTime(&Object{Headers: []*wire.ObjectHeader{{Name: modTimeHeader, Value: []byte(text)}}}).MarshalJSON(); err != nil {
+		if _, err := (&Object{Headers: []*wire.ObjectHeader{{Name: wire.ModTimeHeader, Value: []byte(text)}}}).GetModTime().MarshalJSON(); err != nil {
 			t.Errorf("mtime %q: %v", text, err)
 		}
 	})

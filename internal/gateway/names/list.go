@@ -135,7 +135,7 @@ func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesReq
 	// Keys are spread evenly by their hash, but a common prefix can be in every shard.
 	limit := rowCount
 	if len(request.Delimiter) == 0 {
-		limit = min(rowCount, rowCount/len(shards)*5/4+16)
+		limit = computeShardLimit(rowCount, shards)
 	}
 	pages := make([]*wire.ScanNamesResponse, len(shards))
 	group, ctx := errgroup.WithContext(ctx)

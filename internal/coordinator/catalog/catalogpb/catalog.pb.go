@@ -190,6 +190,8 @@ type ShardMeta struct {
 	UpgradePosition *wire.HistoryPosition `protobuf:"bytes,200,opt,name=upgrade_position,json=upgradePosition,proto3" json:"upgrade_position,omitempty"`
 	// In ascending order of both fields.
 	TargetPeriods []*TargetPeriod `protobuf:"bytes,210,rep,name=target_periods,json=targetPeriods,proto3" json:"target_periods,omitempty"`
+	// Absent until the first change of an object at catalog version 4.
+	Feed          *wire.FeedRange `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *ShardMeta) GetUpgradePosition() *wire.HistoryPosition {
 func (x *ShardMeta) GetTargetPeriods() []*TargetPeriod {
 	if x != nil {
 		return x.TargetPeriods
+	}
+	return nil
+}
+
+func (x *ShardMeta) GetFeed() *wire.FeedRange {
+	if x != nil {
+		return x.Feed
 	}
 	return nil
 }
@@ -2541,7 +2550,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\x94\a\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\xc3\a\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2565,7 +2574,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\x128\n" +
 	"\bversions\x18\x96\x01 \x01(\v2\x1b.holdfast.wire.VersionStateR\bversions\x12J\n" +
 	"\x10upgrade_position\x18\xc8\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\x0fupgradePosition\x12F\n" +
-	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\"X\n" +
+	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\x12-\n" +
+	"\x04feed\x18\xf0\x01 \x01(\v2\x18.holdfast.wire.FeedRangeR\x04feed\"X\n" +
 	"\fTargetPeriod\x120\n" +
 	"\x14first_volume_counter\x18\x01 \x01(\x04R\x12firstVolumeCounter\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\"~\n" +
@@ -2819,66 +2829,68 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*wire.ShardHistory)(nil),             // 25: holdfast.wire.ShardHistory
 	(*wire.VersionState)(nil),             // 26: holdfast.wire.VersionState
 	(*wire.HistoryPosition)(nil),          // 27: holdfast.wire.HistoryPosition
-	(*wire.RecoverVolumeRequest)(nil),     // 28: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),           // 29: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),              // 30: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),        // 31: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),        // 32: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),       // 33: holdfast.wire.ForgetFilesRequest
-	(*wire.Empty)(nil),                    // 34: holdfast.wire.Empty
-	(*wire.FileVersion)(nil),              // 35: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil),   // 36: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),     // 37: holdfast.wire.ImportHistoryRequest
-	(*wire.RecordInvitationsRequest)(nil), // 38: holdfast.wire.RecordInvitationsRequest
-	(*wire.UseInvitationRequest)(nil),     // 39: holdfast.wire.UseInvitationRequest
-	(*wire.RecordRollout)(nil),            // 40: holdfast.wire.RecordRollout
-	(*wire.Observation)(nil),              // 41: holdfast.wire.Observation
+	(*wire.FeedRange)(nil),                // 28: holdfast.wire.FeedRange
+	(*wire.RecoverVolumeRequest)(nil),     // 29: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),           // 30: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),              // 31: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),        // 32: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),        // 33: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),       // 34: holdfast.wire.ForgetFilesRequest
+	(*wire.Empty)(nil),                    // 35: holdfast.wire.Empty
+	(*wire.FileVersion)(nil),              // 36: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil),   // 37: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),     // 38: holdfast.wire.ImportHistoryRequest
+	(*wire.RecordInvitationsRequest)(nil), // 39: holdfast.wire.RecordInvitationsRequest
+	(*wire.UseInvitationRequest)(nil),     // 40: holdfast.wire.UseInvitationRequest
+	(*wire.RecordRollout)(nil),            // 41: holdfast.wire.RecordRollout
+	(*wire.Observation)(nil),              // 42: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	25, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
 	26, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
 	27, // 2: holdfast.catalog.ShardMeta.upgrade_position:type_name -> holdfast.wire.HistoryPosition
 	3,  // 3: holdfast.catalog.ShardMeta.target_periods:type_name -> holdfast.catalog.TargetPeriod
-	0,  // 4: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	5,  // 5: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
-	7,  // 6: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	11, // 7: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	12, // 8: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	13, // 9: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	14, // 10: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	15, // 11: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	16, // 12: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	19, // 13: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	28, // 14: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	29, // 15: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	30, // 16: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	10, // 17: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	17, // 18: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	18, // 19: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	31, // 20: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	32, // 21: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
-	33, // 22: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	34, // 23: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
-	9,  // 24: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	8,  // 25: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	35, // 26: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	35, // 27: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 28: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	20, // 29: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	24, // 30: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	36, // 31: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	37, // 32: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	23, // 33: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	9,  // 34: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	38, // 35: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
-	39, // 36: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
-	40, // 37: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
-	41, // 38: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	28, // 4: holdfast.catalog.ShardMeta.feed:type_name -> holdfast.wire.FeedRange
+	0,  // 5: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
+	5,  // 6: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
+	7,  // 7: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	11, // 8: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	12, // 9: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	13, // 10: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	14, // 11: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	15, // 12: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	16, // 13: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	19, // 14: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	29, // 15: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	30, // 16: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	31, // 17: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	10, // 18: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	17, // 19: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	18, // 20: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	32, // 21: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	33, // 22: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	34, // 23: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	35, // 24: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
+	9,  // 25: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	8,  // 26: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	36, // 27: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	36, // 28: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 29: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	20, // 30: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	24, // 31: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	37, // 32: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	38, // 33: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	23, // 34: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	9,  // 35: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	39, // 36: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
+	40, // 37: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
+	41, // 38: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
+	42, // 39: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }

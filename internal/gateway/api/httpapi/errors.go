@@ -37,6 +37,8 @@ var errorStatuses = []struct {
 	{names.ErrConditionFailed, http.StatusConflict, "conflict"},
 	{names.ErrOtherContent, http.StatusConflict, "conflict"},
 	{names.ErrOtherMetadata, http.StatusConflict, "conflict"},
+	{names.ErrInvalidCursor, http.StatusBadRequest, "invalid_request"},
+	{names.ErrCursorExpired, http.StatusGone, "cursor_expired"},
 	{names.ErrInvalidBucket, http.StatusBadRequest, "invalid_name"},
 	{names.ErrInvalidKey, http.StatusBadRequest, "invalid_name"},
 	{names.ErrKeyTooLong, http.StatusBadRequest, "invalid_name"},

@@ -51,6 +51,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 	h.fixedRoutes["/v1/limits"] = &route{allow: "GET, HEAD", get: define("limits", auth.ActionDiscover, scopeSomeBucket, h.serveLimits)}
 	h.fixedRoutes["/v1/deleted"] = &route{allow: "GET, HEAD", get: define("list_deleted", auth.ActionList, scopeSomeBucket, h.serveDeletedBucketList)}
 	h.fixedRoutes["/v1/usage"] = &route{allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeSomeBucket, h.serveUsageList)}
+	h.fixedRoutes["/v1/changes"] = &route{allow: "GET, HEAD", get: define("list_changes", auth.ActionList, scopeCluster, h.serveChanges, "cursor", "limit")}
 	h.nameRoutes = map[string]*route{
 		"": {
 			allow:  "GET, HEAD, PUT, DELETE",
@@ -78,6 +79,8 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 			get:   define("list_versions", auth.ActionList, scopeListing, h.serveVersionList, "key", "prefix", "after", "after_version", "limit"),
 		},
 		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", auth.ActionWrite, scopeKey, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
+		"search":   {allow: "GET, HEAD", get: define("search", auth.ActionList, scopeListing, h.serveSearch, searchParameters...)},
+		"changes":  {allow: "GET, HEAD", get: define("list_changes", auth.ActionList, scopeListing, h.serveBucketChanges, "prefix", "cursor", "limit")},
 		"usage":    {allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeBucket, h.serveUsage)},
 		"cors":     {allow: "PUT", put: define("set_cors", auth.ActionDelete, scopeBucket, h.serveCORSChange, "origins")},
 		"settings": {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.serveBucketSettings, "public_read", "max_age_s")},
@@ -221,7 +224,7 @@ func (h *Handler) serveObjectList(current exchange) (int, error) {
 func describeObject(name names.Name, object *names.Object) client.Object {
 	return client.Object{
 		Name: client.Name(name), File: client.File{SHA256: hex.EncodeToString(object.Sha256), Size: object.Size}, ETag: object.EntityTag,
-		ContentType: names.GetContentType(object), StoredAt: time.UnixMilli(object.ModifiedMs).UTC(), ModTime: names.GetModTime(object),
+		ContentType: names.GetContentType(object), StoredAt: time.UnixMilli(object.ModifiedMs).UTC(), ModTime: object.GetModTime(),
 		VersionID: wire.FormatVersionID(object.VersionId),
 	}
 }

@@ -1,0 +1,96 @@
+package catalog
+
+// The change feed numbers a shard's changes of objects without gaps, and keeps the latest of them.
+
+import (
+	"encoding/binary"
+	"errors"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	prefixFeed = 'C' // sequence number -> wire.ObjectChange
+
+	// Both limits are apply rules.
+	maxFeedEntries = 1_000_000
+	feedRetention  = 30 * 24 * time.Hour
+)
+
+func describeChangedVersion(object *wire.ObjectRecord) *wire.ChangedVersion {
+	if object == nil {
+		return nil
+	}
+	return &wire.ChangedVersion{Sha256: object.Sha256, Size: object.Size, VersionId: object.VersionId}
+}
+
+// appendToFeed records the change of a name from current to next, if a client can see it. Either may be nil.
+func (t *shardTransaction) appendToFeed(name *wire.FileName, current, next *wire.ObjectRecord, timeMs int64) {
+	if name.Kind != wire.FileName_KIND_OBJECT || !t.hasCatalogVersion4() || current == next || current.IsEquivalent(next) && current.VersionId == next.VersionId {
+		return
+	}
+	if t.meta.Feed == nil {
+		t.meta.Feed = &wire.FeedRange{}
+	}
+	t.write(makeKey(prefixFeed, t.meta.Feed.Next), &wire.ObjectChange{
+		TimeMs: timeMs, Bucket: name.Bucket, Key: name.Key, Old: describeChangedVersion(current), New: describeChangedVersion(next),
+	})
+	t.meta.Feed.Next++
+}
+
+// trimFeed drops the entries beyond maxFeedEntries, and those that are older than feedRetention at a Unix time.
+func (t *shardTransaction) trimFeed(timeMs int64) {
+	feed := t.meta.Feed
+	if feed == nil {
+		return
+	}
+	first := feed.Next - min(feed.Next-feed.First, maxFeedEntries)
+	// Times ascend apart from the differences of leaders' clocks, which are small beside feedRetention.
+	first += uint64(sort.Search(int(feed.Next-first), func(offset int) bool {
+		change := &wire.ObjectChange{}
+		t.read(makeKey(prefixFeed, first+uint64(offset)), change)
+		return change.TimeMs >= timeMs-feedRetention.Milliseconds()
+	}))
+	if first > feed.First {
+		t.fail(t.batch.DeleteRange(makeKey(prefixFeed, feed.First), makeKey(prefixFeed, first), nil))
+		feed.First = first
+	}
+}
+
+// ReadFeed returns the first changes under a prefix, which may be none although later ones exist.
+func ReadFeed(database pebble.Reader, request *wire.ReadFeedRequest) (response *wire.ReadFeedResponse, err error) {
+	// One iterator reads the range and the entries from the same state.
+	iterator, err := database.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	meta := &catalogpb.ShardMeta{}
+	if !iterator.SeekGE(makeKey(prefixMeta)) {
+		return nil, errors.New("the shard has no state")
+	} else if err := proto.Unmarshal(iterator.Value(), meta); err != nil {
+		return nil, err
+	}
+	feed := meta.Feed
+	start := min(max(request.Start, feed.GetFirst()), feed.GetNext())
+	response = &wire.ReadFeedResponse{Range: feed, NextStart: start, RollbackTimeMs: meta.History.GetRollbackTimeMs()}
+	iterator.SetBounds(makeKey(prefixFeed, start), makeKey(prefixFeed, min(feed.GetNext(), start+maxExaminedRecords)))
+	for iterator.First(); iterator.Valid() && len(response.Changes) < min(int(request.Limit), maxScanEntries); iterator.Next() {
+		change := &wire.ObjectChange{}
+		if err := proto.Unmarshal(iterator.Value(), change); err != nil {
+			return nil, err
+		}
+		change.Sequence = binary.BigEndian.Uint64(iterator.Key()[1:])
+		if response.NextStart = change.Sequence + 1; request.Bucket == "" || change.Bucket == request.Bucket && strings.HasPrefix(change.Key, request.Prefix) {
+			response.Changes = append(response.Changes, change)
+		}
+	}
+	return response, nil
+}
