@@ -20,7 +20,7 @@ const controlRetryDelay = 100 * time.Millisecond
 type Status struct {
 	Running bool   `json:"running"`
 	PeerID  string `json:"peer_id"`
-	// Version is that of the running program. CanUpdate is false if its build or its command rules out updates.
+	// Version is that of the running program. CanUpdate is false if its build, its directory or its command rules out updates.
 	Version   string `json:"version,omitempty"`
 	CanUpdate bool   `json:"can_update"`
 	// FailedUpdate is set if the peer has given up a later version.

@@ -42,10 +42,10 @@ type Updates struct {
 	Flags []string
 }
 
-// NewUpdates describes the running program. It returns nil for a build without a version or a key.
+// NewUpdates describes the running program. It returns nil for a build without a version or a key, and in a read-only directory.
 func NewUpdates(flags ...string) *Updates {
 	executable, err := selfupdate.GetExecutable()
-	if err != nil || !semver.IsValid(buildinfo.GetVersion()) || len(buildinfo.ListUpdateKeys()) == 0 {
+	if err != nil || !semver.IsValid(buildinfo.GetVersion()) || len(buildinfo.ListUpdateKeys()) == 0 || !selfupdate.MayReplace(executable) {
 		return nil
 	}
 	return &Updates{executable, buildinfo.GetVersion(), buildinfo.ListUpdateKeys(), flags}

@@ -65,6 +65,7 @@ async function showDisks(containerID, input) {
 }
 
 async function prepareJoin() {
+  getElement("settings-panel").open = false;
   getElement("join-limits").append(getElement("limits"));
   enableLimitInputs();
   const [home] = await showDisks("join-disks", getElement("directory"));
@@ -178,7 +179,7 @@ getElement("limits").addEventListener("input", () => {
   enableLimitInputs();
   setText("saved", "");
 });
-getElement("settings-panel").querySelector("summary").addEventListener("click", () => fillLimits(view));
+getElement("settings-panel").addEventListener("toggle", ({ target }) => target.open && fillLimits(view));
 getElement("move-panel").addEventListener("toggle", ({ target }) => target.open && showDisks("move-disks", getElement("destination")));
 
 // A hidden tab does not poll, so that it wakes neither the program nor its disk.

@@ -11,3 +11,6 @@ func Restart(executable string, arguments []string) error {
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	return command.Run()
 }
+
+// MayReplace is true, because Windows has no such test short of a write. Stage reports a refusal.
+func MayReplace(string) bool { return true }
