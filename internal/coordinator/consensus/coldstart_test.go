@@ -287,9 +287,13 @@ func testRestoreFromStores(t *testing.T) {
 	c := startTestCluster(t, 6, 3)
 	c.commitCommands(20)
 	formerLeader, host, stores := c.waitForLeader().getGroup(), c.nodes[3].host.Load(), listStoreAddresses(c.stores)
-	if err := host.RestoreFromStores(t.Context(), testGroupID+1, stores); link.GetCode(err) != link.CodeNotFound {
-		t.Fatalf("a restore of an unknown group returned %v; expected CodeNotFound", err)
-	}
+	testutil.WaitUntil(t, "every store answers that it lacks an unknown group", func() bool {
+		err := host.RestoreFromStores(t.Context(), testGroupID+1, stores)
+		if code := link.GetCode(err); code != link.CodeNotFound && code != link.CodeUnavailable {
+			t.Fatalf("a restore of an unknown group returned %v; expected CodeNotFound", err)
+		}
+		return link.GetCode(err) == link.CodeNotFound
+	})
 	stopStores(c.stores[:2]...)
 	if err := host.RestoreFromStores(t.Context(), testGroupID, stores); link.GetCode(err) != link.CodeUnavailable {
 		t.Fatalf("a restore from one store of three returned %v; expected CodeUnavailable", err)

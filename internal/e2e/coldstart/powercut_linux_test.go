@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
@@ -24,8 +26,14 @@ func TestPowerCutThatDestroysTwoServersNeedsNoOperator(t *testing.T) {
 }
 
 func testPowerCut(t *testing.T, coordinatorCount int) {
+	// The image is in memory, so that its syncs do not wait for the writes of other tests.
+	imageDirectory := t.TempDir()
+	if err := unix.Mount("tmpfs", imageDirectory, "tmpfs", 0, ""); err != nil {
+		t.Skipf("a mount needs root: %v", err)
+	}
+	t.Cleanup(func() { testutil.RequireNoError(t, unix.Unmount(imageDirectory, unix.MNT_DETACH)) })
 	// One file system has all servers' data, so that they lose their unsynced writes at the same moment.
-	disk := loopdisk.Disk{MountPoint: filepath.Join(t.TempDir(), "servers")}
+	disk := loopdisk.Disk{MountPoint: filepath.Join(imageDirectory, "servers")}
 	if err := disk.Create(); err != nil {
 		t.Skipf("a loop mount needs root: %v", err)
 	}
