@@ -10,8 +10,11 @@ import (
 const (
 	// A burst takes the reads that arrive within burstTime of its first, so a proxy's steady stream forms many.
 	burstTime = 500 * time.Millisecond
-	// burstWindowBytes bounds the reads of a burst that are being loaded or sent.
-	burstWindowBytes = 16 << 20
+	// A burst's window bounds its reads that are being loaded or sent. It starts at burstWindowBytes, and grows by each
+	// read that waited for admission and for its client for less than promptTime together.
+	burstWindowBytes    = 16 << 20
+	maxBurstWindowBytes = 64 << 20
+	promptTime          = 100 * time.Millisecond
 )
 
 // burst is the reads that a visitor sends at once, such as a page's photos. They are due when all of their bytes are, and
@@ -21,7 +24,9 @@ type burst struct {
 	startedAt   time.Time
 	length      int64
 	memberCount int
-	window      *semaphore.Weighted
+	// The burst itself holds withheldBytes of its window.
+	window        *semaphore.Weighted
+	withheldBytes int64
 	// admittedCount excludes hits. hasBegun is set with the first, and hasRefusal if a refusal came before it.
 	admittedCount        int
 	hasBegun, hasRefusal bool
@@ -52,7 +57,8 @@ func (p *Permit) JoinBurst(ctx context.Context) error {
 	c.mutex.Lock()
 	b := c.bursts[key]
 	if b == nil || now.Sub(b.startedAt) > burstTime {
-		b = &burst{key: key, startedAt: now, window: semaphore.NewWeighted(burstWindowBytes)}
+		b = &burst{key: key, startedAt: now, window: semaphore.NewWeighted(maxBurstWindowBytes), withheldBytes: maxBurstWindowBytes - burstWindowBytes}
+		b.window.TryAcquire(b.withheldBytes)
 		c.bursts[key] = b
 	}
 	b.memberCount, b.length, p.burst = b.memberCount+1, b.length+p.sampleLength, b
@@ -71,9 +77,13 @@ func (p *Permit) JoinBurst(ctx context.Context) error {
 
 func (p *Permit) leaveBurst() {
 	c, b := p.controller, p.burst
-	b.window.Release(p.windowBytes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !p.finishedAt.IsZero() && p.waitTime+time.Since(p.finishedAt) < promptTime {
+		growth := min(p.costBytes, b.withheldBytes)
+		b.withheldBytes, p.windowBytes = b.withheldBytes-growth, p.windowBytes+growth
+	}
+	b.window.Release(p.windowBytes)
 	if b.memberCount--; b.memberCount == 0 && c.bursts[b.key] == b {
 		delete(c.bursts, b.key)
 	}

@@ -2,11 +2,8 @@ package admission
 
 import (
 	"container/list"
-	"fmt"
 	"time"
 )
-
-var errNoCPUTime = fmt.Errorf("%w: it has no CPU time for further requests", ErrOverloaded)
 
 // priority indexes a class's queues.
 type priority uint8
@@ -46,6 +43,9 @@ func (s *classState) hasUrgentWaiter() bool { return s.waitingCount > s.queues[p
 
 // isBacklogged uses the rate at which requests were served while p waited. That must be long enough to outlast a short stall.
 func (s *classState) isBacklogged(p *Permit, now time.Time) bool {
+	if p.priority != priorityDeferred && s.waitingCount+s.inFlightCount > maxBatchCount {
+		return true
+	}
 	waitTime, maxTime := now.Sub(p.queuedAt), classConfigs[p.class].maxBacklogTime
 	return s.waitingCount+s.inFlightCount > minOverloadCount && waitTime >= maxTime/4 &&
 		float64(s.backlogBytes)*waitTime.Seconds() > float64(s.servedBytes-p.servedBytes)*maxTime.Seconds()
@@ -56,7 +56,7 @@ func (s *classState) refuseWaiter(p *Permit, now time.Time) {
 	if p.burst.recordRefusal(); s.limit.hasRoom() {
 		s.finishWait(p, errNoCPUTime)
 	} else {
-		s.finishWait(p, fmt.Errorf("%w: %ss are finishing slowly, and %d bytes of them are in flight", ErrOverloaded, p.class, s.limit.usedBytes))
+		s.finishWait(p, errAtLimit)
 	}
 }
 

@@ -14,27 +14,27 @@ package admission
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 )
-
-// ErrOverloaded is wrapped by every refusal.
-var ErrOverloaded = errors.New("gateway overloaded")
 
 // Class groups the requests that need the same resources. Earlier classes get CPU time first.
 type Class uint8
 
 // The classes.
 const (
-	// ClassHit is a read that a cache can answer. It has no limit on its bytes in flight.
-	ClassHit Class = iota
+	// ClassMemoryHit is a read that this gateway has in memory, and ClassHit one that another cache can answer.
+	ClassMemoryHit Class = iota
+	ClassHit
 	ClassRead
 	ClassUpload
 	// ClassDownload yields to ClassRead at the peers, so it can be overloaded alone.
 	ClassDownload
 	ClassCount
 )
+
+// IsHit reports whether a class needs only CPU time, and so has no limit on its bytes in flight.
+func (c Class) IsHit() bool { return c <= ClassHit }
 
 // String returns the value of a metric's label.
 func (c Class) String() string { return classConfigs[c].name }
@@ -49,16 +49,22 @@ type classConfig struct {
 }
 
 var classConfigs = [ClassCount]classConfig{
-	ClassHit:      {name: "hit", maxBacklogTime: 1500 * time.Millisecond},
-	ClassRead:     {name: "read", minLimit: 4 << 20, slowFraction: 0.5, maxBacklogTime: 1500 * time.Millisecond},
-	ClassUpload:   {name: "upload", minLimit: 8 << 20, slowFraction: 0.5, maxBacklogTime: 5 * time.Second},
-	ClassDownload: {name: "download", minLimit: 64 << 20, slowFraction: 1, maxBacklogTime: 5 * time.Second},
+	ClassMemoryHit: {name: "memory_hit", maxBacklogTime: 1500 * time.Millisecond},
+	ClassHit:       {name: "hit", maxBacklogTime: 1500 * time.Millisecond},
+	ClassRead:      {name: "read", minLimit: 4 << 20, slowFraction: 0.5, maxBacklogTime: 1500 * time.Millisecond},
+	ClassUpload:    {name: "upload", minLimit: 8 << 20, slowFraction: 0.5, maxBacklogTime: 5 * time.Second},
+	ClassDownload:  {name: "download", minLimit: 64 << 20, slowFraction: 1, maxBacklogTime: 5 * time.Second},
 }
 
 const (
 	// A request costs its length, up to maxCostBytes, plus requestCostBytes. A longer transfer has no more in flight.
 	maxCostBytes     = 8 << 20
 	requestCostBytes = 64 << 10
+	// A hit of up to maxFreeHitBytes starts at once, because a wait or a refusal would cost about as much as its response.
+	maxFreeHitBytes = 128 << 10
+	// Each arrival adds arrivalCredit to the next window. Arrivals delay the marker too, so with a fixed window a flood of
+	// small requests would leave CPU time only for refusals.
+	arrivalCredit = 32 << 10
 	// An upload spends uploadCPUFactor times the credit of a read.
 	uploadCPUFactor = 4
 	// Each class can spend the window divided by reserveDivisor before the earlier ones, so that none starves.
@@ -69,7 +75,9 @@ const (
 	// A class becomes overloaded when it has over minOverloadCount requests, which one client's parallel transfers do not
 	// reach, and needs over its maxBacklogTime to start those that wait. It stays so for overloadTime after that, and after each refusal.
 	minOverloadCount = 64
-	overloadTime     = 2 * time.Second
+	// With over maxBatchCount requests, one wait of checkInterval suffices, because their connections are a load too.
+	maxBatchCount = 2048
+	overloadTime  = 2 * time.Second
 	// A waiting request is checked every checkInterval. An overloaded class refuses it at its first check.
 	checkInterval = 400 * time.Millisecond
 	// continuationGrace is how much longer a continuation may take, because a refusal would waste the requests before it.
@@ -112,6 +120,8 @@ type Controller struct {
 	// credit is what remains of the marker's window. It is positive only while no request waits in a class that has room.
 	credit           int64
 	isMarkerInFlight bool
+	// arrivalCount counts the requests since the marker was sent.
+	arrivalCount int64
 	// storeBeganAt is the time of the latest BeginStore.
 	storeBeganAt time.Time
 	classes      [ClassCount]classState
@@ -155,11 +165,14 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 	c, state := p.controller, &p.controller.classes[class]
 	c.mutex.Lock()
 	p.class, p.isContinuation, p.priority = class, isContinuation, priorityOrdinary
-	switch {
-	case class != ClassHit && p.burst.isRefused() || state.waitingCount+state.inFlightCount >= MaxRequestCount:
+	switch c.arrivalCount++; {
+	case class.IsHit() && p.sampleLength <= maxFreeHitBytes:
+		c.mutex.Unlock()
+		return nil
+	case !class.IsHit() && p.burst.isRefused() || state.waitingCount+state.inFlightCount >= MaxRequestCount:
 		c.mutex.Unlock()
 		c.config.CountResult(class, ResultRefused)
-		return fmt.Errorf("%w: too many %ss are in progress", ErrOverloaded, class)
+		return errTooMany
 	case c.credit > 0 && state.limit.hasRoom():
 		c.startRequest(p)
 		c.mutex.Unlock()
@@ -173,7 +186,7 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 	c.mutex.Unlock()
 
 	err, result := p.waitForResult(ctx), ResultAdmitted
-	if errors.Is(err, ErrOverloaded) {
+	if p.waitTime = time.Since(p.queuedAt); errors.Is(err, ErrOverloaded) {
 		result = ResultRefused
 	} else if err != nil {
 		result = ResultCancelled
@@ -245,7 +258,7 @@ func (c *Controller) startWaiters() {
 			return
 		}
 		p := state.selectWaiter(now)
-		if p.class == ClassHit {
+		if p.class.IsHit() {
 			state.servedBytes += p.costBytes
 		}
 		if state.reservedCredit > 0 {
@@ -257,7 +270,7 @@ func (c *Controller) startWaiters() {
 }
 
 func (c *Controller) startRequest(p *Permit) {
-	if c.spendCredit(p.getStartCredit()); p.class == ClassHit {
+	if c.spendCredit(p.getStartCredit()); p.class.IsHit() {
 		return
 	}
 	c.classes[p.class].inFlightCount++
@@ -283,7 +296,7 @@ func (p *Permit) getStartCredit() int64 {
 // spendCredit sends the marker when half of the window is used, so that an idle process never runs out of credit.
 func (c *Controller) spendCredit(credit int64) {
 	if c.credit -= credit; !c.isMarkerInFlight && c.credit <= c.config.WindowBytes/2 {
-		c.isMarkerInFlight = true
+		c.isMarkerInFlight, c.arrivalCount = true, 0
 		go c.renewWindow()
 	}
 }
@@ -292,10 +305,11 @@ func (c *Controller) renewWindow() {
 	c.config.AwaitMarker()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.credit, c.isMarkerInFlight = min(c.credit, 0)+c.config.WindowBytes, false
+	window := c.config.WindowBytes + c.arrivalCount*arrivalCredit
+	c.credit, c.isMarkerInFlight = min(c.credit, 0)+window, false
 	for class := range c.classes {
 		state := &c.classes[class]
-		state.reservedCredit = min(state.reservedCredit, 0) + c.config.WindowBytes/reserveDivisor
+		state.reservedCredit = min(state.reservedCredit, 0) + window/reserveDivisor
 	}
 	c.startWaiters()
 	c.spendCredit(0)

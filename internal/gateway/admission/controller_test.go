@@ -245,7 +245,7 @@ func TestCoincidingPagesDelayNoSingleRead(t *testing.T) {
 			ctx := connectClient(t.Context(), index)
 			for range 50 {
 				requests.Go(func() {
-					results.runRequest(ctx, c, Class(index%2), photoBytes, func() { processor.consumeTime(serviceTime) })
+					results.runRequest(ctx, c, ClassHit+Class(index%2), photoBytes, func() { processor.consumeTime(serviceTime) })
 				})
 			}
 		}
@@ -282,6 +282,49 @@ func TestUnreadResponsesDelayTheirBurstOnlyUntilItsDeadline(t *testing.T) {
 			testutil.RequireNoError(t, permit.JoinBurst(ctx))
 			if expected := time.Duration(index/windowCount) * (computeTimeout(windowCount*photoBytes) - time.Second); time.Since(startedAt) != expected {
 				t.Fatalf("read %d started after %v; expected %v", index, time.Since(startedAt), expected)
+			}
+		}
+	})
+}
+
+func TestWindowOfABurstGrowsOnlyForAFastVisitor(t *testing.T) {
+	for sendTime, expectedBytes := range map[time.Duration]int64{time.Millisecond: maxBurstWindowBytes, time.Second: burstWindowBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			c, ctx := newTestController(func() {}), connectClient(t.Context(), 1)
+			var photos sync.WaitGroup
+			var mutex sync.Mutex
+			var peakBytes int64
+			for range 200 {
+				photos.Go(func() {
+					permit := c.NewPermit(photoBytes)
+					defer permit.Close()
+					if err := errors.Join(permit.JoinBurst(ctx), permit.Admit(ctx, ClassRead, false)); err != nil {
+						t.Error(err)
+					}
+					mutex.Lock()
+					peakBytes = max(peakBytes, c.GetStatus(ClassRead).InFlightBytes)
+					mutex.Unlock()
+					time.Sleep(500 * time.Millisecond)
+					permit.Finish(true)
+					time.Sleep(sendTime)
+				})
+			}
+			if photos.Wait(); peakBytes > expectedBytes || peakBytes < expectedBytes-2*photoBytes {
+				t.Errorf("with a send time of %v, %d bytes were in flight; expected almost %d", sendTime, peakBytes, expectedBytes)
+			}
+		})
+	}
+}
+
+func TestSmallHitNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		marker := make(chan struct{})
+		defer close(marker)
+		c, startedAt := newTestController(func() { <-marker }), time.Now()
+		for _, length := range []int64{maxCostBytes, maxFreeHitBytes} {
+			permit := c.NewPermit(length)
+			if err := permit.Admit(t.Context(), ClassHit, false); err != nil || time.Since(startedAt) > 0 {
+				t.Errorf("a hit of %d bytes returned %v after %v; expected no wait", length, err, time.Since(startedAt))
 			}
 		}
 	})

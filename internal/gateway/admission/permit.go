@@ -3,7 +3,6 @@ package admission
 import (
 	"container/list"
 	"context"
-	"fmt"
 	"time"
 )
 
@@ -19,6 +18,9 @@ type Permit struct {
 	burst    *burst
 	// windowBytes are held of the burst's window.
 	windowBytes int64
+	// finishedAt is set only for a burst's read that succeeded, and waitTime only for a request that waited for admission.
+	finishedAt time.Time
+	waitTime   time.Duration
 
 	// The current sample began at startedAt. It has sampleLength bytes, of which progressBytes are done.
 	startedAt                   time.Time
@@ -65,7 +67,7 @@ func (p *Permit) DropWhenLate(parent context.Context) (ctx context.Context, canc
 	p.timer = time.AfterFunc(min(p.timeout, time.Until(p.Deadline)), func() {
 		if p.checkLateRead() {
 			p.controller.config.CountResult(p.class, ResultDropped)
-			cancelWithCause(fmt.Errorf("%w: the %s passed its deadline", ErrOverloaded, p.class))
+			cancelWithCause(errDropped)
 		}
 	})
 	return ctx, func() { cancelWithCause(nil) }
@@ -155,7 +157,10 @@ func (p *Permit) addSample(length int64) {
 
 // Finish ends the request's time in flight. Only the first call counts.
 func (p *Permit) Finish(isSuccess bool) {
-	if p.class == ClassHit {
+	if isSuccess && p.burst != nil {
+		p.finishedAt = time.Now()
+	}
+	if p.class.IsHit() {
 		return
 	}
 	c, state := p.controller, &p.controller.classes[p.class]

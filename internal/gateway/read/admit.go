@@ -34,7 +34,7 @@ func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocati
 	class, err := r.admitRequest(ctx, &file, &needed, &permit)
 	if err == nil {
 		loadCtx := ctx
-		if class != admission.ClassHit {
+		if !class.IsHit() {
 			var cancel func()
 			loadCtx, cancel = permit.DropWhenLate(ctx)
 			defer cancel()
@@ -63,7 +63,9 @@ func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request,
 		err = permit.JoinBurst(ctx)
 	}
 	if err == nil {
-		if r.isCached(ctx, file, request, class) {
+		if r.isInMemory(file, request) {
+			class = admission.ClassMemoryHit
+		} else if r.isCached(ctx, file, request, class) {
 			class = admission.ClassHit
 		}
 		err = permit.Admit(ctx, class, request.IsContinuation)
@@ -72,6 +74,15 @@ func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request,
 		err = fmt.Errorf("%w: %w", fetch.ErrUnavailable, err)
 	}
 	return class, err
+}
+
+func (r *Reader) isInMemory(file *File, request *Request) bool {
+	for segment := range crypt.CoverBytes(request.Offset, request.Length).SplitAt(cache.SegmentChunks) {
+		if !r.Memory.Contains(file.ID, file.Size, segment) {
+			return false
+		}
+	}
+	return true
 }
 
 // isCached reports whether this gateway has a range, or, while class is at its limit, the owners have it. The first

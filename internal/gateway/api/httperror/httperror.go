@@ -5,6 +5,7 @@ package httperror
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"regexp"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 )
 
 // maxLogsPerSecond keeps an outage from writing a line for every request.
@@ -40,6 +43,10 @@ type Redactor struct {
 // RedactError returns the message of a failed transfer or an unavailable service, without the first cause that names an
 // address or a path and the causes after it. A client without a credential of its own gets no cause at all.
 func (r *Redactor) RedactError(logger *slog.Logger, requestID string, err error, hasCredential bool) string {
+	// A refusal has nothing to hide, and must cost little.
+	if refusal, ok := errors.AsType[admission.Refusal](err); ok {
+		return refusal.Error()
+	}
 	causes := strings.Split(err.Error(), ": ")
 	count := slices.IndexFunc(causes, internalPattern().MatchString)
 	if !hasCredential && count != 0 && len(causes) > 1 {

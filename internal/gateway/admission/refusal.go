@@ -1,0 +1,21 @@
+package admission
+
+import "errors"
+
+// ErrOverloaded is wrapped by every Refusal.
+var ErrOverloaded = errors.New("gateway overloaded")
+
+// Refusal is the error of a request that was refused or dropped. Its message is a constant that any client may see.
+type Refusal string
+
+const (
+	errNoCPUTime Refusal = "gateway overloaded: it has no CPU time for further requests"
+	errAtLimit   Refusal = "gateway overloaded: requests of this kind are finishing slowly"
+	errTooMany   Refusal = "gateway overloaded: too many requests of this kind are in progress"
+	errDropped   Refusal = "gateway overloaded: the read passed its deadline"
+)
+
+func (r Refusal) Error() string { return string(r) }
+
+// Unwrap returns ErrOverloaded.
+func (Refusal) Unwrap() error { return ErrOverloaded }
