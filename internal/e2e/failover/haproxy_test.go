@@ -23,7 +23,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.Main(m, TestReadsWithoutCoordinatorsAskOnlyHolders) }
 
 // balancer is a running HAProxy with the shipped configuration.
 type balancer struct {
