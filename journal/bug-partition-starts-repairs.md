@@ -45,4 +45,7 @@ because the operator can say which it is, and already must, for deletes.
 
 A gateway that refuses connections counts as silent, because a firewall can answer so. The delay ends when the gateway is settled, has a stop record or is removed.
 
+**Measured.** On real processes, a partition of 40 s with a `departure_timeout` of 15 s and no spare slot copied none of 120 files, and left none over the limit.
+A gateway that stays dead and is never removed acts like a timeout of 10 days. Simulated for a year on `tiered`, with seeds 101 to 104, that raised the expected loss from 33 to 37 ppm and the unreachable time from 0.5 to 0.9 ppm, and lowered the usable uplink from 89 to 84%.
+
 **Tests.** `TestLongPartitionExpiresNoPeer`, `TestLostGatewayPostponesRepairForBoundedTime`, `TestSilentGatewayPostponesNoExpiryThatPrecededIt` and `TestGatewaySilenceLastsUntilGatewayIsSettledOrStopped` replace `TestLongPartitionStartsNoRepair`.

@@ -27,5 +27,5 @@
 
 **Failed attempt.** With the earlier script and three spare slots, a narrower exemption caught the second bug with one seed of three.
 
-**Open.** Six seeds of read errors alone, at a load average of 260, had 4 violations of `no-deletion` and 6 of `floor`, with the earlier exemption as with this one. The two evictions examined
+**Open then, and [examined later](copies-under-starvation.md#read-errors).** Six seeds of read errors alone, at a load average of 260, had 4 violations of `no-deletion` and 6 of `floor`, with the earlier exemption as with this one. The two evictions examined
 came 12 and 15 s after the errors, took files at their limit, and kept three groups. The likely cause, not confirmed, is that a mark lasts until the next repetition, 10 s or more, and the checker allows 5 s. Another 22 deletes answered 202.

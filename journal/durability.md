@@ -133,3 +133,37 @@ Seeds 101, 103, 11 and 12 now lose 8,900, 4,806, 8,010 and 3,738. Carbonite, wit
 
 The durability rule compared every volume with the current `target`, so a raise copied the whole archive, night by night. A shard now records each target with the volume counter at which it began, which needs no byte in a volume's record
 and also covers the volumes of earlier releases. Repair maintains that target, or `floor` if it is higher, so that raising `floor` still adds copies to stored files. `TestRaisedTargetAppliesOnlyToLaterUploads` covers both volumes.
+
+## Attempts at the missed targets
+
+All are simulated, on seeds 101 to 104 with the settings above. **None was kept, so the held-out results stand.**
+
+**Newcomers.** The lead was right: with heavy-tailed lifetimes, repairs that go to empty newcomers are lost sooner. A price of `weight * 30 / (30 + days of membership)` on a repair's destination gives:
+
+| `heavy-tailed` | Repair | Over Carbonite's 4.34 | Loss | Usable uplink, % |
+| --- | --- | --- | --- | --- |
+| No price | 3.79 | 0.87 | 46 | 92.8 |
+| Weight 2, mostly on uplinks under 40 Mbit/s | 3.59 | 0.83 | 43 | 89.3 |
+| Weight 1 | 3.48 | 0.80 | 43 | 84.4 |
+| Weight 3 | 3.30 | 0.76 | 40 | 75.4 |
+
+Each percent of repair costs about a point of usable uplink, because a newcomer without copies serves no reads. The target of 0.8 is reached only below the 85% of that target, and the held-out ratio of 0.97 would need twice the gain.
+Uplinks limit the main job, and repair is about 0.5% of the bytes that peers send. With exponential lifetimes, as in `online-75` and `bimodal`, no choice of peers lowers the rate of loss, so the bound above applies.
+
+**A budget for replacement.** A source already runs one large transfer of a shard at a time, so that limit for replacements changed nothing. Letting a file at risk start a second one changed the
+unreachable time after 30% of `online-65` left from 5.2 to 5.7 ppm, which is noise. [Priority on the uplink](repair-priority.md) helps more, and helps Carbonite as much.
+
+**The cleaned Skype trace**, with steps of 2 minutes. Its rise from 0.84 is the price of durability: Carbonite needs more to be as safe.
+
+| Policy | Repair | Loss | Loss in the last quarter |
+| --- | --- | --- | --- |
+| Holdfast | 9.7 | 86 | 97 |
+| Carbonite, floor 3 | 6.5 | 157 | 252 |
+| Carbonite, floor 4 | 15.7 | 78 | 97 |
+| Holdfast at floor 3 | 1.4 | 255 | 459 |
+| A factor of 3.3 instead of 2.5 | 8.1 | 103 | 123 |
+| Survival learned for three classes of tenure | 10.5 | 80 | 87 |
+| The same by the peer's longest absence | 10.2 | 82 | 91 |
+| A price on tenure under a week, in uploads too | 8.5 | 80 | 90 |
+
+The classes split the evidence, and predicted returns no better. The Skype rows guided these attempts, so they are not held out for them.
