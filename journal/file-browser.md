@@ -10,7 +10,8 @@ Staff could not browse, upload or download an album without the commands. The pa
 | | A signed URL that the gateway turns into a request of its HTTP API | Chosen. Ranges, players, admission and the read meter need no second implementation. |
 | A ZIP that is whole or an error | Verify all of it first, as for one file | The gateway would hold an album on its disk, and the browser would wait for minutes without a byte. |
 | | Stream it in chunks | Behind an HTTP/1.0 proxy, a cut response looks complete. |
-| | Stream it with an exact `Content-Length`, and write the directory last | Chosen. Entries are uncompressed, so a dry run of the same writer gives the length. The list is in memory, hence the limit of 20,000 files. |
+| | Stream it with an exact `Content-Length`, and write the directory last | Built first (1b57bfd2), and withdrawn. A failure aborted the response, but downloads never stream: that was a second exception to the promise of exact reads. |
+| | The page collects verified ranges as blobs, and saves the archive only when it has all | Chosen. It shows progress, and outlasts a gateway's restart. The album must fit in the browser's temporary storage, and the page has its own ZIP writer of 50 lines. |
 | What a resumed upload skips | Equal size and time | It would report other content as stored. |
 | | `crypto.subtle` | It needs the whole file in memory, and is absent over plain HTTP. |
 | | SHA-256 in the page's own script | Chosen. It ran at 68 MB/s at a load average above 100, which exceeds the uplinks. The gateway checks every hash. |
@@ -26,7 +27,6 @@ One run on real processes, with four peers over loopback and Chromium over HTTP/
 | 201 files, 200 MB | Result |
 | --- | --- |
 | Upload; the same again | 16 s; 8 s, with nothing sent |
-| ZIP | 1.1 s, and equal to the source after `unzip` |
-| ZIP whose last file was purged meanwhile | Chromium reported a failed download |
+| The withdrawn ZIP stream | 1.1 s, and equal to the source after `unzip` |
 
-An archive of 4.7 GB of zeros, written without a cluster, had its measured length, and passed `unzip -t`.
+The page's ZIP64 records are tested with a blob of 5 GiB that repeats 16 MiB. No album of that size was downloaded.

@@ -186,7 +186,7 @@ func testHostileNamesAndContent(p *page) {
 	p.waitForText(".job ul", "the client sent")
 	p.expectNoScriptError()
 
-	htmlURL := p.Manifest().Gateways[0] + p.requestTicket(p.Manifest().Token, "content", markupName)
+	htmlURL := p.Manifest().Gateways[0] + p.requestTicket(p.Manifest().Token, markupName)
 	// The browser has the drawing in its cache, and revalidates it.
 	for _, url := range []string{ticketURL, htmlURL} {
 		if p.runActions(chromedp.Navigate(url)); p.evaluateScript(`document.title + " " + origin`) != "stored null" {

@@ -3,11 +3,7 @@
 package filepages
 
 import (
-	"archive/zip"
-	"bytes"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -18,15 +14,15 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
-func (p *page) formatTicketRequest(kind, key string) string {
-	return "/files/api/" + kind + "-ticket?" + url.Values{"bucket": {p.bucket}, "key": {key}}.Encode()
+func (p *page) formatPageRequest(route, key string) string {
+	return "/files/api/" + route + "?" + url.Values{"bucket": {p.bucket}, "key": {key}}.Encode()
 }
 
 // requestTicket returns the ticket's path and query.
-func (p *page) requestTicket(token, kind, key string) string {
+func (p *page) requestTicket(token, key string) string {
 	p.T.Helper()
 	var issued struct{ URL string }
-	p.Require(json.Unmarshal(p.RequireStatus(http.StatusOK, http.MethodGet, p.formatTicketRequest(kind, key), nil, "Authorization", "Bearer "+token).Body, &issued))
+	p.Require(json.Unmarshal(p.RequireStatus(http.StatusOK, http.MethodGet, p.formatPageRequest("content-ticket", key), nil, "Authorization", "Bearer "+token).Body, &issued))
 	return issued.URL
 }
 
@@ -56,13 +52,13 @@ func testTickets(p *page) {
 	p.putObject("open/a", "text/plain", "second")
 	p.putObject("open-not/a", "text/plain", "secret")
 	for path, status := range map[string]int{
-		p.formatTicketRequest("content", "open-not/a"): 403, p.formatTicketRequest("zip", ""): 403, p.formatTicketRequest("zip", "open"): 400,
-		p.formatTicketRequest("zip", "open/absent/"): 404,
+		p.formatPageRequest("content-ticket", "open-not/a"): 403, p.formatPageRequest("zip-entries", ""): 403, p.formatPageRequest("zip-entries", "open"): 400,
+		p.formatPageRequest("zip-entries", "open/absent/"): 404,
 	} {
 		p.RequireStatus(status, http.MethodGet, path, nil, "Authorization", "Bearer "+reader.Token)
 		p.RequireStatus(http.StatusUnauthorized, http.MethodGet, path, nil, "Authorization", "")
 	}
-	p.RequireStatus(http.StatusForbidden, http.MethodGet, p.formatTicketRequest("zip", ""), nil, "Authorization", "Bearer "+p.createCredential("--role", "audit").Token)
+	p.RequireStatus(http.StatusForbidden, http.MethodGet, p.formatPageRequest("zip-entries", ""), nil, "Authorization", "Bearer "+p.createCredential("--role", "audit").Token)
 
 	page, err := p.API.ListVersionPage(p.T.Context(), p.bucket, client.VersionListOptions{Key: "open/a"})
 	p.Require(err)
@@ -71,9 +67,9 @@ func testTickets(p *page) {
 		p.T.Errorf("the version has %q", body)
 	}
 	p.RequireCommand(cliutil.ExitSuccess, "bucket", "set", p.bucket, "--public-read")
-	content, archive := gateway+p.requestTicket(reader.Token, "content", "open/a"), gateway+p.requestTicket(reader.Token, "zip", "open/")
+	content := gateway + p.requestTicket(reader.Token, "open/a")
 	for url, status := range map[string]int{
-		content: 200, archive: 200, gateway + versionPath: 401, strings.Replace(content, "open", "open-not", 1): 403,
+		content: 200, gateway + versionPath: 401, strings.Replace(content, "open", "open-not", 1): 403,
 		strings.Replace(content, "version_id=", "version_id="+page.Versions[0].VersionID, 1): 403,
 	} {
 		if response := p.fetchURL(url); response.StatusCode != status || strings.Contains(url, reader.Token) {
@@ -81,23 +77,7 @@ func testTickets(p *page) {
 		}
 	}
 	p.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", reader.AccessKey)
-	if statuses := fmt.Sprint(p.fetchURL(content).StatusCode, p.fetchURL(archive).StatusCode); statuses != "401 401" {
-		p.T.Errorf("the tickets of a revoked credential have the statuses %s", statuses)
-	}
-}
-
-func testAbortedArchive(p *page) {
-	// The files before the last one exceed what the gateway and the connection can read ahead.
-	p.putObject("a0", "video/mp4", string(clustertest.MakeContent(4<<20)))
-	for index := range 12 {
-		p.RequireStatus(http.StatusOK, http.MethodPut, p.getObjectPath(fmt.Sprint("b", index))+"?copy_from=aborted-zip/a0", nil)
-	}
-	p.putObject("c", "text/plain", "the last file of the aborted archive")
-	response := p.startRequest(p.Manifest().Gateways[0] + p.requestTicket(p.Manifest().Token, "zip", ""))
-	defer response.Body.Close()
-	p.RequireStatus(http.StatusNoContent, http.MethodDelete, p.getObjectPath("c")+"?purge=true", nil)
-	body, err := io.ReadAll(response.Body)
-	if _, openErr := zip.NewReader(bytes.NewReader(body), int64(len(body))); !errors.Is(err, io.ErrUnexpectedEOF) || openErr == nil {
-		p.T.Errorf("the response has status %d and ends with %v after %d of %d bytes; it opens with %v", response.StatusCode, err, len(body), response.ContentLength, openErr)
+	if status := p.fetchURL(content).StatusCode; status != http.StatusUnauthorized {
+		p.T.Errorf("the ticket of a revoked credential has status %d", status)
 	}
 }

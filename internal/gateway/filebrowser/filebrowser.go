@@ -1,13 +1,12 @@
 // Package filebrowser serves the pages under /files/, with which people use the archive in a web browser.
 //
 // The pages call the HTTP API with their user's token. This package adds only what a page cannot do that way: tickets, which
-// let an image, a player or a download read without the token, and ZIP archives.
+// let an image, a player or a download read without the token, and the entries of ZIP archives.
 //
 // Invariants:
 //   - No cookie or URL has the token.
-//   - A ticket reads one object or one prefix, and only while its credential may.
-//   - Stored content is served only by the HTTP API, which sandboxes it, or inside an archive.
-//   - An archive that lacks a byte ends before its Content-Length, and has no central directory.
+//   - A ticket reads one object, and only while its credential may.
+//   - Stored content is served only by the HTTP API, which sandboxes it.
 package filebrowser
 
 import (
@@ -35,7 +34,6 @@ import (
 const (
 	pathPrefix  = "/files"
 	contentPath = pathPrefix + "/content"
-	archivePath = pathPrefix + "/zip"
 )
 
 //go:embed assets
@@ -64,9 +62,8 @@ func Wrap(config Config, api http.Handler) http.Handler {
 	mux.Handle("GET /files/{name}", staticpage.ServeAssets(assets))
 	mux.Handle("GET /files/api/session", h.serveJSON(h.describeSession))
 	mux.Handle("GET /files/api/content-ticket", h.serveJSON(h.issueContentTicket))
-	mux.Handle("GET /files/api/zip-ticket", h.serveJSON(h.issueArchiveTicket))
+	mux.Handle("GET /files/api/zip-entries", h.serveJSON(h.describeArchive))
 	mux.Handle("GET "+contentPath, h.serveTicket(h.serveContent))
-	mux.Handle("GET "+archivePath, h.serveTicket(h.serveArchive))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if path := request.URL.Path; path != pathPrefix && !strings.HasPrefix(path, pathPrefix+"/") {
 			api.ServeHTTP(writer, request)
@@ -127,9 +124,9 @@ func (h *handler) classifyError(err error) client.Error {
 
 func writeJSON(writer http.ResponseWriter, request *http.Request, status int, body any) {
 	writer.Header().Set("Content-Type", "application/json")
-	extendDeadline(writer, request)
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(body) // A failure means that the client left.
+	output := httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout)
+	output.WriteHeader(status)
+	_ = json.NewEncoder(output).Encode(body) // A failure means that the client left.
 }
 
 func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {

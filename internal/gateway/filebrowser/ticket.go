@@ -21,8 +21,6 @@ const ticketLifetime = 6 * time.Hour
 
 // ticket is a signed URL. It has no state on a gateway, so every gateway accepts it.
 type ticket struct {
-	// path is contentPath or archivePath. For the second, name.Key is a prefix.
-	path string
 	name names.Name
 	// versionID is empty for the current object.
 	versionID string
@@ -34,12 +32,12 @@ type ticket struct {
 func (t ticket) computeSignature(credential *auth.Credential) string {
 	// S3's keys derive from the secret with the prefix "AWS4", so no signature of one kind is valid as the other.
 	mac := hmac.New(sha256.New, []byte("ticket"+credential.SecretKey))
-	fmt.Fprintf(mac, "%q %q %q %q %d", t.path, t.name.Bucket, t.name.Key, t.versionID, t.expiresAt)
+	fmt.Fprintf(mac, "%q %q %q %d", t.name.Bucket, t.name.Key, t.versionID, t.expiresAt)
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
 func (t ticket) formatURL(credential *auth.Credential) string {
-	return t.path + "?" + url.Values{
+	return contentPath + "?" + url.Values{
 		"bucket": {t.name.Bucket}, "key": {t.name.Key}, "version_id": {t.versionID}, "access_key": {t.accessKey},
 		"expires": {strconv.FormatInt(t.expiresAt, 10)}, "signature": {t.computeSignature(credential)},
 	}.Encode()
@@ -50,13 +48,13 @@ func parseTicket(location *url.URL) (parsed ticket, signature string) {
 	query := location.Query()
 	expiresAt, _ := strconv.ParseInt(query.Get("expires"), 10, 64) // An invalid time has no valid signature.
 	name := names.Name{Bucket: query.Get("bucket"), Key: query.Get("key")}
-	return ticket{location.Path, name, query.Get("version_id"), query.Get("access_key"), expiresAt}, query.Get("signature")
+	return ticket{name, query.Get("version_id"), query.Get("access_key"), expiresAt}, query.Get("signature")
 }
 
 // newTicket returns a ticket for the name and version in a request's query.
-func newTicket(path string, request *http.Request, credential *auth.Credential) ticket {
+func newTicket(request *http.Request, credential *auth.Credential) ticket {
 	created, _ := parseTicket(request.URL)
-	created.path, created.accessKey, created.expiresAt = path, credential.AccessKey, time.Now().Add(ticketLifetime).Unix()
+	created.accessKey, created.expiresAt = credential.AccessKey, time.Now().Add(ticketLifetime).Unix()
 	return created
 }
 
@@ -87,16 +85,9 @@ func (h *handler) serveTicket(serve func(http.ResponseWriter, *http.Request, tic
 	}
 }
 
-// issuedTicket has FileCount and Size only for an archive.
-type issuedTicket struct {
-	URL       string `json:"url"`
-	FileCount int    `json:"file_count,omitempty"`
-	Size      int64  `json:"size,omitempty"`
-}
-
 func (*handler) issueContentTicket(request *http.Request, credential *auth.Credential) (any, error) {
-	issued := newTicket(contentPath, request, credential)
-	return issuedTicket{URL: issued.formatURL(credential)}, cmp.Or(issued.name.Validate(), credential.Authorize(auth.ActionRead, auth.Key(issued.name.Bucket, issued.name.Key)))
+	issued := newTicket(request, credential)
+	return map[string]string{"url": issued.formatURL(credential)}, cmp.Or(issued.name.Validate(), credential.Authorize(auth.ActionRead, auth.Key(issued.name.Bucket, issued.name.Key)))
 }
 
 // serveContent passes the read to the HTTP API, with the token of the ticket's credential.

@@ -23,23 +23,24 @@ export function formatKeyURL(resource, path) {
 }
 
 // Unlike fetch, XMLHttpRequest reports the progress of an upload. An error's status is 0 if there was no answer.
-function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, onProgress }) {
+function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, onProgress, responseType = "json" }) {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
     const request = new XMLHttpRequest(), abort = () => request.abort();
     request.open(method, `${url}?${new URLSearchParams(query)}`);
-    request.responseType = "json";
-    request.timeout = body ? 0 : requestTimeoutMs;
+    request.responseType = responseType;
+    request.timeout = body || responseType === "blob" ? 0 : requestTimeoutMs;
     // A browser removes a key such as ".." from a URL. With Holdfast-Path the gateway refuses that, instead of addressing the bucket.
     for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${connection.token}`, "Holdfast-Path": url })) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress?.(event.loaded);
-    request.onloadend = () => {
+    request.onloadend = async () => {
       signal?.removeEventListener("abort", abort);
-      const { status, response } = request;
+      let { status, response } = request;
       // A body that is cut off or is not from a gateway is no success.
       const isComplete = response !== null || status === 204 || request.getResponseHeader("Content-Length") === "0";
       if (status >= 200 && status < 300 && isComplete) return resolve(response);
       if (signal?.aborted) return reject(signal.reason);
+      if (response instanceof Blob) response = await new Response(response).json().catch(() => null);
       if (status === 401) connection.onUnauthorized(response?.message);
       const message = response?.message ?? (status ? `the gateway's answer has status ${status} and no valid body` : "the gateway did not answer");
       reject(Object.assign(new Error(message), { status, code: response?.code, version: response?.version }));
@@ -59,7 +60,7 @@ function waitForDelay(delayMs, signal) {
   });
 }
 
-// Returns the answer's JSON. With options.onRetry, it repeats the request after temporary failures until options.signal ends it.
+// Returns the answer's JSON, or its blob for options.responseType "blob". With options.onRetry, it repeats the request after temporary failures until options.signal ends it.
 // That function gets each failure, and may throw. The attempts of a change share an idempotency key, and name what they replace.
 export async function callAPI(method, url, options = {}) {
   const headers = { ...options.headers };
@@ -105,5 +106,5 @@ export async function* listSelectedObjects(entries, isDeleted, options) {
   }
 }
 
-// Returns {url}, which works without the token. kind is "content" or "zip".
-export const requestTicket = (kind, path, versionID = "") => callAPI("GET", `/files/api/${kind}-ticket`, { query: { ...splitPath(path), version_id: versionID } });
+// Returns {url}, which works without the token.
+export const requestTicket = (path, versionID = "") => callAPI("GET", "/files/api/content-ticket", { query: { ...splitPath(path), version_id: versionID } });

@@ -80,6 +80,7 @@ class Job {
   }
 
   // tasks is an asynchronous iterator of values with a path. run returns a task's outcome, such as "deleted".
+  // The result is whether every task succeeded.
   async runTasks(tasks, run) {
     const { signal } = this.#controller;
     runningCount++;
@@ -98,6 +99,7 @@ class Job {
     this.#isFinished = this.#bar.hidden = this.#summary.hidden = true;
     this.#button.textContent = "Dismiss";
     dispatchEvent(new Event("fileschanged"));
+    return !signal.aborted && !this.#failedCount;
   }
 }
 

@@ -1,11 +1,12 @@
 // Sign-in, navigation and the toolbars. The token is in the tab's session storage, which stored files cannot read, because
 // the gateway gives each of them an origin of its own.
-import { createHTML, formatBytes, formatCount, formatQuantity } from "../dashboard/dom.js";
-import { callAPI, connection, requestTicket } from "./api.js";
+import { createHTML, formatCount } from "../dashboard/dom.js";
+import { callAPI, connection } from "./api.js";
+import { downloadArchive } from "./archive.js";
 import { askForDeletion, askForDirectory, askForMove, startRestore } from "./changes.js";
 import { Listing, formatViewURL, parseViewURL } from "./listing.js";
 import { collectDroppedFiles, startUpload } from "./upload.js";
-import { createName, escapeName, formatError, formatLocalTime, getElement, reportErrors, showNotice, startDownload } from "./widgets.js";
+import { createName, escapeName, formatError, formatLocalTime, getElement, reportErrors, showNotice } from "./widgets.js";
 
 const tokenKey = "holdfast-files-token";
 const notice = getElement("notice");
@@ -90,13 +91,6 @@ function clearSelection() {
   setTimeout(() => getElement("crumbs").focus({ preventScroll: true }));
 }
 
-async function downloadArchive() {
-  showNotice(notice, "Listing the folder…");
-  const ticket = await requestTicket("zip", view.directory);
-  startDownload(ticket.url, "");
-  showNotice(notice, `Downloading ${formatQuantity(ticket.file_count ?? 0, "file")} (${formatBytes(ticket.size)}). If one cannot be read, the browser reports the download as failed.`);
-}
-
 function uploadChosenFiles({ target }) {
   const uploads = [...target.files].map((file) => ({ file, path: view.directory + (file.webkitRelativePath || file.name) }));
   // The same choice must be possible again, to resume it.
@@ -118,7 +112,7 @@ function addListeners() {
     "upload-files": () => getElement("file-input").click(),
     "upload-directory": () => getElement("directory-input").click(),
     create: () => askForDirectory(view.directory, (directory) => navigateTo({ directory })),
-    zip: downloadArchive,
+    zip: () => downloadArchive(view.directory),
     "toggle-deleted": () => navigateTo({ ...view, isDeleted: !view.isDeleted }),
     more: async () => (await listing.loadMore())?.querySelector(".name").focus(),
     "select-all": ({ target: { checked } }) => listing.selectEntries(() => checked),

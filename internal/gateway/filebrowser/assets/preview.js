@@ -23,7 +23,7 @@ async function readText(url, size) {
 }
 
 // With the version's ID, the content is always the one that the dialog describes, also in the ranges of a video.
-const requestContentTicket = (version) => requestTicket("content", version.path, version.version_id);
+const requestContentTicket = (version) => requestTicket(version.path, version.version_id);
 
 async function createViewer(version) {
   const [kind] = version.content_type.toLowerCase().split("/"), tag = new Map([["image", "img"], ["video", "video"], ["audio", "audio"]]).get(kind);

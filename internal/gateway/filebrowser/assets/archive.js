@@ -1,0 +1,36 @@
+// Downloads a directory as a ZIP archive. The browser collects every file, in ranges that the gateway has verified, and
+// saves the archive only if none has failed.
+import { callAPI, splitPath } from "./api.js";
+import { createJob } from "./jobs.js";
+import { escapeName, startDownload } from "./widgets.js";
+import { buildArchive, updateCRC } from "./zip.js";
+
+const rangeBytes = 4 << 20;
+// The browser may free a blob once its download has begun.
+const blobLifetimeMs = 60000;
+
+// A read by hash has the listed content, and no Content-Encoding that the browser would decode.
+async function collectFile(job, entry) {
+  for (let offset = 0; offset < entry.size; offset += rangeBytes) {
+    const length = Math.min(rangeBytes, entry.size - offset);
+    const headers = { Range: `bytes=${offset}-${offset + length - 1}`, "X-Holdfast-Name": encodeURIComponent(entry.path), "Cache-Control": "no-cache" };
+    const blob = await callAPI("GET", `/v1/files/${entry.sha256}`, { ...job.requestOptions, headers, responseType: "blob" });
+    if (blob.size !== length) throw new Error(`a range has ${blob.size} bytes; expected ${length}`);
+    entry.crc = updateCRC(entry.crc, new Uint8Array(await blob.arrayBuffer()));
+    entry.blobs.push(blob);
+    job.addBytes(length);
+  }
+  return "collected";
+}
+
+export async function downloadArchive(directory) {
+  const query = splitPath(directory);
+  const entries = (await callAPI("GET", "/files/api/zip-entries", { query })).map(({ archive_path, key, sha256, size, mod_time }) =>
+    ({ name: archive_path, path: `${query.bucket}/${key}`, sha256, size, modTime: Date.parse(mod_time), crc: 0, blobs: [] }));
+  const fileName = `${entries[0].name.split("/")[0]}.zip`;
+  const job = createJob(`Download ${escapeName(fileName)}`, entries.reduce((sum, { size }) => sum + size, 0));
+  if (!await job.runTasks(entries.values(), (entry) => collectFile(job, entry))) throw new Error(`the archive ${escapeName(fileName)} was not saved, because it would lack files`);
+  const url = URL.createObjectURL(buildArchive(entries));
+  startDownload(url, fileName);
+  setTimeout(() => URL.revokeObjectURL(url), blobLifetimeMs);
+}
