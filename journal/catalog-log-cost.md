@@ -29,7 +29,7 @@ Files have 16 KiB. All processes shared one ext4 file system, on which a synced 
 The added median latency is within the expected range for S3, and just below it for the native API. Every run's S3 rate is below every rate of `b2fc85d`.
 The vCPUs waited for the host for about 60 s in total in the run with 775 uploads/s, and for under 4 s in the other two runs of `d7aff8a`.
 
-Behind emulated home links, in the [main job](../docs/main-job.md#the-current-build), the median upload took 13 ms longer. Three runs of 31 uploads cannot resolve that:
+Behind emulated home links, in the [main job](plain-http-runs.md#the-catalog-log-against-the-third-release), the median upload took 13 ms longer. Three runs of 31 uploads cannot resolve that:
 three more runs of `b2fc85d` gave 218 to 250 ms. The main job was measured on a later commit, because at `d7aff8a` its replay could not set the policy clock before the first gateway started.
 
 ## Limits

@@ -57,7 +57,7 @@ frequency sketch aged too fast to admit a popular video, was wrong. The misses' 
 | A download that was behind its pace got the earliest deadline among downloads. A 1 GB video that could never be in time so held all others to the point of lateness. | Downloads go by their file's size, smallest first. |
 | In a queue of over 11 s, downloads overtook photos. | Their deadlines start at 120 s, beyond a request's timeout. |
 
-The three were measured only together. docs/main-job.md has the repeated runs; seed 2 is therefore no longer a held-out seed.
+The three were measured only together. [plain-http-runs.md](plain-http-runs.md) has the repeated runs; seed 2 is therefore no longer a held-out seed.
 
 The player test then still wasted 3.5 to 4.4 MB, of which the read-ahead explains about 2. A hedge must now also gain the time that it occupies an uplink, which gave 2.1 to 2.7 MB
 in 40 runs. That change came after the final runs.
