@@ -42,3 +42,14 @@ That test was designed with gateways far below their capacity. At 70%, a burst d
 
 A gateway now is not slow if its own process used three quarters of its processors during the late round. One that is stopped, starved by other processes or behind a slow link uses little, and is found as before.
 We rejected, by reasoning, a higher threshold, which delays every detection, and short exclusions without a backoff, each of which moves a sixth of the blocks to owners that have not cached them.
+
+| Checks that a gateway without a fault failed with `slow_gateway` | Runs |
+| --- | --- |
+| `b2fc85d`, capped variant, 45 s | 15, 5, 9 |
+| `bf7178ff`, which has the change; the same | 0, 0, 0 |
+| The same commit without the change, tiered, 85 s | 1, and no miss |
+
+So false exclusions were common, and are gone. That they caused the 10 misses is an inference: that run did not record the checks, and the one run without the change did not repeat it.
+Its host was also quieter: the vCPUs waited 5 s in total, against 78 s.
+
+Admission by bytes loaded 16 MiB of a page at a time, which raised the p99 of gallery photos from `b2fc85d`'s 1.8 to 2.0 s to 2.3 to 3.8 s. Since `d3aff9b3` the window grows for a visitor that keeps up.
