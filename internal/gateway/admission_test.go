@@ -142,12 +142,21 @@ func TestHitsAreServedWhileUplinksAreOverloaded(t *testing.T) {
 		defer readers.Wait()
 		readers.Go(func() { l.offerReads(t.Context(), 5, 10*time.Second, &readers) })
 		time.Sleep(8 * time.Second)
+		fullCount := 0
 		for _, file := range cachedFiles {
-			startedAt, waitingCount := time.Now(), g.admission.GetStatus(admission.ClassRead).WaitingCount
-			if expectRead(t, g, file, nil); time.Since(startedAt) > 10*time.Millisecond || waitingCount == 0 {
-				t.Errorf("a hit at the owner took %v beside %d waiting reads; expected at most 10ms beside some", time.Since(startedAt), waitingCount)
+			for end := time.Now().Add(time.Second); !g.admission.IsFull(admission.ClassRead) && time.Now().Before(end); {
+				time.Sleep(time.Millisecond)
+			}
+			startedAt, isFull := time.Now(), g.admission.IsFull(admission.ClassRead)
+			if expectRead(t, g, file, nil); time.Since(startedAt) > 10*time.Millisecond {
+				t.Errorf("a hit at the owner took %v; expected at most 10ms", time.Since(startedAt))
+			} else if isFull {
+				fullCount++
 			}
 			time.Sleep(50 * time.Millisecond)
+		}
+		if fullCount == 0 {
+			t.Error("the reads never reached their limit")
 		}
 	})
 }

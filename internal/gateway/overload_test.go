@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -113,6 +114,43 @@ func TestOverloadedUplinksKeepTheirGoodputAndRecover(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestSaturatedHoldersGetNoOtherFilesRefused(t *testing.T) {
+	runSimulation(t, 4, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		// The mock links finish the messages that they are sending.
+		defer time.Sleep(time.Hour)
+		// Peer 1 is asked for four times its uplink, and the others for a third of theirs.
+		const size, uplink, interval = 400_000, 4e6, 25 * time.Millisecond
+		var files []testFile
+		for seed := range uint64(120) {
+			files = append(files, c.addFile(seed, size, 1), c.addFile(1000+seed, size, 2+seed%3))
+		}
+		for index, peer := range c.peers {
+			peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink * int64(1+3*min(index, 1))}
+			peer.uplink.Store(peer.spec.UplinkBytesPerSecond)
+		}
+		entry := c.startGateway(t, Config{GetCacheOwner: func(uint64) link.Caller { return c.getGateway(g.address) }})
+		var readers sync.WaitGroup
+		var timelyCounts [2]atomic.Int64
+		const warmupCount, measuredCount = 400, 400
+		for index := range warmupCount + measuredCount {
+			readers.Go(func() {
+				startedAt := time.Now()
+				_, err := readRange(t.Context(), entry, files[index%len(files)], 0, -1)
+				if err != nil && !errors.Is(err, ErrOverloaded) {
+					t.Error(err)
+				} else if err == nil && index >= warmupCount && time.Since(startedAt) <= g.reader.ComputeDeadline(size) {
+					timelyCounts[index%2].Add(1)
+				}
+			})
+			time.Sleep(interval / 2)
+		}
+		readers.Wait()
+		if saturated, other := timelyCounts[0].Load(), timelyCounts[1].Load(); saturated < 15 || other < 180 {
+			t.Errorf("%d reads of the saturated peer and %d of the others were in time; expected at least 15 of a possible 50, and 180 of 200", saturated, other)
+		}
 	})
 }
 

@@ -33,11 +33,19 @@ type classState struct {
 	lightBytes int64
 	// waitingSince is when the queues were last empty.
 	overloadedUntil, waitingSince time.Time
+	// dropShare is the share of the latest requests that were dropped early, or were late among over minOverloadCount.
+	dropShare float64
 	// reservedCredit is what the class can still spend before earlier classes.
 	reservedCredit int64
 }
 
 func (s *classState) isOverloaded(now time.Time) bool { return now.Before(s.overloadedUntil) }
+
+func (s *classState) addDropSample(isDropped bool) {
+	if s.dropShare -= s.dropShare / dropSampleCount; isDropped {
+		s.dropShare += 1.0 / dropSampleCount
+	}
+}
 
 func (s *classState) hasUrgentWaiter() bool { return s.waitingCount > s.queues[priorityDeferred].Len() }
 

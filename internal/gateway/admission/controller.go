@@ -42,8 +42,11 @@ func (c Class) String() string { return classConfigs[c].name }
 type classConfig struct {
 	name     string
 	minLimit int64
-	// slowFraction is the part of its timeout after which a request counts as slow.
+	// Requests that take over onsetFraction of their timeouts start the limit.
+	onsetFraction float64
+	// A request counts as slow after slowFraction of its timeout, minus slowMargin.
 	slowFraction float64
+	slowMargin   time.Duration
 	// maxBacklogTime is long for uploads, because a client prefers a late one to a refused one, and sends them in large batches.
 	maxBacklogTime time.Duration
 }
@@ -51,9 +54,9 @@ type classConfig struct {
 var classConfigs = [ClassCount]classConfig{
 	ClassMemoryHit: {name: "memory_hit", maxBacklogTime: 1500 * time.Millisecond},
 	ClassHit:       {name: "hit", maxBacklogTime: 1500 * time.Millisecond},
-	ClassRead:      {name: "read", minLimit: 4 << 20, slowFraction: 0.5, maxBacklogTime: 1500 * time.Millisecond},
-	ClassUpload:    {name: "upload", minLimit: 8 << 20, slowFraction: 0.5, maxBacklogTime: 5 * time.Second},
-	ClassDownload:  {name: "download", minLimit: 64 << 20, slowFraction: 1, maxBacklogTime: 5 * time.Second},
+	ClassRead:      {name: "read", minLimit: 4 << 20, onsetFraction: 0.5, slowFraction: 0.75, slowMargin: 250 * time.Millisecond, maxBacklogTime: 1500 * time.Millisecond},
+	ClassUpload:    {name: "upload", minLimit: 8 << 20, onsetFraction: 0.5, slowFraction: 0.5, maxBacklogTime: 5 * time.Second},
+	ClassDownload:  {name: "download", minLimit: 64 << 20, onsetFraction: 1, slowFraction: 1, maxBacklogTime: 5 * time.Second},
 }
 
 const (
@@ -80,6 +83,11 @@ const (
 	overloadTime  = 2 * time.Second
 	// A waiting request is checked every checkInterval. An overloaded class refuses it at its first check.
 	checkInterval = 400 * time.Millisecond
+	// Reads are dropped early during an overload, and while dropShare, an average over about dropSampleCount, is minDropShare.
+	// That needs over minDropCount reads in flight, so that a client can always read a slow holder's files.
+	minDropCount    = 8
+	minDropShare    = 0.08
+	dropSampleCount = 64
 	// continuationGrace is how much longer a continuation may take, because a refusal would waste the requests before it.
 	continuationGrace = 15 * time.Second
 	// A page's read is deferred while it has minDeferredSlack more time than it would have by itself.
@@ -173,13 +181,16 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 		c.mutex.Unlock()
 		c.config.CountResult(class, ResultRefused)
 		return errTooMany
-	case c.credit > 0 && state.limit.hasRoom():
+	}
+	if state.limit.maxBytes > 0 || state.dropShare >= minDropShare || c.credit <= 0 {
+		p.isLight = state.shares.addDemand(getClient(ctx).addressHash, p.costBytes)
+	}
+	if c.credit > 0 && state.limit.hasRoom() {
 		c.startRequest(p)
 		c.mutex.Unlock()
 		return nil
 	}
 	p.queuedAt, p.servedBytes, p.result = time.Now(), state.servedBytes, make(chan error, 1)
-	p.isLight = state.shares.addDemand(getClient(ctx).addressHash, p.costBytes)
 	state.enqueue(p, state.selectPriority(p, p.queuedAt))
 	c.startWaiters()
 	state.trimQueue(p.queuedAt)

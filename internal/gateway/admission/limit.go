@@ -14,7 +14,7 @@ const (
 	decreaseDivisor = 2
 	increaseDivisor = 16
 	// The limit is at least minUtilization of sustainedBytes, which is an average over throughputTime.
-	minUtilization = 0.5
+	minUtilization = 0.75
 	throughputTime = 3 * time.Second
 	// limitLifetime is the time after which a limit that has not been reached is lifted.
 	limitLifetime = 10 * time.Second
@@ -48,16 +48,17 @@ func (l *limit) addBytes(costBytes int64) {
 	l.usedBytes += costBytes
 }
 
-// addSample records a successful transfer of costBytes. It is slow if duration exceeds slowTime.
-func (l *limit) addSample(now time.Time, costBytes int64, duration, slowTime time.Duration) {
+// addSample records a successful transfer of costBytes. It is slow if duration exceeds slowTime, and counts
+// toward the limit's start from onsetTime.
+func (l *limit) addSample(now time.Time, costBytes int64, duration, onsetTime, slowTime time.Duration) {
 	l.sustainedBytes *= math.Exp(-now.Sub(l.sampledAt).Seconds() / throughputTime.Seconds())
 	l.sustainedBytes, l.sampledAt = l.sustainedBytes+float64(costBytes)*slowTime.Seconds()/throughputTime.Seconds(), now
 	isSlow := duration > slowTime
-	if l.slowShare -= l.slowShare / sampleCount; isSlow {
+	if l.slowShare -= l.slowShare / sampleCount; duration > onsetTime {
 		l.slowShare += 1.0 / sampleCount
 	}
 	switch {
-	case l.maxBytes == 0 && (!isSlow || l.slowShare <= maxSlowShare):
+	case l.maxBytes == 0 && (duration <= onsetTime || l.slowShare <= maxSlowShare):
 		return
 	case l.maxBytes == 0:
 		l.maxBytes, l.reachedAt = min(l.usedBytes, int64(l.sustainedBytes)), now

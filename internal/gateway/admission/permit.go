@@ -33,12 +33,12 @@ type Permit struct {
 	isCounted bool
 	timer     *time.Timer
 	// element is not nil while the request waits. servedBytes is that of its class at queuedAt.
-	element     *list.Element
-	priority    priority
-	isLight     bool
-	queuedAt    time.Time
-	servedBytes int64
-	result      chan error
+	element            *list.Element
+	priority           priority
+	isLight, isDropped bool
+	queuedAt           time.Time
+	servedBytes        int64
+	result             chan error
 }
 
 // NewPermit returns the state of a request for length bytes that has just arrived. The caller closes it.
@@ -52,6 +52,8 @@ func (c *Controller) NewPermit(length int64) Permit {
 func (p *Permit) continuesTransfer() bool {
 	return p.isContinuation || p.burst != nil && p.burst.hasBegun
 }
+
+func (p *Permit) continuesPage() bool { return p.burst != nil && p.burst.admittedCount > 1 }
 
 // getLatestStart leaves a request half of its timeout.
 func (p *Permit) getLatestStart() time.Time {
@@ -67,10 +69,36 @@ func (p *Permit) DropWhenLate(parent context.Context) (ctx context.Context, canc
 	p.timer = time.AfterFunc(min(p.timeout, time.Until(p.Deadline)), func() {
 		if p.checkLateRead() {
 			p.controller.config.CountResult(p.class, ResultDropped)
-			cancelWithCause(errDropped)
+			cancelWithCause(ErrDropped)
 		}
 	})
 	return ctx, func() { cancelWithCause(nil) }
+}
+
+// GetFetchDeadline returns the time by which the holders should order an admitted read. A burst's reads are ordered like
+// others, because few of them are in flight at once. Under a limit, a light client's go before those of the others.
+func (p *Permit) GetFetchDeadline() time.Time {
+	timeLeft := min(p.timeout, time.Until(p.Deadline))
+	if p.isLight && p.class == ClassRead && p.controller.GetStatus(p.class).LimitBytes > 0 {
+		timeLeft = min(timeLeft, p.timeout*2/3)
+	}
+	return time.Now().Add(timeLeft)
+}
+
+// MayDropEarly reports whether an admitted read should fail with ErrDropped as soon as its holders fall behind. The
+// limit cannot tell saturated holders from idle ones, and would otherwise refuse the files of both.
+func (p *Permit) MayDropEarly() bool {
+	c, state := p.controller, &p.controller.classes[p.class]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isProtected := p.class != ClassRead || p.isContinuation || p.isLight || p.burst != nil && p.burst.memberCount > 1
+	return !isProtected && state.inFlightCount > minDropCount && (state.isOverloaded(time.Now()) || state.dropShare >= minDropShare)
+}
+
+// RecordEarlyDrop precedes Finish.
+func (p *Permit) RecordEarlyDrop() {
+	p.isDropped = true
+	p.controller.config.CountResult(p.class, ResultDropped)
 }
 
 // checkLateRead runs on the permit's timer, and restarts it unless the read has ended or must be dropped.
@@ -82,14 +110,15 @@ func (p *Permit) checkLateRead() (mustDrop bool) {
 		return false
 	}
 	state, dropAt := &c.classes[p.class], p.Deadline
-	if p.isContinuation || p.burst != nil && p.burst.admittedCount > 1 {
+	if p.isContinuation || p.continuesPage() {
 		dropAt = dropAt.Add(continuationGrace)
 	}
 	if !now.Before(dropAt) && state.isOverloaded(now) {
 		return true
 	}
 	// The holders send a late read's bytes last, so it delays no other.
-	if p.class == ClassRead && now.Sub(p.startedAt) >= p.timeout {
+	if p.class == ClassRead && p.isCounted && now.Sub(p.startedAt) >= p.timeout {
+		state.addDropSample(state.inFlightCount > minOverloadCount && !p.continuesPage())
 		p.setCounted(false)
 		c.startWaiters()
 	}
@@ -151,8 +180,9 @@ func (p *Permit) AddProgress(length int64) {
 // addSample requires the controller's mutex.
 func (p *Permit) addSample(length int64) {
 	c, now := p.controller, time.Now()
-	slowTime := time.Duration(classConfigs[p.class].slowFraction * float64(c.config.ComputeTimeout(length)))
-	c.classes[p.class].limit.addSample(now, p.costBytes, now.Sub(p.startedAt), slowTime)
+	config, timeout := &classConfigs[p.class], float64(c.config.ComputeTimeout(length))
+	onsetTime, slowTime := time.Duration(config.onsetFraction*timeout), time.Duration(config.slowFraction*timeout)-config.slowMargin
+	c.classes[p.class].limit.addSample(now, p.costBytes, now.Sub(p.startedAt), onsetTime, slowTime)
 }
 
 // Finish ends the request's time in flight. Only the first call counts.
@@ -174,6 +204,9 @@ func (p *Permit) Finish(isSuccess bool) {
 	}
 	if p.timer != nil {
 		p.timer.Stop()
+	}
+	if p.isCounted {
+		state.addDropSample(p.isDropped)
 	}
 	p.isInFlight = false
 	p.setCounted(false)

@@ -12,7 +12,8 @@ const (
 	errNoCPUTime Refusal = "gateway overloaded: it has no CPU time for further requests"
 	errAtLimit   Refusal = "gateway overloaded: requests of this kind are finishing slowly"
 	errTooMany   Refusal = "gateway overloaded: too many requests of this kind are in progress"
-	errDropped   Refusal = "gateway overloaded: the read passed its deadline"
+	// ErrDropped ends an admitted read.
+	ErrDropped Refusal = "gateway overloaded: the read cannot be in time"
 )
 
 func (r Refusal) Error() string { return string(r) }

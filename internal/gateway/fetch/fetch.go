@@ -60,6 +60,8 @@ type Terms struct {
 	IsBulk bool
 	// IsContinuation marks a later part of a transfer, whose failure would waste the parts before it.
 	IsContinuation bool
+	// MayDrop is set during an overload. The fetch then fails with admission.ErrDropped if it starts too slowly.
+	MayDrop bool
 }
 
 // Range is the argument of Fetch.
@@ -93,7 +95,7 @@ type Fetcher struct {
 	hedgeDebt atomic.Int64
 }
 
-// Fetch passes every needed chunk to the sink, or fails with ErrUnavailable.
+// Fetch passes every needed chunk to the sink, or fails with ErrUnavailable or admission.ErrDropped.
 func (f *Fetcher) Fetch(ctx context.Context, target Range) error {
 	t := newTransfer(f, target)
 	if t.refreshHolders(t.startedAt); target.OnCapacity != nil {

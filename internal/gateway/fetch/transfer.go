@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -151,6 +152,9 @@ func (t *transfer) run(ctx context.Context) error {
 			timer.Reset(min(max(now.Sub(answeredAt)/4, t.Health.GetTailLatency()/8, minPlanInterval), maxPlanInterval))
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+		if t.mustDrop(now) {
+			return admission.ErrDropped
 		}
 	}
 	return nil

@@ -21,7 +21,7 @@ const cacheQueryTimeout = 200 * time.Millisecond
 type TryLocations func(ctx context.Context, read func(File) error) error
 
 // Read admits a client's request for a range that lies within the file, and returns the verified bytes. This is the only
-// admission of a read: the owners of its blocks refuse nothing.
+// admission of a read: the owners of its blocks only drop it if this gateway permits that.
 func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocations TryLocations) (content *Content, err error) {
 	request.IsBulk = !request.IsPlayer && file.Size > MaxBufferedBytes && request.Length >= minBulkBytes
 	request.IsContinuation = (request.IsBulk || request.IsPlayer) && request.Offset > 0
@@ -38,15 +38,17 @@ func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocati
 			var cancel func()
 			loadCtx, cancel = permit.DropWhenLate(ctx)
 			defer cancel()
+			request.MayDrop = permit.MayDropEarly()
 		}
-		// The holders order a burst's reads like others, because few of them are in flight at once.
-		request.Deadline = time.Now().Add(min(r.ComputeDeadline(needed.Length), time.Until(permit.Deadline)))
+		request.Deadline = permit.GetFetchDeadline()
 		err = tryLocations(loadCtx, func(current File) (err error) {
 			content, err = r.buildContent(loadCtx, current, request, &permit)
 			return err
 		})
 		if cause := context.Cause(loadCtx); err != nil && errors.Is(cause, admission.ErrOverloaded) {
 			err = cause
+		} else if errors.Is(err, admission.ErrDropped) {
+			permit.RecordEarlyDrop()
 		}
 	}
 	if permit.Finish(err == nil); err != nil {

@@ -21,7 +21,7 @@ type flightKey struct {
 	id                               crypt.FileID
 	chunks                           crypt.ChunkRange
 	volumeID, generation, holderHash uint64
-	isBulk, isOwned                  bool
+	isBulk, mayDrop, isOwned         bool
 }
 
 var holderHashSeed = maphash.MakeSeed()
@@ -106,7 +106,7 @@ func (r *Reader) joinFlights(file *File, request *Request, pieces []piece, isOwn
 	flights := make([]*flight, len(pieces))
 	key := flightKey{
 		id: file.ID, volumeID: file.VolumeID, generation: file.Generation, holderHash: hashHolders(file.Holders),
-		isBulk: request.IsBulk, isOwned: isOwned,
+		isBulk: request.IsBulk, mayDrop: request.MayDrop, isOwned: isOwned,
 	}
 	r.flights.mutex.Lock()
 	for index, p := range pieces {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -53,7 +55,7 @@ func (r *Reader) findOwner(file *File, request *Request) link.Caller {
 
 func encodeRequest(file *File, request *Request) *wire.ReadSegmentRequest {
 	message := &wire.ReadSegmentRequest{
-		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, IsContinuation: request.IsContinuation,
+		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, IsContinuation: request.IsContinuation, MayDrop: request.MayDrop,
 		ReadDeadlineMs: int32(min(max(time.Until(request.Deadline), -time.Second), maxForwardedDeadline).Milliseconds()) | 1,
 	}
 	if request.IsBulk {
@@ -83,6 +85,8 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 			return cache.NewBuffer(crypt.CoverBytes(request.Offset, length), data), nil
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
+		case link.GetCode(err) == link.CodeFull:
+			return nil, admission.ErrDropped
 		case !link.IsTransportError(err) && link.GetCode(err) != link.CodeUnavailable:
 			return nil, nil
 		}
@@ -94,7 +98,7 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.ReadSegmentRequest) (*wire.ReadSegmentResponse, []byte, error) {
 	request := Request{
 		Offset: message.Offset, Length: message.Length, IsForwarded: true, IsPlayer: message.Kind == wire.ReadSegmentRequest_KIND_PLAYER,
-		Terms: fetch.Terms{IsBulk: message.Kind == wire.ReadSegmentRequest_KIND_BULK, IsContinuation: message.IsContinuation},
+		Terms: fetch.Terms{IsBulk: message.Kind == wire.ReadSegmentRequest_KIND_BULK, IsContinuation: message.IsContinuation, MayDrop: message.MayDrop},
 	}
 	request.Deadline = time.Now().Add(time.Duration(message.ReadDeadlineMs) * time.Millisecond)
 	if message.Kind == wire.ReadSegmentRequest_KIND_READ_AHEAD {
@@ -105,7 +109,9 @@ func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.Read
 		return &wire.ReadSegmentResponse{IsCached: r.containsChunks(&file, crypt.CoverBytes(request.Offset, request.Length))}, nil, nil
 	}
 	content, err := r.buildContent(ctx, file, request, nil)
-	if err != nil {
+	if errors.Is(err, admission.ErrDropped) {
+		return nil, nil, link.Errorf(link.CodeFull, "%w", err)
+	} else if err != nil {
 		return nil, nil, link.Errorf(link.CodeAborted, "%w", err)
 	}
 	defer content.Close()

@@ -836,8 +836,10 @@ type ReadSegmentRequest struct {
 	Kind           ReadSegmentRequest_Kind `protobuf:"varint,5,opt,name=kind,proto3,enum=holdfast.wire.ReadSegmentRequest_Kind" json:"kind,omitempty"`
 	// True if earlier parts of the read were fetched, so that it waits for a holder that is reconnecting.
 	IsContinuation bool `protobuf:"varint,6,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if the owner answers CodeFull when the holders fall behind the pace of read_deadline_ms.
+	MayDrop       bool `protobuf:"varint,220,opt,name=may_drop,json=mayDrop,proto3" json:"may_drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSegmentRequest) Reset() {
@@ -908,6 +910,13 @@ func (x *ReadSegmentRequest) GetKind() ReadSegmentRequest_Kind {
 func (x *ReadSegmentRequest) GetIsContinuation() bool {
 	if x != nil {
 		return x.IsContinuation
+	}
+	return false
+}
+
+func (x *ReadSegmentRequest) GetMayDrop() bool {
+	if x != nil {
+		return x.MayDrop
 	}
 	return false
 }
@@ -1032,14 +1041,15 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x10LastSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
 	"\n" +
-	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\xdb\x02\n" +
+	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\xf7\x02\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12(\n" +
 	"\x10read_deadline_ms\x18\x04 \x01(\x11R\x0ereadDeadlineMs\x12:\n" +
 	"\x04kind\x18\x05 \x01(\x0e2&.holdfast.wire.ReadSegmentRequest.KindR\x04kind\x12'\n" +
-	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\"h\n" +
+	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\x12\x1a\n" +
+	"\bmay_drop\x18\xdc\x01 \x01(\bR\amayDrop\"h\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_BULK\x10\x01\x12\x0f\n" +
