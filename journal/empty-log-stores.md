@@ -50,6 +50,22 @@ their disks of one earlier instant, and cuts off the current stores. Without it,
 Seed 1,017,883 forked for another reason, and the simulation was wrong. A store lost an entry that it had acknowledged but that no replica had applied yet. The simulation counted the store as refilled,
 and began a restore. A store's fault now lasts until it has the last entry of the disk that it lost. After that, 90,000 seeds had no violation, and all converged.
 
+## A model's review
+
+A model that wrote none of this tried to refute it.
+
+| Claim | Verdict |
+| --- | --- |
+| Seed 1,017,883 is outside the fault model | It is. The only store returns from entry 130 to 129, and a restore then discards the voters, so both kinds of disks fail at once. The new bookkeeping changed no step count or fault count in 1,000 seeds. |
+| The three remaining cases are inherent | Not refuted. In the third, a gateway with an empty disk could be told from one of an earlier release by its spool. That leaves the gateways that never ran this release, so the case would stay. |
+| Old disks on all coordinators, a power cut that destroys two servers, and the faults of stores need no new command | Their tests on real processes pass without it. Only the last step of four tests has it, which wipes two stores beside old coordinator disks and is outside the model. |
+| The checker and the simulation are as strict as before | No. The checker confirmed after any wipe, so a start that waited for one empty store of three would have passed. It now needs half of the gateways wiped. Seven seeds of eight always had the confirmation. They now have it after the faults only if a store was emptied or none exists. |
+
+**Further seeds found a loss within the model.** In seed 300,700, a leader proposed to remove the other of two voters, and was cut off. The other committed entries under the membership before that, and the only store was then destroyed.
+The former leader cold-started alone, because its uncommitted tail named only itself, and replaced an applied entry. The stores normally reveal such entries, so the majority of the last membership had sufficed.
+Without their read quorum, a cold start now also fences a majority of the membership before the last change of voters. Requiring that always was rejected: a removed voter that is gone would then block ordinary starts.
+This ran only in the simulation and in `TestUncommittedRemovalNeedsFormerMajorityOrStores`, not on real processes. The 90,000 earlier seeds had missed it.
+
 ## A second `init`
 
 `TestHistory/SecondBootstrapHalts` failed once on a saturated machine, and the product was wrong. A group that was seeded on empty disks ignored stores whose reports timed out, although they had announced a log of it.

@@ -235,9 +235,8 @@ func (a *Attempt) finishSurvey() []Call {
 	}
 	a.ballot, a.finishRound = MakeBallotAbove(highestTerm, o.BallotSuffix), a.fenceStores
 	// A voter that was silent would only delay this round.
-	voters := filterAddresses(slices.Sorted(maps.Keys(a.surveyed.replicas)), func(address string) bool {
-		return address == o.Address || address == a.winner.address || slices.Contains(a.winner.configuration.Voters, address)
-	})
+	needed := slices.Concat([]string{o.Address, a.winner.address}, a.winner.configuration.Voters, a.surveyed.listPreviousVoters(a.winner))
+	voters := filterAddresses(slices.Sorted(maps.Keys(a.surveyed.replicas)), func(address string) bool { return slices.Contains(needed, address) })
 	return a.makeSurveyCalls(voters, &consensuspb.SurveyRequest{Ballot: a.ballot})
 }
 

@@ -89,7 +89,29 @@ func (o Options) checkWinner(r reports, winner reportedLog) error {
 	if err := o.checkVoters(r, winner); err != nil || o.TrustsDisk {
 		return err
 	}
+	if _, _, err := checkMajority(r, winner, r.listPreviousVoters(winner)); err != nil && !o.isRestore() {
+		return err
+	}
 	return errors.Join(o.checkReadQuorum(r, winner.configuration.Stores), o.checkReadQuorum(r, winner.configuration.OldStores))
+}
+
+// listPreviousVoters returns the voters before a change that may be uncommitted, unless read quorums of stores have answered.
+// They may have committed other entries in its place, of which they then have the only copies.
+func (r reports) listPreviousVoters(winner reportedLog) []string {
+	last := winner.configuration
+	if winner.isStore || r.hasFilledQuorum(last.GetStores()) && (len(last.GetOldStores()) == 0 || r.hasFilledQuorum(last.OldStores)) {
+		return nil
+	}
+	for index := len(winner.configurations) - 1; index > 0; index-- {
+		if previous := winner.configurations[index-1].GetVoters(); !slices.Equal(previous, last.Voters) {
+			// A restore has replaced the voters without their consent.
+			if winner.configurations[index].IsForced {
+				return nil
+			}
+			return previous
+		}
+	}
+	return nil
 }
 
 // checkHistories refuses a winner against which the reports are evidence.
@@ -124,21 +146,30 @@ func checkHistories(r reports, winner reportedLog) error {
 	return nil
 }
 
+// checkMajority requires an answer from all of voters, or logs from a majority. counted has those with a log.
+func checkMajority(r reports, winner reportedLog, voters []string) (silent, counted []string, err error) {
+	silent = filterAddresses(voters, func(address string) bool { return r.replicas[address] == nil })
+	counted = filterAddresses(voters, func(address string) bool {
+		last := GetEntryID(r.replicas[address].GetLastEntry())
+		return last.Index > 0 && !winner.last.IsBefore(last)
+	})
+	if len(silent) > 0 && len(counted) <= len(voters)/2 {
+		err = fmt.Errorf("a majority of the voters %v must answer with a log, but %v did not answer", voters, silent)
+	}
+	return silent, counted, err
+}
+
 func (o Options) checkVoters(r reports, winner reportedLog) error {
 	if o.isRestore() {
 		return nil
 	}
 	voters := winner.configuration.Voters
-	silent := filterAddresses(voters, func(address string) bool { return r.replicas[address] == nil })
-	counted := filterAddresses(voters, func(address string) bool {
-		last := GetEntryID(r.replicas[address].GetLastEntry())
-		return last.Index > 0 && !winner.last.IsBefore(last)
-	})
+	silent, counted, err := checkMajority(r, winner, voters)
 	// Nothing is gained by waiting for a voter on a destroyed host. It still counts against the majority.
 	awaited := filterAddresses(silent, func(address string) bool { return !logstore.SharesHost(address, o.Destroyed...) })
 	switch {
-	case len(silent) > 0 && len(counted) <= len(voters)/2:
-		return fmt.Errorf("a majority of the voters %v must answer with a log, but %v did not answer", voters, silent)
+	case err != nil:
+		return err
 	case len(awaited) > 0 && !o.TrustsDisk && SharesHost(winner.configuration):
 		return fmt.Errorf("a log store shares a host with a voter, so every voter must answer, but %v did not", awaited)
 	case len(counted) <= len(voters)/2 && r.replicas[winner.address].GetIsNew() && winner.last.Term <= max(1, winner.configuration.LossBallot):

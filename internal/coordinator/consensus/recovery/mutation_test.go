@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 156489
+const recordedStepCount = 162655
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -39,6 +39,7 @@ var mutations = []struct {
 	{87480, "a seeded voter with empty stores is trusted", "coldstart.go", "isNewGroup && winner.configuration.LossBallot != 0", "len(newVoters) > len(voters)/2"},
 	{133, "an empty store counts without a confirmation", "coldstart.go", "len(empty) > 0 && !o.IsConfirmedCurrent", "len(empty) < 0"},
 	{61, "a log without stores needs no confirmation", "coldstart.go", "!o.MayLackStores && !o.IsConfirmedCurrent", "false"},
+	{300700, "an uncommitted change of voters counts without the stores", "coldstart.go", "r.listPreviousVoters(winner))", "nil)"},
 	{8, "a voter on a destroyed host is awaited", "coldstart.go", "!logstore.SharesHost(address, o.Destroyed...)", "true"},
 	{43587, "a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
 	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},

@@ -109,6 +109,33 @@ func TestSharedHostAwaitsVotersUnlessDestroyed(t *testing.T) {
 	}
 }
 
+// The voter a has proposed the removal of b, which may have committed other entries since.
+func TestUncommittedRemovalNeedsFormerMajorityOrStores(t *testing.T) {
+	for _, test := range []struct {
+		answers              string
+		isRestore, isAllowed bool
+	}{{"a", false, false}, {"aX", false, false}, {"ab", false, true}, {"ax", false, true}, {"a", true, true}} {
+		applied, pending := makeConfiguration(1, "ab", "x", ""), makeConfiguration(2, "a", "x", "")
+		pending.IsForced = test.isRestore
+		answered, first := newReports(), &logstorepb.Position{Term: 1, Index: 1}
+		answered.replicas["a"] = &Answer{
+			LastEntry: &logstorepb.Position{Term: 1, Index: 2}, AppliedEntry: first, Membership: applied, PendingMemberships: []*Configuration{pending},
+		}
+		options := Options{Address: "a", IsConfirmedCurrent: true, Destroyed: []string{"x"}}
+		switch test.answers {
+		case "ab":
+			answered.replicas["b"] = &Answer{LastEntry: first, AppliedEntry: first, Membership: applied}
+		case "ax":
+			answered.stores["x"] = &logstorepb.State{Last: first, Snapshots: []*logstorepb.Snapshot{{}}, Configurations: []*Configuration{applied}}
+		case "aX":
+			answered.stores["x"], options.Destroyed = &logstorepb.State{}, nil
+		}
+		if err := options.checkWinner(answered, options.selectWinner(answered)); (err == nil) != test.isAllowed {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
 func TestBallotsExceedEarlierTerms(t *testing.T) {
 	for _, term := range []uint64{0, 1, uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()), FirstBallot, FirstBallot + math.MaxUint32} {
 		low, high := MakeBallotAbove(term, 0), MakeBallotAbove(term, math.MaxUint16)

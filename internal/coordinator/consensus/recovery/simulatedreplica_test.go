@@ -393,7 +393,8 @@ func (r *simulatedReplica) startAttempt(restoreStores []string) {
 	w := r.world
 	options := Options{
 		Address: r.address, Own: r.describeState(), Contacts: r.contacts, BallotSuffix: w.drawSuffix(), MayPreempt: r.failureCount > w.random.IntN(4),
-		PossibleStores: w.storeAddresses, Destroyed: w.destroyed, RestoreStores: restoreStores, IsConfirmedCurrent: true,
+		PossibleStores: w.storeAddresses, Destroyed: w.destroyed, RestoreStores: restoreStores,
+		IsConfirmedCurrent: w.isInjecting || w.hasEmptiedStore || len(w.history.getLastConfiguration().Stores) == 0,
 	}
 	if w.losesHosts {
 		options.FilledStores = filterAddresses(w.storeAddresses, func(address string) bool { return !w.hasLostLog(address) })

@@ -42,7 +42,7 @@ type world struct {
 	losesHosts bool
 	// hidesStores keeps the stores that a replica cannot reach, and that its log does not name, from its attempts.
 	// The operator then confirms disks that are current, and old ones only if a store was emptied and all answer again.
-	// Otherwise every cold start has that confirmation.
+	// Otherwise every cold start has that confirmation while faults are drawn. Afterwards, old voters alone must start without it.
 	hidesStores, hasEmptiedStore bool
 	faultKinds                   []string
 	faultInterval, lossInterval  int
