@@ -174,7 +174,7 @@ func (t *testbed) runFaults(ctx context.Context, seed uint64, isDone func(elapse
 	for syncutil.Sleep(ctx, 2*time.Second); ctx.Err() == nil && !isDone(getTime()-start); {
 		if t.isServerDiskSuspect.Load() && t.areLogsRefilled(ctx) {
 			t.isServerDiskSuspect.Store(false)
-			t.isStoreWiped.Store(false)
+			t.wipedGateways.Clear()
 		}
 		episodeStart, busyNodes := getTime(), map[string]bool{}
 		var episode []injection

@@ -28,7 +28,7 @@ func (t *testbed) listServers() []string { return slices.Concat(t.coordinators, 
 func (t *testbed) waitForRefill(ctx context.Context) error {
 	probe := Probe{Rule: RuleAvailability, Start: getTime()}
 	if waitUntil(ctx, commandTimeout, func() bool { return t.areLogsRefilled(ctx) }) || ctx.Err() != nil {
-		t.isStoreWiped.Store(false)
+		t.wipedGateways.Clear()
 		return ctx.Err()
 	}
 	probe.Mismatch = fmt.Sprintf("a replica or a log store is not refilled after %v without a fault", commandTimeout)
@@ -37,10 +37,14 @@ func (t *testbed) waitForRefill(ctx context.Context) error {
 }
 
 // confirmWipedStores acts as the operator until ctx ends: it gives the confirmation that a cold start asks for, but only after the
-// checker has wiped a gateway. Any other such wait breaks the availability rule.
+// checker has wiped at least half of the gateways. Any other such wait, as for one empty store of three, breaks the availability rule.
 func (t *testbed) confirmWipedStores(ctx context.Context) {
 	for syncutil.Sleep(ctx, 200*time.Millisecond) {
-		if !t.isStoreWiped.Load() {
+		wipedCount := 0
+		for range t.wipedGateways.Range {
+			wipedCount++
+		}
+		if 2*wipedCount < len(t.gateways) {
 			continue
 		}
 		if output, _ := t.newCommand(ctx, []string{"log-stores", "list"}).Output(); strings.Contains(string(output), "log-stores refill") {

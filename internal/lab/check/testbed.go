@@ -86,8 +86,8 @@ type testbed struct {
 	// isServerDiskSuspect is set from a fault of a server's disk until every log is refilled. The catalog does not survive
 	// such faults among both coordinators and log stores, so they happen one at a time.
 	isServerDiskSuspect atomic.Bool
-	// isStoreWiped is set while that fault is an empty disk of a gateway.
-	isStoreWiped        atomic.Bool
+	// wipedGateways has the names of the gateways that this fault has given an empty disk.
+	wipedGateways       sync.Map
 	peersWithReadErrors sync.Map
 }
 
@@ -221,7 +221,7 @@ func (t *testbed) lockDisk(name string) func() {
 func (t *testbed) replaceDisk(name, source string) error {
 	defer t.lockDisk(name)()
 	if source == "" && slices.Contains(t.gateways, name) {
-		t.isStoreWiped.Store(true)
+		t.wipedGateways.Store(name, true)
 	}
 	if err := t.WipeNode(name); err != nil || source == "" {
 		return err
