@@ -1,46 +1,30 @@
 package desktop
 
 import (
-	"cmp"
 	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"path"
+
+	"github.com/selwyn-commons/holdfast/internal/base/staticpage"
 )
 
-const (
-	maxRequestBytes = 128 << 10
-	// contentSecurityPolicy allows no inline code, no other origin, no framing and no HTML parsed from strings.
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
-)
+const maxRequestBytes = 128 << 10
 
 //go:embed assets
 var assets embed.FS
 
-// assetTypes does not depend on the system's media types, which on Windows can be wrong for scripts.
-var assetTypes = map[string]string{
-	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".svg": "image/svg+xml",
-}
-
 // newHandler serves the page at address. Its files hold no data, and need no token.
 func newHandler(s *supervisor, address, token string, quit func()) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", serveAsset)
-	mux.HandleFunc("GET /{name}", serveAsset)
+	mux.HandleFunc("GET /{$}", staticpage.ServeAssets(assets))
+	mux.HandleFunc("GET /{name}", staticpage.ServeAssets(assets))
 	mux.Handle("POST /api/", requireToken(token, (&api{supervisor: s, quit: quit}).newMux()))
 	protected := http.NewCrossOriginProtection().Handler(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		header := writer.Header()
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
-		header.Set("Cross-Origin-Opener-Policy", "same-origin")
-		header.Set("Cross-Origin-Resource-Policy", "same-origin")
-		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Cache-Control", "no-store")
+		staticpage.SetHeaders(writer.Header())
 		// Another name is that of a web site which has pointed its DNS record at this computer.
 		if request.Host != address {
 			http.Error(writer, fmt.Sprintf("Host is %.100q; expected %s", request.Host, address), http.StatusMisdirectedRequest)
@@ -48,17 +32,6 @@ func newHandler(s *supervisor, address, token string, quit func()) http.Handler 
 		}
 		protected.ServeHTTP(writer, request)
 	})
-}
-
-func serveAsset(writer http.ResponseWriter, request *http.Request) {
-	name := cmp.Or(request.PathValue("name"), "index.html")
-	content, err := assets.ReadFile("assets/" + name)
-	if err != nil {
-		http.NotFound(writer, request)
-		return
-	}
-	writer.Header().Set("Content-Type", assetTypes[path.Ext(name)])
-	_, _ = writer.Write(content) // A failure means that the browser left.
 }
 
 func requireToken(token string, next http.Handler) http.Handler {
