@@ -21,3 +21,11 @@ must be recorded. They decide only the numbers: the content is verified, and the
 
 **Losses within a minute of each other.** If the later discards the earlier together with every server, only the clock orders their numbers, at two a second. A peer then refuses or ignores some requests of the new history,
 until their repetitions have raised the number. This was not run; it follows from the peer's rules. It removes no copy, but a surplus copy can outlast its eviction.
+
+## A model's review
+
+A model that wrote none of this did not refute the three cases. It did show the excess that the first one admits, in the shard leader's simulation. Of three holders in a backup, one has left and two are offline with their
+copies. All three expire, and repair makes a fifth copy at a limit of four, although no disk was lost. The excess ends when they return (`TestRepairAfterAcceptedLossPassesLimitOnlyUntilHoldersReturn`).
+
+The rule stays, and the README's limits now state it. Expiring fewer holders would not keep the promise: the wrong ones can be chosen, and copies of the lost time on offline peers are not counted at all.
+Only stopping every repair until each peer has returned or expired would keep it, which leaves files on one or two peers for three days. A surplus copy loses nothing.

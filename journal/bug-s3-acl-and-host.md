@@ -27,3 +27,6 @@ A path-style request to the endpoint `H` and a virtual-hosted one to the bucket 
 
 For a bare registered domain the earlier check remains, and so do its two exceptions. They are a stated limit.
 `TestVirtualHostedRequestIsServedOrRefused` and `TestVirtualHostedRequestForAbsentBucketAddressesNoOther` cover the hosts.
+
+A model that wrote none of this tried to refute the limit for a host directly under a registered domain, and failed. `archive.example.org/archive/photo` has the same bytes and signature in both styles,
+and is a likely path-style address. Refusing it would break those clients at the upgrade, to protect a virtual-hosted client whose other keys already fail.

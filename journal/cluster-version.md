@@ -56,3 +56,6 @@ The raise now records the shard's last position, and a later one on a peer halts
 | --- | --- | --- |
 | Old coordinator disks at the upgrade, and no gateway or peer has a later position, as in the first two releases | A lost overwrite with known content, rename or revocation leaves no trace outside those disks, so the whole cluster is in a state that it once had. A lost upload leaves copies. But a peer can keep a deleted file and list it under any generation, so halting for them would let one volunteer stop the catalog. | `TestUpgradeNoticesOldDisksWithoutPositions` |
 | A gateway of an earlier release starts on a directory from before the upgrade | It and a holder that missed the delete exchange the same messages as before the upgrade, and neither need run this release. An upgraded peer cannot refuse it either: one that missed the delete has also missed the upgrade, and must serve earlier gateways until then. | `TestOldReleaseGatewayOnEarlierDiskServesNoDeletedFile`, in `make check-upgrade` |
+
+A model that wrote none of this tried to refute both, and failed. For the first, it considered halting once peers of three churn groups list a generation above the catalog's counter. That finds only lost uploads,
+and lets one volunteer with three peers stop an upgrade. For the second, any check would have to be in a program that is already released.

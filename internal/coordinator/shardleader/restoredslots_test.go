@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -152,6 +153,34 @@ func TestHoldersThatLeftAfterBackupJustifyNoEvictionAfterRecovery(t *testing.T) 
 		time.Sleep(policyDay)
 		if copies := s.listDiskCopies(file); !slices.Equal(copies, holderIDs) {
 			s.t.Fatalf("the peers %v have copies; expected %v", copies, holderIDs)
+		}
+	})
+}
+
+// One holder of the backup has left, and two are offline with their copies. The excess does not show which, so all three expire.
+func TestRepairAfterAcceptedLossPassesLimitOnlyUntilHoldersReturn(t *testing.T) {
+	const copyLimit = 4
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		formerIDs, backup := s.listDiskCopies(file), s.saveShard()
+		waitForCopies := func(count int) {
+			s.waitForCondition(fmt.Sprint("the file has ", count, " copies"), 2*policyDay, func() bool { return len(s.listDiskCopies(file)) == count })
+		}
+		s.setLeaving(true, formerIDs[0])
+		time.Sleep(policyDay) // The clock is virtual.
+		s.setOnline(false, formerIDs...)
+		waitForCopies(copyLimit)
+		s.withLock(func() { s.onCopy = nil }) // It would enforce the limit.
+		s.acceptLoss(backup, formerIDs...)
+		waitForCopies(copyLimit + 1)
+		time.Sleep(policyDay)
+		if copies := s.listDiskCopies(file); len(copies) != copyLimit+1 {
+			s.t.Fatalf("the peers %v have copies; expected no repair beyond the floor of 3 reachable ones", copies)
+		}
+		s.setOnline(true, formerIDs[1:]...)
+		time.Sleep(policyHour)
+		if copies := s.listReadableCopies(file); len(copies) != copyLimit {
+			s.t.Fatalf("after the holders' return, the peers %v have copies; expected %d", copies, copyLimit)
 		}
 	})
 }

@@ -145,6 +145,8 @@ var routeCases = []routeCase{
 	{"DELETE /v1/buckets/gifts/objects/smithson/{old}?purge=true&version=0000000000000001", bucketPurgers},
 	{"PUT /v1/buckets/gifts/undelete/smith/{new}", smithCopiers},
 	{"PUT /v1/buckets/gifts/undelete/smithson/{new}", bucketCopiers},
+	{"GET /files/api/content-ticket?bucket=gifts&key=smith/photo", smithReaders},
+	{"GET /files/api/content-ticket?bucket=gifts&key=smithson/photo", bucketReaders},
 
 	{"S3 GET /", bucketUsers},
 	{"S3 HEAD /gifts", bucketUsers},
@@ -154,6 +156,7 @@ var routeCases = []routeCase{
 	{"S3 DELETE /gifts", bucketDeleters},
 	{"S3 GET /gifts?tagging", bucketReaders},
 	{"S3 GET /gifts?cors", bucketReaders},
+	{"S3 DELETE /gifts?tagging", bucketDeleters},
 	{"S3 DELETE /gifts?lifecycle", bucketWriters},
 	{"S3 GET /gifts", bucketListers},
 	{"S3 GET /gifts?list-type=2&prefix=smith", bucketListers},
@@ -271,7 +274,10 @@ func TestEveryRouteAdmitsExactlyItsCredentials(t *testing.T) {
 		}
 	}
 	// The operations that every credential may call omit the other names.
-	for path, isS3 := range map[string]bool{"/v1/buckets": false, "/v1/usage": false, "/v1/deleted": false, "/v1/files/" + hash + "/names": false, "/": true} {
+	for path, isS3 := range map[string]bool{
+		"/v1/buckets": false, "/v1/usage": false, "/v1/deleted": false, "/v1/files/" + hash + "/names": false, "/": true,
+		"/v1/buckets/gifts/versions?key=smith": false, "/gifts?versions&prefix=smith/&key-marker=smiths": true,
+	} {
 		if body := c.sendAs(senders["prefix"], isS3, http.MethodGet, path, nil).Body; bytes.Contains(body, []byte("staff")) || bytes.Contains(body, []byte("smithson")) {
 			t.Errorf("GET %s shows a name outside the prefix: %.500s", path, body)
 		}
