@@ -205,15 +205,13 @@ func (h *Handler) copyObject(e *exchange) error {
 			return nil
 		}
 		digest := checksumAlgorithms[algorithm]()
-		err := h.Names.Stream(e.ctx, digest, object)
+		// Only this step may start the response, which then cannot have the version IDs.
+		err := e.runWithKeepalive(func() error { return h.Names.Stream(e.ctx, digest, object) })
 		object.Checksum = &wire.ObjectChecksum{Algorithm: algorithm, Digest: digest.Sum(nil)}
 		return err
 	}
-	var copied *names.Object
-	if err := e.runWithKeepalive(func() (err error) {
-		copied, err = h.Names.Copy(e.ctx, source, e.name, names.CopyOptions{VersionID: versionID, Condition: condition, Edit: editCopy, IsNewVersion: true})
-		return err
-	}); err != nil {
+	copied, err := h.Names.Copy(e.ctx, source, e.name, names.CopyOptions{VersionID: versionID, Condition: condition, Edit: editCopy, IsNewVersion: true})
+	if err != nil {
 		return convertSourceError(err)
 	}
 	e.setVersionHeader(sourceVersionHeader, original)
