@@ -93,11 +93,13 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 	return existing, err
 }
 
-// computeGrowth returns the bytes that change, which is no completion, adds. A repeated write adds none, so that a retry has
-// the result of its first attempt.
-func (s *Store) computeGrowth(ctx context.Context, shard *shard, change *wire.ChangeName) (int64, error) {
+// computeGrowth returns the bytes that write, which is no completion, adds. A repeated write adds none, so that a retry has
+// the result of its first attempt. Other metadata for equal content adds a retained version.
+func (s *Store) computeGrowth(ctx context.Context, shard *shard, write objectWrite) (int64, error) {
+	change := write.change
+	keepsVersion := write.checkExisting != nil || change.SetsOnlyTags || change.Condition.GetIsEqual() || change.Condition.GetIsAbsent()
 	switch existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber); {
-	case err != nil || haveEqualContent(existing, change.Object):
+	case err != nil || haveEqualContent(existing, change.Object) && (keepsVersion || existing.IsEquivalent(change.Object)):
 		return 0, err
 	case !change.IsObjectChange() || s.getDirectory().GetRetention(change.Bucket) == 0:
 		return change.Object.Size - existing.Size, nil
@@ -109,20 +111,23 @@ func (s *Store) computeGrowth(ctx context.Context, shard *shard, change *wire.Ch
 func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (release func(), err error) {
 	change := write.change
 	quotaBytes := s.getDirectory().GetQuota(change.Bucket)
+	// A repeated upload must not fill a quota with versions that equal its objects.
+	change.IsNewVersion = change.IsNewVersion && quotaBytes == nil
 	// A completion ends its parts, and a move within the bucket its source.
 	endsEqualBytes := change.IsObjectChange() && change.UploadId != "" || len(change.SourceReference) > 0 && write.source.Bucket == change.Bucket
 	if quotaBytes == nil || change.Object.Size == 0 || endsEqualBytes {
 		return func() {}, nil
 	}
 	earlier, release := s.reservations.addReservation(change.Bucket, change.Object.Size)
-	if err := s.checkReservation(ctx, shard, change, *quotaBytes, earlier); err != nil {
+	if err := s.checkReservation(ctx, shard, write, *quotaBytes, earlier); err != nil {
 		release()
 		return nil, err
 	}
 	return release, nil
 }
 
-func (s *Store) checkReservation(ctx context.Context, shard *shard, change *wire.ChangeName, quotaBytes int64, earlier []*reservation) error {
+func (s *Store) checkReservation(ctx context.Context, shard *shard, write objectWrite, quotaBytes int64, earlier []*reservation) error {
+	change := write.change
 	reservedBytes := change.Object.Size
 	for _, other := range earlier {
 		reservedBytes += other.byteCount
@@ -140,9 +145,9 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, change *wire
 		}
 	}
 	if len(earlier) > 0 {
-		return s.checkReservation(ctx, shard, change, quotaBytes, nil)
+		return s.checkReservation(ctx, shard, write, quotaBytes, nil)
 	}
-	growthBytes, err := s.computeGrowth(ctx, shard, change)
+	growthBytes, err := s.computeGrowth(ctx, shard, write)
 	if err == nil && growthBytes > max(freeBytes, 0) {
 		err = newQuotaError(change.Bucket, growthBytes, freeBytes, quotaBytes)
 	}
