@@ -10,11 +10,11 @@ for seed in 2 3 4; do
 		for build in new old; do
 			(
 				case $case in
-				capped) set -- --uplinks slow --capped 0.3 --cache 0.2 --duration 45s "$@" ;;
-				*) set -- --uplinks $case --duration 85s "$@" ;;
+				capped) set -- --uplinks slow --capped 0.3 --cache 0.2 "$@" ;;
+				*) set -- --uplinks $case "$@" ;;
 				esac
 				[ $build = new ] || set -- "$@" --executable "$old_executable" --floor 3
-				exec "$lab" reference --gateways 6 --first-hour 23 --hours 1 --warmup 15s --drain 12s \
+				exec "$lab" reference --gateways 6 --first-hour 23 --hours 1 --duration 45s --warmup 15s --drain 12s \
 					--seed $seed --report-file "$case-$build-$seed.json" "$@"
 			) || status=1
 		done

@@ -3,6 +3,7 @@ package reference
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -88,15 +89,21 @@ func (h *host) killLeader(ctx context.Context, start, end time.Time) (shardCount
 	if !syncutil.Sleep(ctx, time.Until(start)-queryLeadTime) {
 		return 0, nil
 	}
-	var counts []int
-	for index := range h.options.CoordinatorCount {
-		count, err := h.system.countLedShards(ctx, index)
-		if err != nil {
-			return 0, fmt.Errorf("find the shards that coordinator %d leads: %w", index, err)
+	counts := make([]int, h.options.CoordinatorCount)
+	err = waitUntil(ctx, "a coordinator leads a shard", func(ctx context.Context) (err error) {
+		for index := range counts {
+			if counts[index], err = h.system.countLedShards(ctx, index); err != nil {
+				return fmt.Errorf("ask coordinator %d: %w", index, err)
+			}
 		}
-		counts = append(counts, count)
+		if shardCount = slices.Max(counts); shardCount == 0 {
+			return errors.New("no shard has a leader")
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
 	}
-	shardCount = slices.Max(counts)
 	for _, n := range h.coordinators {
 		if n.index == slices.Index(counts, shardCount) {
 			return shardCount, h.injectFault(ctx, n, faultKill, start, end)

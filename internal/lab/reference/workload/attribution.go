@@ -76,7 +76,8 @@ func (p *Plan) describeTiming(start, end time.Duration) string {
 	return "no_fault"
 }
 
-// hadFault reports whether a gateway had a fault at any time from start to end.
+// hadFault reports whether a gateway had a fault at any time from start to end. A busy host may inject it up to
+// transitionTime late.
 func (p *Plan) hadFault(gatewayIndex int, start, end time.Duration) bool {
-	return p.FaultyGateways[gatewayIndex] && slices.ContainsFunc(p.Outages, func(o Outage) bool { return end >= o.Start && start < o.End })
+	return p.FaultyGateways[gatewayIndex] && slices.ContainsFunc(p.Outages, func(o Outage) bool { return end >= o.Start && start < o.End+transitionTime })
 }
