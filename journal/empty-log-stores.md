@@ -61,10 +61,17 @@ A model that wrote none of this tried to refute it.
 | Old disks on all coordinators, a power cut that destroys two servers, and the faults of stores need no new command | Their tests on real processes pass without it. Only the last step of four tests has it, which wipes two stores beside old coordinator disks and is outside the model. |
 | The checker and the simulation are as strict as before | No. The checker confirmed after any wipe, so a start that waited for one empty store of three would have passed. It now needs half of the gateways wiped. Seven seeds of eight always had the confirmation. They now have it after the faults only if a store was emptied or none exists. |
 
-**Further seeds found a loss within the model.** In seed 300,700, a leader proposed to remove the other of two voters, and was cut off. The other committed entries under the membership before that, and the only store was then destroyed.
+Further seeds found two losses within the model. Both trusted a configuration in an uncommitted tail, and the 90,000 earlier seeds had missed them.
+
+**An uncommitted removal of a voter.** In seed 300,700, a leader proposed to remove the other of two voters, and was cut off. The other committed entries under the membership before that, and the only store was then destroyed.
 The former leader cold-started alone, because its uncommitted tail named only itself, and replaced an applied entry. The stores normally reveal such entries, so the majority of the last membership had sufficed.
 Without their read quorum, a cold start now also fences a majority of the membership before the last change of voters. Requiring that always was rejected: a removed voter that is gone would then block ordinary starts.
-This ran only in the simulation and in `TestUncommittedRemovalNeedsFormerMajorityOrStores`, not on real processes. The 90,000 earlier seeds had missed it.
+
+**Uncommitted first stores.** In seed 701,701, a leader filled three stores and logged them. A cold start discarded that entry, and the group chose another store. Later all voters returned to disks from that instant.
+Two of the three stores were a read quorum for the discarded entry, and nothing had ever told them of the later history. An ordinary change names the old stores too, but the first stores and a forced change do not.
+So until a new store has such an entry, the rules for the configuration before it apply as well. A crash in that interval can need the operator's confirmation again. The forced case follows by argument; no seed showed it.
+
+Both ran in the simulation and in table tests (`TestUncommittedRemovalNeedsFormerMajorityOrStores`, `TestUncommittedStoresDoNotReplaceEarlierOnes`), not on real processes.
 
 ## A second `init`
 

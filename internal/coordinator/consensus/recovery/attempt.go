@@ -173,7 +173,8 @@ func (a *Attempt) beginSurvey(fenceTerm uint64) []Call {
 func (a *Attempt) continueSurvey() []Call {
 	o := a.options
 	var replicas []string
-	winner := o.selectWinner(a.surveyed).configuration
+	log := o.selectWinner(a.surveyed)
+	winner := log.configuration
 	if !o.isRestore() {
 		a.Survey = evaluateSurvey(o.Address, a.surveyed.replicas)
 		if a.Survey.IsSufficient && (o.Own.Recovered || a.Survey.fenceTerm == 0 || GetBallot(a.fenceTerm) == GetBallot(a.Survey.Term)) {
@@ -191,6 +192,12 @@ func (a *Attempt) continueSurvey() []Call {
 		stores = slices.Concat(stores, o.PossibleStores, o.FilledStores)
 	} else if a.pendingCount == 0 && len(a.askedStores) > 0 && !a.surveyed.hasFilledQuorum(known.GetStores()) {
 		stores = append(stores, o.FilledStores...)
+	}
+	// The stores of known usually have its entry, so these are asked last.
+	if a.pendingCount == 0 && len(a.askedStores) > 0 {
+		for _, previous := range a.surveyed.listStoreConfigurations(log)[1:] {
+			stores = slices.Concat(stores, ListStores(previous), o.PossibleStores, o.FilledStores)
+		}
 	}
 	calls := a.makeSurveyCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.SurveyRequest{FenceTerm: a.fenceTerm})
 	for _, address := range addMissing(&a.askedStores, stores) {
@@ -287,8 +294,12 @@ func (a *Attempt) fenceStores() (calls []Call) {
 	if a.Err = o.checkWinner(known, a.winner); a.Err != nil {
 		return nil
 	}
+	needed := []string{a.winner.address}
+	for _, configuration := range known.listStoreConfigurations(a.winner) {
+		needed = ListStores(configuration, needed...)
+	}
 	for _, address := range slices.Sorted(maps.Keys(a.surveyed.stores)) {
-		if address == a.winner.address || slices.Contains(ListStores(a.winner.configuration), address) {
+		if slices.Contains(needed, address) {
 			state := a.surveyed.stores[address]
 			request := &logstorepb.FenceRequest{GroupId: o.GroupID, Ballot: a.ballot, Voter: o.Address, IsRestore: o.isRestore(), ObservedBallot: state.Ballot}
 			if !o.isRestore() { // A store that is still reserved has only missed the end of its restore.

@@ -92,7 +92,28 @@ func (o Options) checkWinner(r reports, winner reportedLog) error {
 	if _, _, err := checkMajority(r, winner, r.listPreviousVoters(winner)); err != nil && !o.isRestore() {
 		return err
 	}
-	return errors.Join(o.checkReadQuorum(r, winner.configuration.Stores), o.checkReadQuorum(r, winner.configuration.OldStores))
+	var errs []error
+	for _, configuration := range r.listStoreConfigurations(winner) {
+		errs = append(errs, o.checkReadQuorum(r, configuration.Stores), o.checkReadQuorum(r, configuration.OldStores))
+	}
+	return errors.Join(errs...)
+}
+
+// listStoreConfigurations returns those whose stores must show that no later history exists: the last one, and each that precedes the
+// first stores or a forced change, until a new store has that entry. A cold start may have discarded it without telling those stores.
+func (r reports) listStoreConfigurations(winner reportedLog) []*Configuration {
+	configurations := []*Configuration{winner.configuration}
+	for index := 1; index < len(winner.configurations) && !winner.isStore; index++ {
+		previous, next := winner.configurations[index-1], winner.configurations[index]
+		dropsStores := len(next.OldStores) == 0 && (!slices.Equal(previous.GetStores(), next.Stores) || next.IsForced && len(previous.GetOldStores()) > 0)
+		hasEntry := func(address string) bool {
+			return getLast(r.stores[address].GetConfigurations()).GetIndex() >= next.Index
+		}
+		if previous != nil && dropsStores && !slices.ContainsFunc(next.Stores, hasEntry) {
+			configurations = append(configurations, previous)
+		}
+	}
+	return configurations
 }
 
 // listPreviousVoters returns the voters before a change that may be uncommitted, unless read quorums of stores have answered.
@@ -221,13 +242,23 @@ func (o Options) mayHaveUnknownStores(r reports, configuration *Configuration) b
 }
 
 // checkPossibleStores requires an answer from every possible store if the group may have stores that winner does not name.
-// If it names none and a majority of voters has run since the group was seeded, only the stores that announce an earlier
-// history must answer, and after an accepted loss none.
 func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
-	voters := winner.configuration.Voters
+	for _, configuration := range r.listStoreConfigurations(winner) {
+		if err := o.checkSuccessors(r, configuration); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSuccessors is checkPossibleStores for one configuration.
+// If it names no store and a majority of voters has run since the group was seeded, only the stores that announce an earlier
+// history must answer, and after an accepted loss none.
+func (o Options) checkSuccessors(r reports, configuration *Configuration) error {
+	voters := configuration.Voters
 	newVoters := filterAddresses(voters, func(address string) bool { return r.replicas[address].GetIsNew() })
-	isNewGroup := len(winner.configuration.Stores) == 0 && len(newVoters) > len(voters)/2
-	if !o.mayHaveUnknownStores(r, winner.configuration) || o.TrustsDisk || o.IsStoreless || isNewGroup && winner.configuration.LossBallot != 0 {
+	isNewGroup := len(configuration.Stores) == 0 && len(newVoters) > len(voters)/2
+	if !o.mayHaveUnknownStores(r, configuration) || o.TrustsDisk || o.IsStoreless || isNewGroup && configuration.LossBallot != 0 {
 		return nil
 	}
 	if silent := o.listSilentStores(r, o.FilledStores); len(silent) > 0 {
@@ -236,7 +267,7 @@ func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
 		return nil
 	}
 	cause := "the log names no log store"
-	if stores := winner.configuration.Stores; len(stores) > 0 {
+	if stores := configuration.Stores; len(stores) > 0 {
 		cause = fmt.Sprintf("too few of the log stores %v have a log", stores)
 	}
 	possible := listDistinct(o.PossibleStores, o.RestoreStores)
@@ -246,7 +277,7 @@ func (o Options) checkPossibleStores(r reports, winner reportedLog) error {
 	if silent := o.listSilentStores(r, possible); len(silent) > 0 {
 		return fmt.Errorf("%s, and %v, which may have a later log, did not answer", cause, silent)
 	}
-	if len(winner.configuration.Stores) == 0 && !o.MayLackStores && !o.IsConfirmedCurrent {
+	if len(configuration.Stores) == 0 && !o.MayLackStores && !o.IsConfirmedCurrent {
 		return fmt.Errorf("%s, so it may be from before the group's first one; %s", cause, refillAdvice)
 	}
 	return nil

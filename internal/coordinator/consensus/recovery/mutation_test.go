@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 162655
+const recordedStepCount = 169880
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -29,17 +29,18 @@ var mutations = []struct {
 	{11, "no gate", "gate.go", "min(commitIndex, ComputeQuorumValue(configuration, getSyncedIndex))", "commitIndex"},
 	{195, "one store is a write quorum", "gate.go", "logstore.GetWriteQuorum(len(values))]", "min(1, logstore.GetWriteQuorum(len(values)))]"},
 	{38150, "an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
-	{59, "a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
+	{61, "a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
 	{58, "one store is a read quorum", "coldstart.go", "len(filled) >= logstore.GetReadQuorum(len(stores))", "len(filled) >= 1"},
-	{10145, "a cold start ignores the old stores", "coldstart.go", "winner.configuration.OldStores", "nil"},
+	{10145, "a cold start ignores the old stores", "coldstart.go", "o.checkReadQuorum(r, configuration.OldStores)", "nil"},
 	{281, "the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},
-	{414, "a log without stores is trusted", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) == 0 ||"},
+	{414, "a log without stores is trusted", "coldstart.go", "|| o.IsStoreless ||", "|| len(configuration.Stores) == 0 ||"},
 	{1452, "empty stores have no successors", "coldstart.go", "return configuration != nil &&", "return configuration != nil && len(configuration.Stores) == 0 &&"},
-	{1452, "silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(winner.configuration.Stores) > 0 ||"},
-	{87480, "a seeded voter with empty stores is trusted", "coldstart.go", "isNewGroup && winner.configuration.LossBallot != 0", "len(newVoters) > len(voters)/2"},
+	{1452, "silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(configuration.Stores) > 0 ||"},
+	{87480, "a seeded voter with empty stores is trusted", "coldstart.go", "isNewGroup && configuration.LossBallot != 0", "len(newVoters) > len(voters)/2"},
 	{133, "an empty store counts without a confirmation", "coldstart.go", "len(empty) > 0 && !o.IsConfirmedCurrent", "len(empty) < 0"},
 	{61, "a log without stores needs no confirmation", "coldstart.go", "!o.MayLackStores && !o.IsConfirmedCurrent", "false"},
 	{300700, "an uncommitted change of voters counts without the stores", "coldstart.go", "r.listPreviousVoters(winner))", "nil)"},
+	{701701, "uncommitted first stores are a read quorum", "coldstart.go", "previous != nil && dropsStores", "previous == nil && dropsStores"},
 	{8, "a voter on a destroyed host is awaited", "coldstart.go", "!logstore.SharesHost(address, o.Destroyed...)", "true"},
 	{43587, "a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
 	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},

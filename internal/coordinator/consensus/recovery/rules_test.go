@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"testing"
@@ -132,6 +133,40 @@ func TestUncommittedRemovalNeedsFormerMajorityOrStores(t *testing.T) {
 		}
 		if err := options.checkWinner(answered, options.selectWinner(answered)); (err == nil) != test.isAllowed {
 			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+// The store y is filled, but lacks the entry that names it unless isStored is set. The store x is down.
+func TestUncommittedStoresDoNotReplaceEarlierOnes(t *testing.T) {
+	for _, test := range []struct {
+		earlierStores                    string
+		isStored, isConfirmed, isAllowed bool
+	}{{"", false, false, false}, {"", true, false, true}, {"", false, true, true}, {"x", false, false, false}, {"x", true, false, true}, {"x", false, true, true}} {
+		applied, pending := makeConfiguration(1, "a", test.earlierStores, ""), makeConfiguration(2, "a", "y", "")
+		pending.IsForced = test.earlierStores != ""
+		answered, first, last := newReports(), &logstorepb.Position{Term: 1, Index: 1}, &logstorepb.Position{Term: 1, Index: 2}
+		answered.replicas["a"] = &Answer{LastEntry: last, AppliedEntry: first, Membership: applied, PendingMemberships: []*Configuration{pending}}
+		state := &logstorepb.State{Last: first, Snapshots: []*logstorepb.Snapshot{{}}, Configurations: []*Configuration{applied}}
+		if answered.stores["y"] = state; test.isStored {
+			state.Last, state.Configurations = last, append(state.Configurations, pending)
+		}
+		options := Options{Address: "a", PossibleStores: []string{"y"}, IsConfirmedCurrent: test.isConfirmed}
+		if test.isConfirmed {
+			options.Destroyed = []string{"x"}
+		}
+		winner := options.selectWinner(answered)
+		if err := cmp.Or(options.checkWinner(answered, winner), options.checkPossibleStores(answered, winner)); (err == nil) != test.isAllowed {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+func TestGateOpensOnlyWithEntryOfLeadersTerm(t *testing.T) {
+	const termStartIndex, commitIndex = 5, 7
+	for syncedIndex, expected := range map[uint64]uint64{4: 0, 5: 5, 9: commitIndex} {
+		if actual := ComputeDurableIndex(makeConfiguration(1, "a", "x", ""), termStartIndex, commitIndex, func(string) uint64 { return syncedIndex }); actual != expected {
+			t.Errorf("with entry %d synced, the durable index is %d; expected %d", syncedIndex, actual, expected)
 		}
 	}
 }
