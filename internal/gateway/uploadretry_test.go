@@ -81,6 +81,19 @@ func TestRetryCountsNoCopyThatWasLostMeanwhile(t *testing.T) {
 	})
 }
 
+func TestRetryRewritesACopyThatWasDamagedMeanwhile(t *testing.T) {
+	runSlowUpload(t, func(t *testing.T, c *mockCluster, g *Gateway, file testFile) {
+		time.Sleep(3 * time.Minute)
+		intact := c.peers[0].getCopy(file.id)
+		c.peers[0].corruptChunk(file.id, 100)
+		c.peers[0].downlink.Store(0)
+		testutil.RequireNoError(t, attemptUpload(t.Context(), t, g, file))
+		if !bytes.Equal(c.peers[0].getCopy(file.id), intact) {
+			t.Error("the retry was acknowledged with a damaged copy")
+		}
+	})
+}
+
 func TestRetryAfterAnAbortWritesTheNewGeneration(t *testing.T) {
 	runSlowUpload(t, func(t *testing.T, c *mockCluster, g *Gateway, file testFile) {
 		time.Sleep(3 * time.Minute)

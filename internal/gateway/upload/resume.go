@@ -91,7 +91,7 @@ func (s *uploadSession) waitForRetry(attached <-chan struct{}) bool {
 }
 
 // attachSession returns the detached session of an earlier attempt, or nil. The copies that were synced meanwhile count
-// only after a new proof. The caller runs the session, which repeats the intent and commits for the new request.
+// only after a proof of every byte. The caller runs the session, which repeats the intent and commits for the new request.
 func (u *Uploader) attachSession(key sessionKey) *uploadSession {
 	u.detached.mutex.Lock()
 	entry, exists := u.detached.sessions[key]
@@ -110,7 +110,7 @@ func (u *Uploader) attachSession(key sessionKey) *uploadSession {
 	for _, target := range s.targets {
 		if target.state.Load() == targetSynced {
 			target.markRunning()
-			s.transfers.Go(func() { s.finishTarget(target, s.verifyNewCopy(s.transferContext, target)) })
+			s.transfers.Go(func() { s.finishTarget(target, s.verifyOrRewriteCopy(s.transferContext, target)) })
 		}
 	}
 	return s

@@ -96,6 +96,11 @@ func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget)
 	case !target.hasCopy:
 		return s.rewriteCopy(ctx, target)
 	}
+	return s.verifyOrRewriteCopy(ctx, target)
+}
+
+// verifyOrRewriteCopy is establishCopy for a copy that this request has not written.
+func (s *uploadSession) verifyOrRewriteCopy(ctx context.Context, target *uploadTarget) error {
 	damage := s.verifyCopy(ctx, target)
 	err := damage
 	if fetch.IsDamaged(damage) && !target.verifyOnly.Load() {
