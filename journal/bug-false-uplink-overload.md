@@ -16,3 +16,5 @@ The admission's signal alone left 70 refusals in a run, after the whole process 
 
 The promise checker had 38 small reads refused on uplinks of 5 Mbit/s, some after 0.5 s. A range of one chunk wastes nothing by waiting, so it now waits 5 s
 (`TestSingleChunkOutwaitsAShortOverload`).
+
+The gate that made these refusals was later [replaced](admission.md). A gateway no longer names the uplinks as a cause.

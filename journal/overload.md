@@ -1,5 +1,7 @@
 # Overload
 
+This is the first design. [Admission by bytes in flight](admission.md) replaced it, and kept its marker.
+
 ## Problem
 
 [The main job](../docs/main-job.md) missed no read on a quiet host, and 12 to 23% of an hour's reads when CPU was short.
