@@ -84,7 +84,7 @@ One holder at four times its uplink set no limit, and served nothing in time. La
 | Each refused upload closed its connection. | A body of up to 64 KiB is discarded. |
 | 2,000 connections that each upload 16 bytes in turn had two thirds refused. | Uploads may have a backlog of 5 s. That is why some refusals at the onset take over 1 s. |
 | 7,260 of 7,500 slow uploads were refused for CPU time that they would have used minutes later. | An upload is charged when its body has arrived. |
-| Photos at three times the capacity: 504 to 510 a second | Memory hits go before disk hits: 591 to 628. |
+| Photos at three times the capacity: 504 to 510 a second | Memory hits go before disk hits: 591 to 628, measured together with the other changes. |
 
 ## Retried uploads
 
