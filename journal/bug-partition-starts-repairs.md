@@ -41,9 +41,12 @@ because the operator can say which it is, and already must, for deletes.
 | No expiry while any gateway without a stop record is silent | Not built. A holder is expired only when a write needs its slot, so in an old cluster most volumes have all slots taken, partly by peers that left months ago. One dead gateway would stop nearly all repair. |
 | Only the members of a recognized partition keep their slots | Not built. A smaller partition, or a departed peer that returns behind one, would still pass the limit. |
 | Subtract each silence from each peer's absence | Not built. It needs a further record in the history, or a restart forgets it. |
-| Every expiry is postponed by the longest current silence, and at most by 7 days | Chosen. A peer that had expired before the silence stays expired. A restarted coordinator assumes 7 days for a gateway that it never reached, so it needs no record. |
+| Every expiry is postponed by the longest current silence, and at most by 7 days | Chosen. A peer that had expired before the silence stays expired. Each observation of the history records the delay, from which a restarted coordinator continues. |
 
 A gateway that refuses connections counts as silent, because a firewall can answer so. The delay ends when the gateway is settled, has a stop record or is removed.
+
+**Mistake.** At first a restarted coordinator assumed 7 days for a gateway that it had never reached, to need no record. A model tester showed that this turned expired peers back into departed ones: files showed 9 copies
+at a limit of 5, and stayed at one reachable copy. `TestRestartKeepsDelayOfExpiry` covers it. Time in which a running coordinator is cut off still adds to a dead gateway's silence.
 
 **Measured.** On real processes, a partition of 40 s with a `departure_timeout` of 15 s and no spare slot copied none of 120 files, and left none over the limit.
 A gateway that stays dead and is never removed acts like a timeout of 10 days. Simulated for a year on `tiered`, with seeds 101 to 104, that raised the expected loss from 33 to 37 ppm and the unreachable time from 0.5 to 0.9 ppm, and lowered the usable uplink from 89 to 84%.

@@ -19,3 +19,16 @@ holdfast-lab benchmark --peers 150 --hours 24 --time-scale 360 --files 10000 --m
 No run had a violation or a sample with an unreachable file. With the default volume size, seed 1 repaired nothing on `ba8cc53`.
 
 Placement is random, so three runs show no difference between the versions. The replay has no partition, full disk or slow holder, which are the cases that the fixes change. Later commits were not replayed.
+
+## The third release
+
+A later comparison had suggested a rise from 10.9 to 19.5 MB since `ba8cc53`. Its command was not recorded. The command above, with both releases running at the same time on four saturated cores, shows no rise:
+
+| Seed | `ba8cc53` | `b2fc85d` |
+| --- | --- | --- |
+| 1 | 4,217,093 | 2,674,584 |
+| 2 | 699,147 | 396,083 |
+| 3 | 14,074,358 | 11,189,827 |
+
+One release varies fourfold on one seed, as seed 1 shows in the two tables. Both releases' simulators give the same figures on `synthetic-evening` to the last digit, and two runs each of
+`holdfast-lab reference --members 100 --files 300 --phase evening` repaired nothing. The reported difference is about one video.

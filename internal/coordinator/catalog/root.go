@@ -187,7 +187,9 @@ func (t *rootTransaction) appendHistory(observations []*wire.Observation) {
 			t.write(makeKey(prefixPeer, peer.PeerId), peer.Spec)
 		}
 		observation.Peers = nil
-		t.meta.LastObservationMs = max(t.meta.LastObservationMs, observation.PolicyMs)
+		if observation.PolicyMs > t.meta.LastObservationMs {
+			t.meta.LastObservationMs, t.meta.ExpiryDelayMs = observation.PolicyMs, observation.ExpiryDelayMs
+		}
 		if len(observation.OnlinePeerIds)+len(observation.OfflinePeerIds)+len(observation.UnknownPeerIds) > 0 {
 			t.meta.ObservationCount++
 			t.write(makeKey(prefixHistory, uint64(max(0, observation.PolicyMs)), t.meta.ObservationCount), observation)

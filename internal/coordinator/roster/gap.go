@@ -65,6 +65,8 @@ func (r *Roster) CloseGap(history History) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.earliestSilence = min(r.earliestSilence, time.Duration(history.Root.Meta.LastObservationMs-history.Root.Meta.ExpiryDelayMs)*time.Millisecond)
+	r.delayExpiry()
 	for _, peer := range r.table.Peers {
 		index := recorded.table.Find(peer.ID).Index
 		if peer.IsOnline() || index < 0 {

@@ -48,7 +48,7 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 					changes.Put(peer.ID, peer)
 				}
 			}
-			peers = changes.Take()
+			peers, recorder.expiryDelay = changes.Take(), table.Population.GetExpiryDelay()
 		})
 		if err := recorder.record(now+clockOffset, peers, labels); err != nil {
 			return err
@@ -63,12 +63,14 @@ type recorder struct {
 	commit func(*wire.Observation) error
 	// specs holds the declarations that were already committed.
 	specs map[uint64]*wire.PeerSpec
+	// expiryDelay is that of the next observation.
+	expiryDelay time.Duration
 }
 
 // record commits the states of peers, and their labels unless those are nil.
 // It commits an empty observation too, which extends the observed time.
 func (r *recorder) record(now time.Duration, peers map[uint64]Peer, labels labelsByPeer) error {
-	observation, peerCount := &wire.Observation{PolicyMs: now.Milliseconds()}, 0
+	observation, peerCount := &wire.Observation{PolicyMs: now.Milliseconds(), ExpiryDelayMs: r.expiryDelay.Milliseconds()}, 0
 	for _, peer := range peers {
 		if peer.Spec != r.specs[peer.ID] {
 			r.specs[peer.ID] = peer.Spec

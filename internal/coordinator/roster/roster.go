@@ -113,6 +113,8 @@ type Roster struct {
 	lastTickAt time.Time
 	// isBlind is set while no peer is online, as when this coordinator is cut off.
 	isBlind bool
+	// earliestSilence is the policy time before which, by the history, no current silence of a gateway began.
+	earliestSilence time.Duration
 }
 
 // Load builds a roster from the root group's records. getClock returns the directory's current clock.
@@ -132,6 +134,8 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 	r.advance(r.clock.getTime())
 	r.openGap()
 	source.ResumePartition(r.listOnlineTimes())
+	// Like the absences, the delay omits the unobserved time until CloseGap.
+	r.earliestSilence = r.table.Now - time.Duration(history.Root.Meta.ExpiryDelayMs)*time.Millisecond
 	r.delayExpiry()
 	r.refreshAll()
 	r.rankStablePeers()
@@ -248,7 +252,7 @@ func (r *Roster) advance(now time.Duration) {
 // delayExpiry keeps the slots of the peers that may be connected to a silent gateway.
 func (r *Roster) delayExpiry() {
 	silence := float64(r.source.GetGatewaySilence()) * r.clock.getScale()
-	r.table.Population.SetExpiryDelay(time.Duration(min(silence, float64(policy.MaxExpiryDelay))))
+	r.table.Population.SetExpiryDelay(time.Duration(min(silence, float64(r.table.Now-r.earliestSilence))))
 }
 
 // putPeer adds a peer or, with a spec, updates its declaration. It returns the peer's row with that spec.

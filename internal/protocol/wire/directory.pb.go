@@ -1462,8 +1462,10 @@ type Observation struct {
 	// Set in the daily observation of every peer. learned_labels then has all labels of the listed peers.
 	HasLearnedLabels bool            `protobuf:"varint,170,opt,name=has_learned_labels,json=hasLearnedLabels,proto3" json:"has_learned_labels,omitempty"`
 	LearnedLabels    []*LearnedLabel `protobuf:"bytes,171,rep,name=learned_labels,json=learnedLabels,proto3" json:"learned_labels,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The policy time by which a silent gateway postpones every expiry.
+	ExpiryDelayMs int64 `protobuf:"varint,210,opt,name=expiry_delay_ms,json=expiryDelayMs,proto3" json:"expiry_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Observation) Reset() {
@@ -1543,6 +1545,13 @@ func (x *Observation) GetLearnedLabels() []*LearnedLabel {
 		return x.LearnedLabels
 	}
 	return nil
+}
+
+func (x *Observation) GetExpiryDelayMs() int64 {
+	if x != nil {
+		return x.ExpiryDelayMs
+	}
+	return 0
 }
 
 // LearnedLabel is a policy.LearnedLabel, and the peers that have it.
@@ -1882,7 +1891,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06_spareB\b\n" +
 	"\x06_floor\"9\n" +
 	"\x0eProgramVersion\x12'\n" +
-	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\"\xcb\x02\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\rR\x0ecatalogVersion\"\xf4\x02\n" +
 	"\vObservation\x12\x1b\n" +
 	"\tpolicy_ms\x18\x01 \x01(\x03R\bpolicyMs\x12/\n" +
 	"\x05peers\x18\x02 \x03(\v2\x19.holdfast.wire.PeerRecordR\x05peers\x12&\n" +
@@ -1890,7 +1899,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10offline_peer_ids\x18\x04 \x03(\x06R\x0eofflinePeerIds\x12(\n" +
 	"\x10unknown_peer_ids\x18\x05 \x03(\x06R\x0eunknownPeerIds\x12-\n" +
 	"\x12has_learned_labels\x18\xaa\x01 \x01(\bR\x10hasLearnedLabels\x12C\n" +
-	"\x0elearned_labels\x18\xab\x01 \x03(\v2\x1b.holdfast.wire.LearnedLabelR\rlearnedLabels\"n\n" +
+	"\x0elearned_labels\x18\xab\x01 \x03(\v2\x1b.holdfast.wire.LearnedLabelR\rlearnedLabels\x12'\n" +
+	"\x0fexpiry_delay_ms\x18\xd2\x01 \x01(\x03R\rexpiryDelayMs\"n\n" +
 	"\fLearnedLabel\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +

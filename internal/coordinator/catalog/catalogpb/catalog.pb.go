@@ -2237,6 +2237,8 @@ type RootMeta struct {
 	LastObservationMs int64  `protobuf:"varint,3,opt,name=last_observation_ms,json=lastObservationMs,proto3" json:"last_observation_ms,omitempty"`
 	ObservationCount  uint64 `protobuf:"varint,4,opt,name=observation_count,json=observationCount,proto3" json:"observation_count,omitempty"`
 	PrunedBeforeMs    int64  `protobuf:"varint,5,opt,name=pruned_before_ms,json=prunedBeforeMs,proto3" json:"pruned_before_ms,omitempty"`
+	// That of the observation at last_observation_ms.
+	ExpiryDelayMs int64 `protobuf:"varint,210,opt,name=expiry_delay_ms,json=expiryDelayMs,proto3" json:"expiry_delay_ms,omitempty"`
 	// The ballot of the last AcceptLoss.
 	TrustedBallot uint64 `protobuf:"varint,130,opt,name=trusted_ballot,json=trustedBallot,proto3" json:"trusted_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2304,6 +2306,13 @@ func (x *RootMeta) GetObservationCount() uint64 {
 func (x *RootMeta) GetPrunedBeforeMs() int64 {
 	if x != nil {
 		return x.PrunedBeforeMs
+	}
+	return 0
+}
+
+func (x *RootMeta) GetExpiryDelayMs() int64 {
+	if x != nil {
+		return x.ExpiryDelayMs
 	}
 	return 0
 }
@@ -2763,13 +2772,14 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x89\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb2\x02\n" +
 	"\bRootMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\x12.\n" +
 	"\x13last_observation_ms\x18\x03 \x01(\x03R\x11lastObservationMs\x12+\n" +
 	"\x11observation_count\x18\x04 \x01(\x04R\x10observationCount\x12(\n" +
-	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\x12&\n" +
+	"\x10pruned_before_ms\x18\x05 \x01(\x03R\x0eprunedBeforeMs\x12'\n" +
+	"\x0fexpiry_delay_ms\x18\xd2\x01 \x01(\x03R\rexpiryDelayMs\x12&\n" +
 	"\x0etrusted_ballot\x18\x82\x01 \x01(\x04R\rtrustedBallot\"\xee\x04\n" +
 	"\vRootCommand\x12R\n" +
 	"\x10update_directory\x18\x01 \x01(\v2%.holdfast.wire.UpdateDirectoryRequestH\x00R\x0fupdateDirectory\x12L\n" +
