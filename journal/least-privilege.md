@@ -37,3 +37,11 @@ A write in progress may be in the counters already, so adding it refuses writes 
 
 Because the backup is encrypted where the key is, a symmetric key suffices. Its checksum is plain, so that the job can detect a truncated download without that key.
 The spool uses counter mode without authentication: its key never leaves the process, and the existing checksums of the plain blocks detect damage.
+
+## Quotas and equal content
+
+| Rule for an S3 write of a key's own content | Result |
+| --- | --- |
+| It is free | The write retains a version, so six puts of 400 kB filled a 1 MB bucket with 2.4 MB. Found by a model tester. |
+| It adds no version in a bucket with a quota | Two puts had one version ID, so a client that deletes its previous version purged its only object. Found by the same tester. |
+| It is charged, and a refused one asks the shard for an earlier attempt with its request key | Chosen. `TestEqualContentCannotPassQuota` covers both failures, and the retry. |

@@ -78,34 +78,33 @@ func TestEqualContentCannotPassQuota(t *testing.T) {
 	c, content := startCluster(t, 1), clustertest.MakeContent(400)
 	writer := c.createCredential("--bucket", "gifts")
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", "gifts", "1kB")
-	requireS3Put := func(expected int, path string, body []byte, headers ...string) {
+	requireS3Put := func(expected int, path string, body []byte, headers ...string) (versionID string) {
 		t.Helper()
-		if response := c.sendAs(writer, true, http.MethodPut, path, body, headers...); response.StatusCode != expected {
+		response := c.sendAs(writer, true, http.MethodPut, path, body, headers...)
+		if response.StatusCode != expected {
 			t.Fatalf("PUT %s with %q has status %d; expected %d: %s", path, headers, response.StatusCode, expected, response.Body)
 		}
+		return response.Header.Get("X-Amz-Version-Id")
 	}
-	for range 3 {
-		requireS3Put(http.StatusOK, "/gifts/photo", content)
+	// A client that deletes its previous version must not delete the current one.
+	firstID := requireS3Put(http.StatusOK, "/gifts/photo", content, "Amz-Sdk-Invocation-Id:first")
+	secondID := requireS3Put(http.StatusOK, "/gifts/photo", content, "Amz-Sdk-Invocation-Id:second")
+	if retriedID := requireS3Put(http.StatusOK, "/gifts/photo", content, "Amz-Sdk-Invocation-Id:second"); firstID == secondID || retriedID != secondID {
+		t.Fatalf("two puts have the version IDs %q and %q, and the second one's retry %q", firstID, secondID, retriedID)
 	}
-	c.requireUsage(client.Usage{ObjectCount: 1, ObjectBytes: 400, TotalBytes: 400})
-	for range 2 {
-		requireS3Put(http.StatusOK, "/gifts/photo", content, "Content-Type:image/png")
-	}
+	requireS3Put(http.StatusForbidden, "/gifts/photo", content, "Amz-Sdk-Invocation-Id:third")
 	requireS3Put(http.StatusForbidden, "/gifts/photo", content, "Content-Type:image/gif")
 	requireS3Put(http.StatusForbidden, "/gifts/photo", nil, "X-Amz-Copy-Source:gifts/photo", "X-Amz-Metadata-Directive:REPLACE", "Content-Type:image/gif")
 	c.RequireStatus(http.StatusForbidden, http.MethodPut, makeObjectPath("gifts/photo"), content, "Content-Type", "image/gif")
 	c.RequireStatus(http.StatusForbidden, http.MethodPut, "/v1/buckets/gifts/metadata/photo", nil, "Content-Type", "image/gif", "X-Holdfast-Sha256", fmt.Sprintf("%x", sha256.Sum256(content)))
-	c.RequireStatus(http.StatusForbidden, http.MethodPut, "/v1/buckets/gifts/undelete/photo?overwrite=true&version="+c.getFirstVersionID("gifts"), nil)
 	// These keep the current version.
 	c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("gifts/photo")+"?overwrite=false", content, "Content-Type", "image/gif")
 	requireS3Put(http.StatusOK, "/gifts/photo?tagging", []byte("<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"))
 	c.requireUsage(client.Usage{ObjectCount: 1, ObjectBytes: 400, VersionCount: 1, VersionBytes: 400, TotalBytes: 800})
-}
-
-func (c testCluster) getFirstVersionID(bucket string) string {
-	page, err := c.API.ListVersionPage(c.T.Context(), bucket, client.VersionListOptions{})
-	c.Require(err)
-	return page.Versions[0].VersionID
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "--version", firstID, "gifts/photo")
+	if !bytes.Equal(c.RequireStatus(http.StatusOK, http.MethodGet, makeObjectPath("gifts/photo"), nil).Body, content) {
+		t.Error("the object has other content after the purge of its earlier version")
+	}
 }
 
 func TestConcurrentWritesFillQuotaExactly(t *testing.T) {

@@ -4,11 +4,13 @@ package names
 // writes that overlap at different gateways can exceed the quota, each gateway's by at most the space that was left.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -93,13 +95,13 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 	return existing, err
 }
 
-// computeGrowth returns the bytes that write, which is no completion, adds. A repeated write adds none, so that a retry has
-// the result of its first attempt. Other metadata for equal content adds a retained version.
+// computeGrowth returns the bytes that write, which is no completion, adds. Equal content adds some only if the
+// write retains the current version.
 func (s *Store) computeGrowth(ctx context.Context, shard *shard, write objectWrite) (int64, error) {
 	change := write.change
 	keepsVersion := write.checkExisting != nil || change.SetsOnlyTags || change.Condition.GetIsEqual() || change.Condition.GetIsAbsent()
 	switch existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber); {
-	case err != nil || haveEqualContent(existing, change.Object) && (keepsVersion || existing.IsEquivalent(change.Object)):
+	case err != nil || haveEqualContent(existing, change.Object) && (keepsVersion || !change.IsNewVersion && existing.IsEquivalent(change.Object)):
 		return 0, err
 	case !change.IsObjectChange() || s.getDirectory().GetRetention(change.Bucket) == 0:
 		return change.Object.Size - existing.Size, nil
@@ -107,12 +109,24 @@ func (s *Store) computeGrowth(ctx context.Context, shard *shard, write objectWri
 	return change.Object.Size, nil
 }
 
+// findRetriedWrite returns the result of the attempt that has filled the quota with this very change, or else refusal.
+func (s *Store) findRetriedWrite(ctx context.Context, shard *shard, change *wire.ChangeName, refusal error) (*wire.NameResult, error) {
+	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
+	if err != nil || !existing.IsEquivalent(change.Object) {
+		return nil, cmp.Or(err, refusal)
+	}
+	change.Object.Reference = wire.NewReference(shard.index, time.Now())
+	result, err := s.findEarlierResult(ctx, shard, change)
+	if errors.Is(err, ErrConditionFailed) {
+		err = refusal
+	}
+	return result, err
+}
+
 // reserveQuota fails if write does not fit its bucket's quota. The caller calls release once the write has ended.
 func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (release func(), err error) {
 	change := write.change
 	quotaBytes := s.getDirectory().GetQuota(change.Bucket)
-	// A repeated upload must not fill a quota with versions that equal its objects.
-	change.IsNewVersion = change.IsNewVersion && quotaBytes == nil
 	// A completion ends its parts, and a move within the bucket its source.
 	endsEqualBytes := change.IsObjectChange() && change.UploadId != "" || len(change.SourceReference) > 0 && write.source.Bucket == change.Bucket
 	if quotaBytes == nil || change.Object.Size == 0 || endsEqualBytes {

@@ -58,11 +58,6 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	if err := write.applyLimits(ctx); err != nil {
 		return nil, nil, err
 	}
-	release, err := s.reserveQuota(ctx, shard, write)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer release()
 	switch {
 	case write.requestKey != nil:
 		write.change.RequestKey = write.requestKey
@@ -72,6 +67,14 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	default:
 		s.setRequestKey(ctx, write.change, write.source)
 	}
+	release, err := s.reserveQuota(ctx, shard, write)
+	if errors.Is(err, ErrQuotaExceeded) {
+		result, err := s.findRetriedWrite(ctx, shard, write.change, err)
+		return result.GetObject(), result, err
+	} else if err != nil {
+		return nil, nil, err
+	}
+	defer release()
 	uploadKey := deriveUploadKey(write.change.RequestKey)
 	for attempt := range maxAttempts {
 		if attempt == maxKeyedUploads {
