@@ -53,7 +53,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 	case change.IsPurge:
 		t.purgeKey(change, result)
 		return false
-	case change.SetsOnlyTags || isEquivalent && (!change.IsNewVersion || change.Condition.GetIsEqual()):
+	case change.SetsOnlyTags || isEquivalent && !change.IsNewVersion:
 		next.VersionId, next.CurrentSinceMs, result.VersionId = current.VersionId, current.GetStartMs(), current.VersionId
 		return false
 	case next != nil:

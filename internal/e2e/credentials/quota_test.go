@@ -107,6 +107,27 @@ func TestEqualContentCannotPassQuota(t *testing.T) {
 	}
 }
 
+func TestEqualS3PutWithoutDeletePermissionHasItsOwnVersion(t *testing.T) {
+	c, content := startCluster(t, 1), clustertest.MakeContent(200)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", "gifts", "500")
+	for _, flag := range []string{"--append-only", "--write-only"} {
+		writer := c.createCredential(flag)
+		sendPut := func(invocationID string) clustertest.Response {
+			return c.sendAs(writer, true, http.MethodPut, "/gifts/photo", content, "Amz-Sdk-Invocation-Id:"+invocationID)
+		}
+		getVersionID := func(invocationID string) string { return sendPut(invocationID).Header.Get("X-Amz-Version-Id") }
+		firstID, secondID, retriedID := getVersionID("first"), getVersionID("second"), getVersionID("second")
+		if status := sendPut("third").StatusCode; firstID == secondID || retriedID != secondID || status != http.StatusForbidden {
+			t.Fatalf("with %s, two puts and a retry have the version IDs %q, %q and %q, and a put beyond the quota has status %d", flag, firstID, secondID, retriedID, status)
+		}
+		c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "--version", firstID, "gifts/photo")
+		if !bytes.Equal(c.RequireStatus(http.StatusOK, http.MethodGet, makeObjectPath("gifts/photo"), nil).Body, content) {
+			t.Error("the object has other content after the purge of its earlier version")
+		}
+		c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "gifts/photo")
+	}
+}
+
 func TestConcurrentWritesFillQuotaExactly(t *testing.T) {
 	const fittingCount, writerCount, size = 20, 32, 100
 	c := startCluster(t, 1)

@@ -99,7 +99,7 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 // write retains the current version.
 func (s *Store) computeGrowth(ctx context.Context, shard *shard, write objectWrite) (int64, error) {
 	change := write.change
-	keepsVersion := write.checkExisting != nil || change.SetsOnlyTags || change.Condition.GetIsEqual() || change.Condition.GetIsAbsent()
+	keepsVersion := write.checkExisting != nil && !change.IsNewVersion || change.SetsOnlyTags || change.Condition.GetIsAbsent()
 	switch existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber); {
 	case err != nil || haveEqualContent(existing, change.Object) && (keepsVersion || !change.IsNewVersion && existing.IsEquivalent(change.Object)):
 		return 0, err
