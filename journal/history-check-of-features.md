@@ -24,13 +24,17 @@ One falsified record for each rule made that rule fail. Directed scenarios cover
 
 ## Results
 
-On five builds, ten histories with 552,000 requests and 505 faults broke no rule. Six of them had the new rules. All four finds came from reading the code, and were then shown by a scenario with a control.
+On eight builds, 15 histories with 882,000 requests and 760 faults broke no promise. Eleven of them had the rules of takedowns and versions, and eight also those of lifts and the feed. They had 436 complete takedowns, and 7,000 checked reads within catalog outages.
+One history failed at first through an error of the checker, which did not learn the version ID of a write without an answer.
+
+All five finds came from reading the code, and were then shown by a scenario. Each scenario passes since its fix.
 
 | Find | Cause | Runs that failed |
 | --- | --- | --- |
-| A retried upload was acknowledged with one intact copy, after damage to the others. | The copies that it took over got the proof of a new copy, which covers 64 bytes. | 4 of 4; none of 4 after the fix |
+| A retried upload was acknowledged with one intact copy, after damage to the others. | The copies that it took over got the proof of a new copy, which covers 64 bytes. | 4 of 4 |
 | Six uploads of one 400 kB file used 2.4 MB of a 1 MB quota. | Equal content was not charged, although each write retained a version. | 2 of 2 |
 | In a bucket with a quota, deleting the previous upload's version ID destroyed the only object. | The first fix of the previous row gave equal uploads one ID, which [the design](s3-versions.md) had rejected for this reason. | 2 of 2; not without a quota |
+| The same with an append-only writer, without a quota | Its repeated upload was applied as a renewal of the current version. | 2 of 2; not with a read-write one |
 | With a limit of 5, files counted 9 copies, and stayed at one reachable copy without a repair. | After a coordinator's restart, a crashed gateway postponed expiry by 7 days, also for peers that had already expired. | 3 of 3; not with either fault alone |
 
 These scenarios found nothing:
@@ -40,6 +44,7 @@ These scenarios found nothing:
 - A drain, an outage or the loss of all peers during a stream, and a drain during the download page's transfer. 400 clients on saturated uplinks got whole bodies or a 503.
 - A volunteer's move with kills at random moments; interrupted repairs of a large file, which was then read from each new copy alone.
 - An upgrade from the third release with a takedown and changes during the indexing of 6,000 names; a damaged backup; empty log stores.
+- Over HTTP/2, a drain during a stream, a download and an upload; aborted streams, which curl reports as errors. A raised `target`.
 - An expiring credential with a prefix on every route; truncated forms; pages of versions while they are purged.
 
 ## Wrong guesses
@@ -50,4 +55,4 @@ These scenarios found nothing:
 
 ## Not covered
 
-Unsynced writes, clock jumps, the expiry of versions, a raised `target`, the rollout of updates, HTTPS and HTTP/2, and the file browser's scripts, which were only read.
+Unsynced writes, clock jumps, the expiry of versions, read errors that pass, and HTTP/2 under load. The peers' updates, the file browser's scripts, `find` and `verify` were only read.
