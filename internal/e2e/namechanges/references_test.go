@@ -101,6 +101,13 @@ func TestEverySuccessCommitsTheReferenceOfItsName(t *testing.T) {
 			c.removeReference(key)
 			before := c.statObject(key)
 			write(c, key, content, first)
+			// A second S3 upload is a new version of the same object.
+			if versionID := c.statObject(key).VersionID; key == "append-only-multipart" {
+				if versionID == before.VersionID {
+					c.T.Errorf("both uploads have the version ID %s", versionID)
+				}
+				before.VersionID = versionID
+			}
 			// The sweep removes the released references, which could otherwise keep the file.
 			c.Require(c.openStore(c.Client()).Sweep(c.T.Context(), time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
 			c.deleteObject("other-" + key)
