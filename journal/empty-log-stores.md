@@ -72,6 +72,7 @@ Two of the three stores were a read quorum for the discarded entry, and nothing 
 So until a new store has such an entry, the rules for the configuration before it apply as well. A crash in that interval can need the operator's confirmation again. The forced case follows by argument; no seed showed it.
 
 Both ran in the simulation and in table tests (`TestUncommittedRemovalNeedsFormerMajorityOrStores`, `TestUncommittedStoresDoNotReplaceEarlierOnes`), not on real processes.
+With both fixes, 13,000 further seeds had no violation. The two failures came from about 30,000 seeds, so a longer run may find more.
 
 ## A second `init`
 

@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 169880
+const recordedStepCount = 167836
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -28,7 +28,7 @@ var mutations = []struct {
 }{
 	{11, "no gate", "gate.go", "min(commitIndex, ComputeQuorumValue(configuration, getSyncedIndex))", "commitIndex"},
 	{195, "one store is a write quorum", "gate.go", "logstore.GetWriteQuorum(len(values))]", "min(1, logstore.GetWriteQuorum(len(values)))]"},
-	{38150, "an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
+	{61961, "an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
 	{61, "a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
 	{58, "one store is a read quorum", "coldstart.go", "len(filled) >= logstore.GetReadQuorum(len(stores))", "len(filled) >= 1"},
 	{10145, "a cold start ignores the old stores", "coldstart.go", "o.checkReadQuorum(r, configuration.OldStores)", "nil"},
