@@ -99,6 +99,8 @@ were acknowledged with fewer than three intact ones. They now get the whole proo
 - Requests of a few kB cannot keep 90% at three times the capacity while a refusal costs a sixth of an upload, or nearly a whole hit. Names and locations are resolved before the admission,
   which needs the size. Refusing before them, or at the balancer, is untried.
 - Near its capacity, a gateway serves fewer small reads than `b2fc85d`, and 13% fewer photos. For photos we suspect that a queue let more reads share a fetch. Neither cause is confirmed.
+- *Simulated:* a sole holder that is asked for four times its uplink serves 21 reads in time, of a possible 50. The earlier uplink gate served 50 to 53, and this design without early drops 0.
+  The test's bound was first lowered from 35 to 15; a model's review restored 35 as an expected failure.
 - Uploads of 1.5 MB keep 65 to 88% of their peak. The cause was not examined.
 - A sudden overload of anything but the CPU is seen only when requests finish slowly. In the FIFO simulation, a tenth of the first 10 s of requests is late.
 - A download or a cached large response is paced only at its start.
