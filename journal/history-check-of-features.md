@@ -24,7 +24,7 @@ One falsified record for each rule made that rule fail. Directed scenarios cover
 
 ## Results
 
-On eight builds, 15 histories with 882,000 requests and 760 faults broke no promise. Eleven of them had the rules of takedowns and versions, and eight also those of lifts and the feed. They had 436 complete takedowns, and 7,000 checked reads within catalog outages.
+On eight builds, 15 histories with 882,000 requests and 760 faults broke no promise. Eleven of them had the rules of takedowns and versions, and nine also those of lifts and the feed. They had 436 complete takedowns, and 7,000 checked reads within catalog outages.
 One history failed at first through an error of the checker, which did not learn the version ID of a write without an answer.
 
 All five finds came from reading the code, and were then shown by a scenario. Each scenario passes since its fix.
