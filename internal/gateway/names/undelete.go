@@ -70,7 +70,8 @@ func (s *Store) Undelete(ctx context.Context, name Name, options UndeleteOptions
 		case options.IsDryRun || version == current:
 			return version, isChanged, nil
 		case bytes.Equal(version.Reference, missingReference):
-			return nil, false, fmt.Errorf("%w: the catalog lacks the file of version %s of %v", gateway.ErrUnavailable, wire.FormatVersionID(version.VersionId), name)
+			return nil, false, cmp.Or(s.checkNotTakenDown(ctx, version),
+				fmt.Errorf("%w: the catalog lacks the file of version %s of %v", gateway.ErrUnavailable, wire.FormatVersionID(version.VersionId), name))
 		}
 		object, _, err = s.writeObject(ctx, s.newUndeleteWrite(ctx, name, selected, options))
 		switch {
