@@ -37,6 +37,9 @@ All five finds came from reading the code, and were then shown by a scenario. Ea
 | The same with an append-only writer, without a quota | Its repeated upload was applied as a renewal of the current version. | 2 of 2; not with a read-write one |
 | With a limit of 5, files counted 9 copies, and stayed at one reachable copy without a repair. | After a coordinator's restart, a crashed gateway postponed expiry by 7 days, also for peers that had already expired. | 3 of 3; not with either fault alone |
 
+Eight more histories, on the last two builds, brought the total to 1.35 million requests and 1,137 faults, without lost data or wrong bytes. One failed on a sixth find: an undelete that overlapped a takedown answered 503 in place of 451,
+in 12 of 60 attempts of its scenario, and in none since its fix. The run's script had hidden that failure by losing an exit code; the earlier runs had no failure to hide.
+
 These scenarios found nothing:
 
 - Deletes, takedowns and uploads until the moment at which all coordinators fail, with a holder that missed them; an index that a partition had left behind.
