@@ -53,3 +53,15 @@ So false exclusions were common, and are gone. That they caused the 10 misses is
 Its host was also quieter: the vCPUs waited 5 s in total, against 78 s.
 
 Admission by bytes loaded 16 MiB of a page at a time, which raised the p99 of gallery photos from `b2fc85d`'s 1.8 to 2.0 s to 2.3 to 3.8 s. Since `d3aff9b3` the window grows for a visitor that keeps up.
+
+## The final runs
+
+[The main job](../docs/main-job.md) has the figures. Twelve runs at full size need 50 minutes, so they had 4,000 files and an hour of 45 s. The one run with 10,000 files
+took 251 s, with the peers divided between memory and an 80 GB disk.
+
+**The photos' p99 missed its target**, half of `b2fc85d`'s, and is up to 25% higher than that. Single photos did not change (0.75 to 1.32 s against 0.75 to 1.31 s). Their p99 rises with slow uplinks and
+hardly falls with a 20% cache, so we take it for the transfer of the largest uncached photos over home links. No read was traced, and no change to the fetch was tried.
+Gallery photos take 1.1 to 2.7 s against 0.9 to 1.8 s, even with the growing window. The likely causes are that window and the admission of a page's reads in turns on one core.
+
+The miss rate's gain over `b2fc85d` is almost wholly streaming: 40 of its 41 misses were Safari's. The new preload is no gain of the product, and both builds had it.
+The rival's host was busier than the others' (its vCPUs waited 225 s in total, against 2 to 9 s), and took 3 to 6% of its gateways' time.
