@@ -138,7 +138,7 @@ and also covers the volumes of earlier releases. Repair maintains that target, o
 
 All are simulated, on seeds 101 to 104 with the settings above. **None was kept, so the held-out results stand.**
 
-**Newcomers.** The lead was right: with heavy-tailed lifetimes, repairs that go to empty newcomers are lost sooner. A price of `weight * 30 / (30 + days of membership)` on a repair's destination gives:
+**Newcomers.** The guess was right: with heavy-tailed lifetimes, repairs that go to empty newcomers are lost sooner. A price of `weight * 30 / (30 + days of membership)` on a repair's destination gives:
 
 | `heavy-tailed` | Repair | Over Carbonite's 4.34 | Loss | Usable uplink, % |
 | --- | --- | --- | --- | --- |
