@@ -1,0 +1,20 @@
+# `make check` after takedowns, S3 versions and the new admission
+
+Both runs used real processes on 32 cores that other jobs shared. Neither finished its 21 seeds.
+
+## Four seeds at 5cf09c40
+
+Each of the four had one `versions` violation: a CopyObject answered 200 without its version ID. A copy that waited five seconds for the catalog had started its response
+with white space. Now only the computation of a new checksum does that, and the next run showed no such violation among its examples.
+
+## Nine seeds at 03430215
+
+Eleven clusters ran at once, on a RAM disk, at a load average of 100 to 220. Seeds 2 to 10 finished, with 5.5 million requests. The report lists only some examples of each rule.
+
+| Rule | Seeds | What the examples show | State |
+| --- | --- | --- | --- |
+| `convergence` | All nine, 15 to 61 each | 503s and failed lookups in the last audit | A full CI run started on the same machine at that time. That it starved the clusters is an inference. |
+| `versions`, `exact-read` | 2, 3 and 9 | S3 requests got 403, with `RequestTimeTooSkewed` where the code is recorded | That answer is right while a gateway's clock is shifted. The checker's new S3 sequences do not expect it, and must be corrected. |
+| `copy-limit` | 9, with 1,390; 2, with 184 | Six or seven copies at a limit of five, with each seed's examples at one instant | **Open.** Late evictions [follow CPU starvation](copies-under-starvation.md#deletes-that-answer-202-and-copies-over-the-limit), but the postponed expiry is new and is a suspect too. |
+
+No other rule was broken. Verifying one history took about eight minutes at that load, so the run needs an idle machine.
