@@ -15,6 +15,6 @@ Eleven clusters ran at once, on a RAM disk, at a load average of 100 to 220. See
 | --- | --- | --- | --- |
 | `convergence` | All nine, 15 to 61 each | 503s and failed lookups in the last audit | A full CI run started on the same machine at that time. That it starved the clusters is an inference. |
 | `versions`, `exact-read` | 2, 3 and 9 | S3 requests got 403, with `RequestTimeTooSkewed` where the code is recorded | That answer is right while a gateway's clock is shifted. The checker's new S3 sequences do not expect it, and must be corrected. |
-| `copy-limit` | 9, with 1,390; 2, with 184 | Six or seven copies at a limit of five, with each seed's examples at one instant | **Open.** Late evictions [follow CPU starvation](copies-under-starvation.md#deletes-that-answer-202-and-copies-over-the-limit), but the postponed expiry is new and is a suspect too. |
+| `copy-limit` | 9, with 1,390; 2, with 184 | Six or seven copies at a limit of five, with each seed's examples at one instant | **Open.** In the one file examined of each seed, a holder had returned after a repair, and the violation began when the 5 s for its reconciliation ended. The surplus copy went 13 to 16 s and 1 to 3 s later. Late evictions [follow CPU starvation](copies-under-starvation.md#deletes-that-answer-202-and-copies-over-the-limit), but the number of files may matter too. |
 
-No other rule was broken. Verifying one history took about eight minutes at that load, so the run needs an idle machine.
+No other rule was broken. The run needs an idle machine: each of these seeds took over 22 minutes.
