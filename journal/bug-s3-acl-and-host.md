@@ -30,3 +30,7 @@ For a bare registered domain the earlier check remains, and so do its two except
 
 A model that wrote none of this tried to refute the limit for a host directly under a registered domain, and failed. `archive.example.org/archive/photo` has the same bytes and signature in both styles,
 and is a likely path-style address. Refusing it would break those clients at the upgrade, to protect a virtual-hosted client whose other keys already fail.
+
+**The limit is removed.** Never answering wrongly comes before availability, so the first option of the second table is now the only rule: a host under no `--s3-domain` is refused if a valid bucket name precedes any of its dots.
+The public suffix list, the lookup of the bucket, and the trust in the advertised host and the certificate's names are gone. Each was a guess: a certificate can list `family.example.org` for virtual-hosted use, and `storage` is both a top-level domain and a container's name.
+The cost is one flag at the upgrade, which the error names. `holdfast link` refuses such a host too, instead of returning a URL that fails.

@@ -65,7 +65,7 @@ func TestVirtualHostedRequestIsServedOrRefused(t *testing.T) {
 	c.Require(err)
 	_, err = served.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader("content")})
 	c.Require(err)
-	for _, api := range []*s3.Client{served, newHostedClient(c, "s3.known.test", true), newHostedClient(c, "files.unknown.test", true), newHostedClient(c, "family.unknown.test", true)} {
+	for _, api := range []*s3.Client{served, newHostedClient(c, "s3.known.test", true)} {
 		page, err := api.ListObjects(ctx, &s3.ListObjectsInput{Bucket: bucket})
 		if c.Require(err); len(page.Contents) != 1 || *page.Contents[0].Key != *key {
 			t.Errorf("%s lists %d keys; expected only %q", *api.Options().BaseEndpoint, len(page.Contents), *key)
@@ -87,7 +87,7 @@ func TestVirtualHostedRequestIsServedOrRefused(t *testing.T) {
 func TestVirtualHostedRequestForAbsentBucketAddressesNoOther(t *testing.T) {
 	c, key := startCluster(t), new(*bucket+"/photo")
 	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/photo", []byte("content"))
-	for _, domain := range []string{"s3.unknown.test", "files.archive.co.uk", "s3.localhost", "localhost"} {
+	for _, domain := range []string{"s3.unknown.test", "files.archive.co.uk", "example.org", "storage", "s3.localhost", "localhost"} {
 		// The second bucket exists, and starts the key.
 		for _, hostBucket := range []string{"absent", *bucket} {
 			api := newHostedClient(c.Cluster, domain, false)
@@ -100,9 +100,10 @@ func TestVirtualHostedRequestForAbsentBucketAddressesNoOther(t *testing.T) {
 			}
 		}
 	}
-	for _, host := range []string{"holdfast", "localhost", "s3.example.org", "files.example.org", "files.archive.co.uk", "s3.archive.example.org", "nas.local"} {
-		if _, err := newHostedClient(c.Cluster, host, true).HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: new("photo")}); err != nil {
-			t.Errorf("a path-style request to %s returned %v", host, err)
+	for host, isServed := range map[string]bool{"holdfast": true, "localhost": true, "s3.local": true, "192.0.2.100": true, "s3.example.org": false, "family.example.org": false} {
+		_, err := newHostedClient(c.Cluster, host, true).ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: bucket})
+		if isServed != (err == nil) || !isServed && !strings.Contains(err.Error(), "--s3-domain "+host) {
+			t.Errorf("a path-style request to %s returned %v; expected to be served: %v", host, err, isServed)
 		}
 	}
 }

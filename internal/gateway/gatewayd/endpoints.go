@@ -50,7 +50,10 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 	d.peers.RegisterMetrics(metrics)
 	return d.dashboard.Wrap(httpapi.NewHandler(httpapi.Config{
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, CheckHealth: d.checkHealth, Metrics: metrics,
-		Names:        &httpapi.NamesConfig{Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead},
+		Names: &httpapi.NamesConfig{
+			Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead,
+			CheckS3Host: func(host string) error { return s3api.CheckPathStyleHost(host, d.config.S3Domains) },
+		},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
 		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress), OpenSession: d.getSessionOpener(),
 	}))
@@ -79,10 +82,10 @@ func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *da
 	})
 }
 
-func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer, tlsConfig *tls.Config) *s3api.Handler {
+func (d *daemon) newS3Handler(files *gateway.Gateway, metrics prometheus.Registerer) *s3api.Handler {
 	return s3api.NewHandler(s3api.Config{
-		Domains: d.config.S3Domains, OwnHosts: listOwnHosts(d.config, tlsConfig),
-		Names: d.names, Files: files, Keyring: d.keyring, MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead,
+		Domains: d.config.S3Domains,
+		Names:   d.names, Files: files, Keyring: d.keyring, MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead,
 		Metrics: metrics, Logger: d.config.Logger,
 	})
 }

@@ -236,7 +236,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 			return fmt.Errorf("S3 address: %w", err)
 		}
 		defer s3Listener.Close()
-		handler := d.newS3Handler(files, metrics, tlsConfig)
+		handler := d.newS3Handler(files, metrics)
 		s3Handler := d.wrapReads(readproxy.EndpointS3, handler, acceptAll, handler.IsFileRead)
 		endpoints = append(endpoints, d.newEndpoint(d.routeHealthChecks(s3Handler, api, handler.IsAnonymousListing, true), tlsConfig, s3Listener))
 	}

@@ -1,7 +1,6 @@
 package names
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -62,23 +61,6 @@ func (s *Store) FindCORSRules(ctx context.Context, bucket string) (rules []*wire
 		return nil, false, err
 	}
 	return snapshot.corsRules[bucket], snapshot.buckets[bucket] != nil, nil
-}
-
-// HasRecentBucket reports whether bucket existed within snapshotLifetime. While shard 0 is unavailable it answers from
-// an older snapshot, if there is one.
-func (s *Store) HasRecentBucket(ctx context.Context, bucket string) (bool, error) {
-	previous := s.publicSnapshot.Load()
-	if previous != nil && time.Since(previous.scannedAt) >= snapshotLifetime {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, snapshotRefreshAge)
-		defer cancel()
-	}
-	snapshot, err := s.getFreshSnapshot(ctx)
-	if snapshot = cmp.Or(snapshot, previous); snapshot == nil {
-		return false, err
-	}
-	_, exists := snapshot.buckets[bucket]
-	return exists, nil
 }
 
 func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {

@@ -27,6 +27,8 @@ type NamesConfig struct {
 	Files *gateway.Gateway
 	// S3Address is the listen address of this gateway's S3 endpoint, or empty.
 	S3Address string
+	// CheckS3Host returns an error unless that endpoint serves path-style requests to host.
+	CheckS3Host func(host string) error
 	// PresignRead returns a URL of an S3 endpoint that reads an object.
 	PresignRead func(endpoint *url.URL, name names.Name, credential *auth.Credential, now time.Time, lifetime time.Duration) string
 }
@@ -269,6 +271,9 @@ func (h *Handler) findS3Endpoint(current exchange) (*url.URL, error) {
 	_, port, err := net.SplitHostPort(h.config.Names.S3Address)
 	if err != nil {
 		return nil, newRequestError("this gateway has no S3 endpoint; start it with --s3-address, or give the URL of another endpoint")
+	}
+	if err := h.config.Names.CheckS3Host(current.request.Host); err != nil {
+		return nil, newRequestError("%v, or give the URL of another endpoint", err)
 	}
 	endpoint := &url.URL{Scheme: "http", Host: net.JoinHostPort((&url.URL{Host: current.request.Host}).Hostname(), port)}
 	if current.request.TLS != nil {

@@ -8,20 +8,17 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/net/publicsuffix"
-
-	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
-// NormalizeHost returns a host name in lower case, without a port and a final dot.
-func NormalizeHost(host string) string {
+// normalizeHost returns a host name in lower case, without a port and a final dot.
+func normalizeHost(host string) string {
 	return strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
 }
 
 // ParseDomain returns an element of Config.Domains.
 func ParseDomain(text string) (string, error) {
-	domain := NormalizeHost(strings.TrimSpace(text))
+	domain := normalizeHost(strings.TrimSpace(text))
 	for label := range strings.SplitSeq(domain, ".") {
 		if label == "" || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-_") != "" {
 			return "", fmt.Errorf("domain is %q; expected a host name such as s3.example.org", text)
@@ -41,62 +38,40 @@ func findHostBucket(host string, domains []string) (bucket string, isKnown bool)
 	return "", false
 }
 
-// splitAddress returns the bucket and key of a path-style or a virtual-hosted request. unknownHost is set if the style is a guess.
-func (h *Handler) splitAddress(request *http.Request) (name names.Name, unknownHost string) {
-	host, path := NormalizeHost(request.Host), strings.TrimPrefix(request.URL.Path, "/")
-	name.Bucket, name.Key, _ = strings.Cut(path, "/")
-	if _, err := netip.ParseAddr(host); err == nil || slices.Contains(h.OwnHosts, host) {
-		return name, ""
+// parseHost returns the bucket of a virtual-hosted request, or "" for a path-style one. Nothing but the host tells the two
+// styles apart, so it refuses a host that is under none of domains and can be BUCKET.DOMAIN.
+func parseHost(hostPort string, domains []string) (bucket string, err error) {
+	host := normalizeHost(hostPort)
+	if _, err := netip.ParseAddr(host); err == nil {
+		return "", nil
 	}
-	switch bucket, isKnown := findHostBucket(host, h.Domains); {
-	case !isKnown:
-		return name, host
-	case bucket != "":
-		return names.Name{Bucket: bucket, Key: path}, ""
+	if bucket, isKnown := findHostBucket(host, domains); isKnown {
+		return bucket, nil
 	}
-	return name, ""
+	for index := range len(host) {
+		if host[index] == '.' && names.ValidateBucket(host[:index]) == nil {
+			return "", newError(codeInvalidRequest, "the host %.300q may include a bucket; start the gateway with --s3-domain %.300[1]s "+
+				"if the bucket is in the path, or with --s3-domain %.300s if the bucket is %q", host, host[index+1:], host[:index])
+		}
+	}
+	return "", nil
 }
 
-// checkUnknownHost refuses a request whose host can be BUCKET.DOMAIN. Nothing else in a request tells the two styles apart.
-// It follows the check of the signature.
-//
-// A name directly under a registered domain, such as files.example.org, is the usual host of a path-style endpoint. It is
-// refused only if it starts with a bucket that the client can use, while the path does not.
-func (h *Handler) checkUnknownHost(e *exchange, host, pathBucket string) error {
-	for index := range len(host) {
-		if host[index] != '.' || names.ValidateBucket(host[:index]) != nil {
-			continue
-		}
-		bucket, domain := host[:index], host[index+1:]
-		isAmbiguous := domain == "localhost" || isSubdomain(domain)
-		if !isAmbiguous && bucket != pathBucket {
-			var err error
-			if isAmbiguous, err = h.isBucketUsable(e, bucket); err != nil {
-				return err
-			}
-		}
-		if isAmbiguous {
-			return newError(codeInvalidRequest, "the host %.300q may address bucket %q; start the gateway with --s3-domain %.300s to serve that, "+
-				"or with --s3-domain %.300[1]s if the bucket is in the path", host, bucket, domain)
-		}
+// CheckPathStyleHost returns an error unless a Handler with domains takes the bucket of a request to host from its path.
+func CheckPathStyleHost(host string, domains []string) error {
+	if bucket, err := parseHost(host, domains); err != nil || bucket != "" {
+		return fmt.Errorf("the host %.300q is no S3 endpoint; start the gateway with --s3-domain %.300[1]s", normalizeHost(host))
 	}
 	return nil
 }
 
-// isSubdomain reports whether host has more labels than its registered domain.
-func isSubdomain(host string) bool {
-	registered, err := publicsuffix.EffectiveTLDPlusOne(host)
-	return err == nil && registered != host
-}
-
-// isBucketUsable reveals no bucket that the client could not find otherwise.
-func (h *Handler) isBucketUsable(e *exchange, bucket string) (bool, error) {
-	switch {
-	case e.signature == nil && !h.PublicRead:
-		publicBucket, err := h.Names.FindPublicBucket(e.ctx, bucket)
-		return publicBucket != nil, err
-	case e.signature != nil && !e.signature.credential.Allows(auth.ActionDiscover, auth.SomeKey(bucket)):
-		return false, nil
+// splitAddress returns the bucket and key of a request. With an error, it returns those of a path-style request.
+func (h *Handler) splitAddress(request *http.Request) (name names.Name, err error) {
+	path := strings.TrimPrefix(request.URL.Path, "/")
+	if name.Bucket, err = parseHost(request.Host, h.Domains); name.Bucket != "" {
+		name.Key = path
+	} else {
+		name.Bucket, name.Key, _ = strings.Cut(path, "/")
 	}
-	return h.Names.HasRecentBucket(e.ctx, bucket)
+	return name, err
 }

@@ -40,9 +40,8 @@ type Config struct {
 	MaxFileBytes int64
 	// PublicRead allows GetObject and HeadObject without a signature in every bucket.
 	PublicRead bool
-	// Domains are the endpoint's host names whose subdomains are buckets. OwnHosts are other names that are known to have
-	// no bucket in them. Both need the form that NormalizeHost returns.
-	Domains, OwnHosts []string
+	// Domains are the endpoint's host names, whose subdomains are buckets, as ParseDomain returns them.
+	Domains []string
 	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -180,8 +179,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // admitRequest authenticates, routes and authorizes a request.
 func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, err error) {
-	request, unknownHost := e.request, ""
-	e.name, unknownHost = h.splitAddress(request)
+	request := e.request
+	if e.name, err = h.splitAddress(request); err != nil {
+		return nil, err
+	}
 	if err := h.allowOrigin(e); err != nil || request.Method == http.MethodOptions {
 		return &preflightOperation, err
 	}
@@ -192,10 +193,9 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	moveQueryToHeaders(e.query, request.Header)
 	if found = h.findOperation(e); found != nil && found.name == "PostObject" {
 		found = &operation{name: found.name, level: levelObject, method: found.method, serve: found.serve}
-		err = h.admitForm(e, now)
-	}
-	if err := cmp.Or(err, h.checkUnknownHost(e, unknownHost, e.name.Bucket)); err != nil {
-		return found, err
+		if err := h.admitForm(e, now); err != nil {
+			return found, err
+		}
 	}
 	switch {
 	case e.signature == nil:
