@@ -3,6 +3,8 @@ package throughput
 import (
 	"bufio"
 	"bytes"
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,9 @@ const (
 	readBufferBytes = 128 << 10
 	// maxReplyBytes bounds every response body that is not file content.
 	maxReplyBytes = 1 << 20
+	// These are Chromium's HTTP/2 settings.
+	browserFrameBytes        = 16 << 10
+	browserStreamWindowBytes = 6 << 20
 )
 
 var errWrongBody = errors.New("response body differs from the uploaded content")
@@ -24,6 +29,8 @@ var errWrongBody = errors.New("response body differs from the uploaded content")
 type request struct {
 	address string
 	header  []byte
+	// source is sent in place of header over HTTP/2.
+	source *http.Request
 }
 
 // serializeRequest formats source's header for a body of bodySize bytes.
@@ -35,7 +42,7 @@ func serializeRequest(source *http.Request, bodySize int) request {
 	}
 	_ = source.Header.Write(&header) // A bytes.Buffer never returns a write error.
 	header.WriteString("\r\n")
-	return request{address: source.URL.Host, header: header.Bytes()}
+	return request{address: source.URL.Host, header: header.Bytes(), source: source}
 }
 
 // client has one HTTP/1.1 connection per address and sends one request at a time, on its caller's goroutine.
@@ -43,6 +50,10 @@ func serializeRequest(source *http.Request, bodySize int) request {
 type client struct {
 	connections map[string]*connection
 	buffer      []byte
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
+	// http2, if not nil, sends the reads of files.
+	http2 *http.Transport
 }
 
 type connection struct {
@@ -50,11 +61,21 @@ type connection struct {
 	reader *bufio.Reader
 }
 
-func newClient() *client {
-	return &client{connections: map[string]*connection{}, buffer: make([]byte, readBufferBytes)}
+func (s *system) newClient() *client {
+	c := &client{connections: map[string]*connection{}, buffer: make([]byte, readBufferBytes), tlsConfig: s.clientTLS}
+	if s.protocol == protocolHTTP2 {
+		c.http2 = &http.Transport{TLSClientConfig: s.clientTLS.Clone(), Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: browserFrameBytes, MaxReceiveBufferPerStream: browserStreamWindowBytes,
+		}}
+		c.http2.Protocols.SetHTTP2(true)
+	}
+	return c
 }
 
 func (c *client) closeConnections() {
+	if c.http2 != nil {
+		c.http2.CloseIdleConnections()
+	}
 	for address, conn := range c.connections {
 		_ = conn.Close()
 		delete(c.connections, address)
@@ -68,6 +89,9 @@ func (c *client) sendRequest(r request, body []byte, consume func(io.Reader) err
 		socket, err := net.DialTimeout("tcp", r.address, requestTimeout)
 		if err != nil {
 			return err
+		}
+		if c.tlsConfig != nil {
+			socket = tls.Client(socket, c.tlsConfig)
 		}
 		conn = &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 32<<10)}
 		c.connections[r.address] = conn
@@ -89,13 +113,32 @@ func (c *client) sendRequest(r request, body []byte, consume func(io.Reader) err
 	if err != nil {
 		return err
 	}
+	err = consumeResponse(r, response, consume)
+	isReusable = err == nil && !response.Close
+	return err
+}
+
+// sendRead is sendRequest for the read of a file.
+func (c *client) sendRead(r request, consume func(io.Reader) error) error {
+	if c.http2 == nil {
+		return c.sendRequest(r, nil, consume)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	response, err := c.http2.RoundTrip(r.source.WithContext(ctx))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return consumeResponse(r, response, consume)
+}
+
+func consumeResponse(r request, response *http.Response, consume func(io.Reader) error) error {
 	if response.StatusCode/100 != 2 {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 300)) // The status is the error.
 		return fmt.Errorf("%s answered %s: %s", r.address, response.Status, text)
 	}
-	err = consume(response.Body)
-	isReusable = err == nil && !response.Close
-	return err
+	return consume(response.Body)
 }
 
 // fetchReply returns the body of a response that is not file content.
@@ -109,7 +152,7 @@ func (c *client) fetchReply(r request, body []byte) (reply []byte, err error) {
 
 // checkRead returns errWrongBody unless the response to r is exactly expected.
 func (c *client) checkRead(r request, expected []byte) error {
-	return c.sendRequest(r, nil, func(source io.Reader) error {
+	return c.sendRead(r, func(source io.Reader) error {
 		for {
 			length, err := source.Read(c.buffer)
 			if !bytes.HasPrefix(expected, c.buffer[:length]) {

@@ -82,9 +82,7 @@ func (e holdfastEndpoint) uploadFile(c *client, fileNumber int, content []byte) 
 }
 
 // sumCounter adds up a counter without labels over the gateways.
-func (e holdfastEndpoint) sumCounter(name string) (total float64, err error) {
-	c := newClient()
-	defer c.closeConnections()
+func (e holdfastEndpoint) sumCounter(c *client, name string) (total float64, err error) {
 	for index := range e.baseURLs {
 		metrics, err := e.fetchReply(c, index, http.MethodGet, "/metrics", nil)
 		if err != nil {

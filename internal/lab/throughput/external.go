@@ -31,7 +31,7 @@ func (s *system) startExternalProcess(role, name string, environment []string, c
 	if err := os.MkdirAll(filepath.Join(directory, "data"), 0o700); err != nil {
 		return err
 	}
-	command = s.pinCommand(command)
+	command = s.pinCommand(role, command)
 	child, logPath := exec.Command(command[0], command[1:]...), directory+".log"
 	child.Dir = directory
 	child.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + directory, "TMPDIR=" + directory}, environment...)

@@ -30,8 +30,8 @@ type contentSource struct {
 	fileCount atomic.Int64
 }
 
-func newContentSource() *contentSource {
-	source := &contentSource{buffer: make([]byte, maxFileCount+largeFileBytes)}
+func newContentSource(maxFileBytes int) *contentSource {
+	source := &contentSource{buffer: make([]byte, maxFileCount+maxFileBytes)}
 	_, _ = cryptorand.Read(source.buffer) // It never returns an error.
 	return source
 }
@@ -62,16 +62,17 @@ func (m *measurement) uploadNewFile(c *client, size int) (storedFile, error) {
 }
 
 func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
-	if w.isUpload {
-		return m.measureUploads(ctx, w.fileSize)
-	}
 	options := m.system.options
-	files := make([]storedFile, options.SmallFileCount)
-	if w.fileSize == largeFileBytes {
-		files = make([]storedFile, options.LargeFileCount)
+	fileCount := options.SmallFileCount
+	if m.FileBytes = smallFileBytes; w.isLarge {
+		fileCount, m.FileBytes = options.LargeFileCount, int(options.LargeFileBytes)
 	}
+	if w.isUpload {
+		return m.measureUploads(ctx, m.FileBytes)
+	}
+	files := make([]storedFile, fileCount)
 	err := m.visitFiles(ctx, files, func(c *client, file *storedFile) (err error) {
-		*file, err = m.uploadNewFile(c, w.fileSize)
+		*file, err = m.uploadNewFile(c, m.FileBytes)
 		return err
 	})
 	if err != nil {
@@ -120,7 +121,7 @@ func (m *measurement) runWorkers(ctx context.Context, work func(ctx context.Cont
 	group, groupContext := errgroup.WithContext(ctx)
 	for workerIndex := range m.system.options.ConnectionCount {
 		group.Go(func() error {
-			c := newClient()
+			c := m.system.newClient()
 			defer c.closeConnections()
 			return work(groupContext, c, workerIndex)
 		})
@@ -210,9 +211,11 @@ func (m *measurement) measurePeerBytes(ctx context.Context) error {
 	if !ok {
 		return nil
 	}
+	c := m.system.newClient()
+	defer c.closeConnections()
 	readCounters := func() (fetchedBytes, readBytes float64, err error) {
-		fetchedBytes, fetchedErr := gateways.sumCounter("holdfast_gateway_peer_fetched_bytes_total")
-		readBytes, err = gateways.sumCounter("holdfast_gateway_read_bytes_total")
+		fetchedBytes, fetchedErr := gateways.sumCounter(c, "holdfast_gateway_peer_fetched_bytes_total")
+		readBytes, err = gateways.sumCounter(c, "holdfast_gateway_read_bytes_total")
 		return fetchedBytes, readBytes, errors.Join(fetchedErr, err)
 	}
 	fetchedBefore, readBefore, firstErr := readCounters()
@@ -233,5 +236,5 @@ func (m *measurement) saveProfile(ctx context.Context, role, address string) err
 	if err := os.MkdirAll(options.ProfileDirectory, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(options.ProfileDirectory, fmt.Sprintf("%s.%s.%s.%s.pprof", m.System, m.API, m.Workload, role)), profile, 0o600)
+	return os.WriteFile(filepath.Join(options.ProfileDirectory, fmt.Sprintf("%s.%s.%s.%s.%s.pprof", m.System, m.API, m.Protocol, m.Workload, role)), profile, 0o600)
 }

@@ -15,13 +15,16 @@ type Options struct {
 	Systems   []string `json:"systems"`
 	APIs      []string `json:"apis"`
 	Workloads []string `json:"workloads"`
-	// ServerCPUs is a CPU list for taskset. It applies to every server process.
+	Protocols []string `json:"protocols"`
+	// ServerCPUs is a CPU list for taskset. It applies to every server process, unless GatewayCPUs does.
 	ServerCPUs      string        `json:"server_cpus"`
+	GatewayCPUs     string        `json:"gateway_cpus"`
 	ConnectionCount int           `json:"connections"`
 	Duration        time.Duration `json:"duration_ns"`
 	Warmup          time.Duration `json:"warmup_ns"`
 	SmallFileCount  int           `json:"small_files"`
 	LargeFileCount  int           `json:"large_files"`
+	LargeFileBytes  int64         `json:"large_file_bytes"`
 	// ZipfExponent is zero for uniform reads.
 	ZipfExponent float64  `json:"zipf_exponent"`
 	PeerCount    int      `json:"peers"`
@@ -42,9 +45,9 @@ type Options struct {
 func NewDefaultOptions() Options {
 	return Options{
 		Systems: []string{"holdfast", "holdfast-uncached", "holdfast-target-3"}, APIs: []string{apiNative, apiS3},
-		Workloads:       []string{"get-small", "get-large", "put-small"},
+		Workloads: []string{"get-small", "get-large", "put-small"}, Protocols: []string{protocolHTTP},
 		ConnectionCount: 64, Duration: 5 * time.Second, Warmup: time.Second, SmallFileCount: 10_000, LargeFileCount: 256,
-		PeerCount: 12, GatewayCount: 1, CacheBytes: 2 << 30,
+		PeerCount: 12, GatewayCount: 1, CacheBytes: 2 << 30, LargeFileBytes: 1536 << 10,
 	}
 }
 
@@ -53,6 +56,7 @@ func (o *Options) Validate() error {
 	err := errors.Join(
 		checkNames("systems", o.Systems, slices.Sorted(maps.Keys(systemStarters))),
 		checkNames("apis", o.APIs, []string{apiNative, apiS3}),
+		checkNames("protocols", o.Protocols, []string{protocolHTTP, protocolHTTPS, protocolHTTP2}),
 		checkNames("workloads", o.Workloads, slices.Sorted(maps.Keys(workloads))))
 	switch {
 	case err != nil:
@@ -60,6 +64,11 @@ func (o *Options) Validate() error {
 	case min(o.ConnectionCount, o.SmallFileCount, o.LargeFileCount, o.PeerCount, o.GatewayCount) < 1:
 		return fmt.Errorf("connections is %d, small files %d, large files %d, peers %d and gateways %d; expected at least 1 each",
 			o.ConnectionCount, o.SmallFileCount, o.LargeFileCount, o.PeerCount, o.GatewayCount)
+	case o.LargeFileBytes < smallFileBytes || o.LargeFileBytes > maxLargeFileBytes:
+		return fmt.Errorf("large file bytes is %d; expected %d to %d", o.LargeFileBytes, smallFileBytes, maxLargeFileBytes)
+	case slices.ContainsFunc(o.Protocols, func(protocol string) bool { return protocol != protocolHTTP }) &&
+		(slices.Contains(o.Systems, "seaweedfs") || slices.Contains(o.Systems, "minio")):
+		return fmt.Errorf("protocols is %v; expected only %s with seaweedfs and minio", o.Protocols, protocolHTTP)
 	case o.Duration < time.Second || o.Warmup < 0:
 		return fmt.Errorf("duration is %v and warmup %v; expected at least 1s and 0s", o.Duration, o.Warmup)
 	case !(o.ZipfExponent >= 0 && o.ZipfExponent <= 4):

@@ -13,6 +13,8 @@ import (
 type Result struct {
 	System            string  `json:"system"`
 	API               string  `json:"api"`
+	Protocol          string  `json:"protocol"`
+	FileBytes         int     `json:"file_bytes"`
 	Workload          string  `json:"workload"`
 	RequestsPerSecond float64 `json:"requests_per_s"`
 	P50Milliseconds   float64 `json:"p50_ms"`
@@ -32,7 +34,7 @@ type Report struct {
 // WriteSummary writes the report as text.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 1, ' ', 0)
-	_, _ = fmt.Fprintln(table, "system\tapi\tworkload\treq/s\tp50 ms\tp99 ms\tpeer bytes\tCPU us/request") // Flush reports write errors.
+	_, _ = fmt.Fprintln(table, "system\tapi\tprotocol\tworkload\treq/s\tp50 ms\tp99 ms\tpeer bytes\tgateway s/GB\tCPU us/request") // Flush reports write errors.
 	for _, result := range r.Results {
 		var costs []string
 		for _, role := range slices.Sorted(maps.Keys(result.CPUMicroseconds)) {
@@ -40,8 +42,9 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 				costs = append(costs, fmt.Sprintf("%s %.0f", role, cost))
 			}
 		}
-		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%.2f\t%.1f\t%.3f\t%s\n", result.System, result.API, result.Workload,
-			result.RequestsPerSecond, result.P50Milliseconds, result.P99Milliseconds, result.PeerByteRatio, strings.Join(costs, ", "))
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.0f\t%.2f\t%.1f\t%.3f\t%.2f\t%s\n", result.System, result.API, result.Protocol, result.Workload,
+			result.RequestsPerSecond, result.P50Milliseconds, result.P99Milliseconds, result.PeerByteRatio,
+			1000*result.CPUMicroseconds[roleGateway]/float64(result.FileBytes), strings.Join(costs, ", "))
 	}
 	return table.Flush()
 }

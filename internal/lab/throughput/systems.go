@@ -3,18 +3,28 @@ package throughput
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/lab/selfsigned"
 	"github.com/selwyn-commons/holdfast/internal/lab/usage"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
-	loopbackHost      = "127.0.0.1"
+	loopbackHost = "127.0.0.1"
+	// roleGateway is also that of nginx's proxy.
+	roleGateway = localcluster.RoleGateway
+	// With minimalCacheBytes of memory, a gateway keeps its locations, and about four large files.
+	minimalCacheBytes = 8 << 20
 	startTimeout      = 45 * time.Second
 	startPollInterval = 250 * time.Millisecond
 )
@@ -23,8 +33,12 @@ const (
 type system struct {
 	options   *Options
 	directory string
-	endpoints map[string]endpoint
-	processes []usage.Process
+	protocol  string
+	// certificatePath and clientTLS are unset for plain HTTP.
+	certificatePath string
+	clientTLS       *tls.Config
+	endpoints       map[string]endpoint
+	processes       []usage.Process
 	// debugAddresses holds the pprof address of one process per role.
 	debugAddresses map[string]string
 	stopFunctions  []func()
@@ -37,8 +51,14 @@ var systemStarters = map[string]func(context.Context, *system) error{
 	"holdfast":          func(ctx context.Context, s *system) error { return s.startHoldfast(ctx, s.options.CacheBytes, 0) },
 	"holdfast-uncached": func(ctx context.Context, s *system) error { return s.startHoldfast(ctx, 0, 0) },
 	"holdfast-target-3": func(ctx context.Context, s *system) error { return s.startHoldfast(ctx, s.options.CacheBytes, 3) },
-	"seaweedfs":         startSeaweedFS,
-	"minio":             startMinIO,
+	"holdfast-disk":     func(ctx context.Context, s *system) error { return s.startHoldfast(ctx, minimalCacheBytes, 0) },
+	"nginx":             func(ctx context.Context, s *system) error { return s.startNginx(ctx, "proxy_cache files;") },
+	"nginx-storing": func(ctx context.Context, s *system) error {
+		return s.startNginx(ctx, "proxy_cache files; proxy_cache_bypass 1;")
+	},
+	"nginx-uncached": func(ctx context.Context, s *system) error { return s.startNginx(ctx, "") },
+	"seaweedfs":      startSeaweedFS,
+	"minio":          startMinIO,
 }
 
 func (s *system) stopProcesses() {
@@ -68,11 +88,41 @@ func (s *system) releasePorts() {
 	s.reservedPorts = nil
 }
 
-func (s *system) pinCommand(command []string) []string {
-	if s.options.ServerCPUs == "" {
+func (s *system) pinCommand(role string, command []string) []string {
+	cpuList := s.options.ServerCPUs
+	if role == roleGateway {
+		cpuList = cmp.Or(s.options.GatewayCPUs, cpuList)
+	}
+	if cpuList == "" {
 		return command
 	}
-	return append([]string{"taskset", "-c", s.options.ServerCPUs}, command...)
+	return append([]string{"taskset", "-c", cpuList}, command...)
+}
+
+// createCertificate does nothing for plain HTTP.
+func (s *system) createCertificate() error {
+	if s.protocol == protocolHTTP {
+		return nil
+	}
+	encoded, err := selfsigned.GeneratePEM(loopbackHost)
+	if err != nil {
+		return err
+	}
+	s.certificatePath = filepath.Join(s.directory, "https.pem")
+	s.clientTLS = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: loopbackHost}
+	s.clientTLS.RootCAs.AppendCertsFromPEM(encoded)
+	return os.WriteFile(s.certificatePath, encoded, 0o600)
+}
+
+// applyScheme returns plain URLs with the scheme of the system's protocol.
+func (s *system) applyScheme(plainURLs ...string) (urls []string) {
+	for _, url := range plainURLs {
+		if s.clientTLS != nil {
+			url = strings.Replace(url, "http:", "https:", 1)
+		}
+		urls = append(urls, url)
+	}
+	return urls
 }
 
 // startHoldfast takes a target of zero for the default.
@@ -100,7 +150,7 @@ func (s *system) startHoldfast(ctx context.Context, cacheBytes int64, target uin
 			if node.Role == localcluster.RolePeer {
 				node.Command = append(node.Command, s.options.PeerFlags...)
 			}
-			node.Command = s.pinCommand(node.Command)
+			node.Command = s.pinCommand(node.Role, node.Command)
 		},
 	})
 	if err != nil {
@@ -109,13 +159,30 @@ func (s *system) startHoldfast(ctx context.Context, cacheBytes int64, target uin
 	s.stopFunctions = append(s.stopFunctions, cluster.Stop)
 	manifest := cluster.Manifest()
 	for _, node := range manifest.Nodes {
-		s.processes = append(s.processes, usage.Process{Role: node.Role, PID: node.PID})
+		if node.Role != roleGateway || s.clientTLS == nil {
+			s.processes = append(s.processes, usage.Process{Role: node.Role, PID: node.PID})
+			continue
+		}
+		// A local cluster starts only with plain HTTP.
+		if err := cluster.KillNode(node.Name); err != nil {
+			return err
+		}
+		command := append(node.Command, "--tls-certificate-file="+s.certificatePath, "--tls-key-file="+s.certificatePath)
+		if err := s.startExternalProcess(node.Role, "secure-"+node.Name, nil, command...); err != nil {
+			return err
+		}
 	}
-	s.endpoints[apiNative] = newHoldfastEndpoint(manifest.Gateways, manifest.Token)
+	gateways := newHoldfastEndpoint(s.applyScheme(manifest.Gateways...), manifest.Token)
+	s.endpoints[apiNative] = gateways
+	for index := range manifest.Gateways {
+		if err := s.retryUntilReady(ctx, func(c *client) error { _, err := gateways.uploadFile(c, index, []byte("ready")); return err }); err != nil {
+			return err
+		}
+	}
 	if !slices.Contains(s.options.APIs, apiS3) {
 		return nil
 	}
-	return s.addS3Endpoint(ctx, newS3Endpoint(manifest.S3.Endpoints, manifest.S3.AccessKey, manifest.S3.SecretKey))
+	return s.addS3Endpoint(ctx, newS3Endpoint(s.applyScheme(manifest.S3.Endpoints...), manifest.S3.AccessKey, manifest.S3.SecretKey))
 }
 
 func (s *system) addS3Endpoint(ctx context.Context, added s3Endpoint) error {
@@ -124,7 +191,7 @@ func (s *system) addS3Endpoint(ctx context.Context, added s3Endpoint) error {
 }
 
 func (s *system) retryUntilReady(ctx context.Context, attempt func(*client) error) error {
-	c := newClient()
+	c := s.newClient()
 	defer c.closeConnections()
 	for deadline := time.Now().Add(startTimeout); ; time.Sleep(startPollInterval) {
 		err := attempt(c)

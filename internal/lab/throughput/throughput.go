@@ -1,4 +1,4 @@
-// Package throughput measures the peak request rate of Holdfast, SeaweedFS and MinIO with one closed-loop client.
+// Package throughput measures the peak request rate of Holdfast, SeaweedFS, MinIO and nginx with one closed-loop client.
 //
 // The systems run one after another on loopback, each on an empty directory and with fresh random content. Every body
 // is compared with what was uploaded, and any error ends the run.
@@ -17,24 +17,25 @@ const (
 	apiNative = "native"
 	apiS3     = "s3"
 
-	smallFileBytes = 16 << 10
-	largeFileBytes = 1536 << 10
+	protocolHTTP  = "http"
+	protocolHTTPS = "https"
+	protocolHTTP2 = "h2"
+
+	smallFileBytes    = 16 << 10
+	maxLargeFileBytes = 1 << 30
 )
 
 // workload is one kind of request.
-type workload struct {
-	isUpload bool
-	fileSize int
-}
+type workload struct{ isUpload, isLarge bool }
 
 var workloads = map[string]workload{
-	"get-small": {fileSize: smallFileBytes},
-	"get-large": {fileSize: largeFileBytes},
-	"put-small": {isUpload: true, fileSize: smallFileBytes},
-	"put-large": {isUpload: true, fileSize: largeFileBytes},
+	"get-small": {},
+	"get-large": {isLarge: true},
+	"put-small": {isUpload: true},
+	"put-large": {isUpload: true, isLarge: true},
 }
 
-// Run measures each workload on each API of each system.
+// Run measures each workload on each API of each system, over each protocol.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
@@ -46,24 +47,26 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		options.Logger.Warn("with fewer files than connections, concurrent reads share fetches, which raises uncached rates",
 			"small_files", options.SmallFileCount, "large_files", options.LargeFileCount, "connections", options.ConnectionCount)
 	}
-	report, content := &Report{Options: options}, newContentSource()
-	for _, name := range options.Systems {
-		results, err := measureSystem(ctx, &options, name, content)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+	report, content := &Report{Options: options}, newContentSource(int(options.LargeFileBytes))
+	for _, protocol := range options.Protocols {
+		for _, name := range options.Systems {
+			results, err := measureSystem(ctx, &options, name, protocol, content)
+			if err != nil {
+				return nil, fmt.Errorf("%s over %s: %w", name, protocol, err)
+			}
+			report.Results = append(report.Results, results...)
 		}
-		report.Results = append(report.Results, results...)
 	}
 	return report, nil
 }
 
 // measureSystem keeps the system's directory after a failure.
-func measureSystem(ctx context.Context, options *Options, name string, content *contentSource) (results []Result, err error) {
+func measureSystem(ctx context.Context, options *Options, name, protocol string, content *contentSource) (results []Result, err error) {
 	directory, err := os.MkdirTemp(options.Directory, "throughput-")
 	if err != nil {
 		return nil, err
 	}
-	s := &system{options: options, directory: directory, endpoints: map[string]endpoint{}, debugAddresses: map[string]string{}}
+	s := &system{options: options, directory: directory, protocol: protocol, endpoints: map[string]endpoint{}, debugAddresses: map[string]string{}}
 	defer func() {
 		s.stopProcesses()
 		if err == nil || ctx.Err() != nil {
@@ -72,6 +75,9 @@ func measureSystem(ctx context.Context, options *Options, name string, content *
 			options.Logger.Warn("keeping the failed run's data and logs", "directory", directory)
 		}
 	}()
+	if err := s.createCertificate(); err != nil {
+		return nil, err
+	}
 	if err := systemStarters[name](ctx, s); err != nil {
 		return nil, err
 	}
@@ -80,7 +86,7 @@ func measureSystem(ctx context.Context, options *Options, name string, content *
 			if s.endpoints[api] == nil || isRedundant(options, name, workloads[workloadName]) {
 				continue
 			}
-			m := measurement{system: s, endpoint: s.endpoints[api], content: content, Result: Result{System: name, API: api, Workload: workloadName}}
+			m := measurement{system: s, endpoint: s.endpoints[api], content: content, Result: Result{System: name, API: api, Protocol: protocol, Workload: workloadName}}
 			if err := m.measureWorkload(ctx, workloads[workloadName]); err != nil {
 				return nil, fmt.Errorf("%s on the %s API: %w", workloadName, api, err)
 			}

@@ -29,7 +29,7 @@ func measureMock(t *testing.T, workloadName string, alter func([]byte) []byte) (
 	}))
 	defer server.Close()
 	options := &Options{ConnectionCount: 2, SmallFileCount: 8, Duration: time.Second}
-	m := measurement{system: &system{options: options}, endpoint: newHoldfastEndpoint([]string{server.URL}, "token"), content: newContentSource()}
+	m := measurement{system: &system{options: options}, endpoint: newHoldfastEndpoint([]string{server.URL}, "token"), content: newContentSource(smallFileBytes)}
 	err := m.measureWorkload(t.Context(), workloads[workloadName])
 	return m.Result, err
 }
