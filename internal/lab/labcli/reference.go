@@ -34,6 +34,7 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators; seaweedfs has 1")
 	flags.IntVar(&options.GatewayCoreCount, "gateway-cores", options.GatewayCoreCount, "cores that a single host reserves for each gateway; 0 lets all processes share all cores")
+	flags.IntSliceVar(&options.GatewayCoreList, "gateway-core-list", nil, "cores that the gateways take in turn, and share if they are too few (default: the last ones)")
 	flags.StringVar(&options.Placement, "placement", options.Placement, "when the files are uploaded: day (every three trace hours) or noon (at once)")
 	flags.Float64Var(&options.CappedShare, "capped", options.CappedShare, "share of members with a monthly cap of 200 GB to 1 TB, whose daily budget is nearly spent")
 	flags.StringVar(&options.Uplinks, "uplinks", options.Uplinks, "population of uplinks: tiered or slow")

@@ -17,14 +17,23 @@ type coreAssignment struct {
 	byGateway   [][]int
 }
 
-// assignCores gives the last of cores to the gateways, because the first ones handle most interrupts.
-func assignCores(cores []int, gatewayCount, coresPerGateway int) (coreAssignment, error) {
-	sharedCount := len(cores) - gatewayCount*coresPerGateway
-	if sharedCount < minSharedCoreCount {
-		return coreAssignment{}, fmt.Errorf("gateways is %d and gateway-cores is %d, which leaves %d of %d cores to the other processes; expected at least %d, or gateway-cores 0",
-			gatewayCount, coresPerGateway, sharedCount, len(cores), minSharedCoreCount)
+// assignCores gives the gateways reserved in turn. By default those are the last of cores, because the first ones handle most interrupts.
+func assignCores(cores, reserved []int, gatewayCount, coresPerGateway int) (coreAssignment, error) {
+	if len(reserved) == 0 {
+		reserved = cores[max(len(cores)-gatewayCount*coresPerGateway, 0):]
+	} else if slices.ContainsFunc(reserved, func(core int) bool { return !slices.Contains(cores, core) }) {
+		return coreAssignment{}, fmt.Errorf("gateway-core-list is %v; expected cores among this process's %v", reserved, cores)
 	}
-	return coreAssignment{cores, cores[:sharedCount], slices.Collect(slices.Chunk(cores[sharedCount:], coresPerGateway))}, nil
+	assignment := coreAssignment{all: cores, shared: slices.DeleteFunc(slices.Clone(cores), func(core int) bool { return slices.Contains(reserved, core) })}
+	if len(assignment.shared) < minSharedCoreCount {
+		return coreAssignment{}, fmt.Errorf("gateways is %d and gateway-cores is %d, which leaves %d of %d cores to the other processes; expected at least %d, or gateway-cores 0",
+			gatewayCount, coresPerGateway, len(assignment.shared), len(cores), minSharedCoreCount)
+	}
+	for index := range gatewayCount {
+		first := index * coresPerGateway % len(reserved)
+		assignment.byGateway = append(assignment.byGateway, reserved[first:first+coresPerGateway])
+	}
+	return assignment, nil
 }
 
 // reserveCores moves this process, and so every child but the gateways, off the gateways' cores.
@@ -36,7 +45,7 @@ func (h *host) reserveCores() error {
 	if err != nil {
 		return err
 	}
-	if h.cores, err = assignCores(cores, h.options.GatewayCount, h.options.GatewayCoreCount); err != nil {
+	if h.cores, err = assignCores(cores, h.options.GatewayCoreList, h.options.GatewayCount, h.options.GatewayCoreCount); err != nil {
 		return err
 	}
 	return setProcessCores(h.cores.shared)

@@ -8,12 +8,23 @@ import (
 
 func TestGatewaysGetSeparateCores(t *testing.T) {
 	cores := []int{1, 3, 4, 5, 6, 9}
-	assignment, err := assignCores(cores, 2, 2)
+	assignment, err := assignCores(cores, nil, 2, 2)
 	if expected := (coreAssignment{cores, []int{1, 3}, [][]int{{4, 5}, {6, 9}}}); err != nil || !reflect.DeepEqual(assignment, expected) {
 		t.Errorf("assignment is %v, %v; expected %v", assignment, err, expected)
 	}
-	if assignment, err := assignCores(cores, 5, 1); err == nil {
+	if assignment, err := assignCores(cores, nil, 5, 1); err == nil {
 		t.Errorf("assignment is %v; expected an error, because one core remains", assignment)
+	}
+}
+
+func TestGatewaysShareListedCores(t *testing.T) {
+	cores := []int{1, 3, 4, 5}
+	assignment, err := assignCores(cores, []int{1, 3}, 3, 1)
+	if expected := (coreAssignment{cores, []int{4, 5}, [][]int{{1}, {3}, {1}}}); err != nil || !reflect.DeepEqual(assignment, expected) {
+		t.Errorf("assignment is %v, %v; expected %v", assignment, err, expected)
+	}
+	if assignment, err := assignCores(cores, []int{2}, 1, 1); err == nil {
+		t.Errorf("assignment is %v; expected an error, because core 2 is not allowed", assignment)
 	}
 }
 

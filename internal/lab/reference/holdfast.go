@@ -90,6 +90,9 @@ func (s *holdfastSystem) buildGatewayCommand(index int, dataDirectory string, ph
 	if phase.Protocol == protocolHTTP2 {
 		command = append(command, "--tls-certificate-file="+s.certificatePath, "--tls-key-file="+s.certificatePath)
 	}
+	if phase.HasRedirects {
+		command = append(command, "--public-url="+s.options.getGatewayURL(index, httpPort).String())
+	}
 	if acceptsFlag(executable, roleGateway, "--disk-cache-bytes=0") {
 		diskBytes := cacheBytes * 9 / 10
 		command, cacheBytes = append(command, fmt.Sprint("--disk-cache-bytes=", diskBytes)), cacheBytes-diskBytes

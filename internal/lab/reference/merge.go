@@ -80,6 +80,9 @@ func (h *host) buildPhaseReport(ctx context.Context, phase *Phase, plan *workloa
 		report.Latencies[name] = Latency{percentiles.P50, percentiles.P99, percentiles.Max}
 	}
 	report.addPeriods(plan, load.Seconds)
+	// The bytes of reads that were unfinished are in time in the same proportion as the others.
+	inTimeShare := stats.DivideOrZero(report.InTimeBytes, report.InTimeBytes+report.MissedBytes)
+	report.GoodBytesPerCPUSecond = stats.DivideOrZero(1e9*inTimeShare, report.GatewaySecondsPerGB)
 	if phase.hasEvent() {
 		start, end := plan.EventStart/time.Second, plan.EventEnd/time.Second
 		baseline := summarizePeriod(load.Seconds[:start], Latency{}).MissRate

@@ -40,6 +40,8 @@ type Options struct {
 	CoordinatorCount int    `json:"coordinators"`
 	// GatewayCoreCount is the number of cores that a single host reserves for each gateway. With 0, all processes share all.
 	GatewayCoreCount int `json:"gateway_cores"`
+	// GatewayCoreList, if not empty, has the cores that the gateways take in turn. Several gateways may then share one.
+	GatewayCoreList []int `json:"gateway_core_list,omitempty"`
 	// Placement is placementDay or placementNoon.
 	Placement string `json:"placement"`
 	// CappedShare of the members have a monthly traffic cap.
@@ -90,8 +92,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("system is %q; expected %q or %q", o.System, systemHoldfast, systemSeaweedFS)
 	case o.isRival() && (o.CoordinatorCount != 1 || o.MemberCount > maxVolumeServerCount):
 		return fmt.Errorf("coordinators is %d and members is %d; system %s needs 1 and at most %d", o.CoordinatorCount, o.MemberCount, o.System, maxVolumeServerCount)
-	case o.isRival() && slices.ContainsFunc(o.Phases, func(p Phase) bool { return p.Client != clientPlain || p.GatewayExecutable != "" }):
-		return fmt.Errorf("a phase sets client or gateway-executable; system %s supports neither", o.System)
+	case o.isRival() && slices.ContainsFunc(o.Phases, func(p Phase) bool { return p.Client != clientPlain || p.GatewayExecutable != "" || p.HasRedirects }):
+		return fmt.Errorf("a phase sets client, gateway-executable or redirects; system %s supports none of them", o.System)
 	case o.isRival() && o.CappedShare > 0:
 		return fmt.Errorf("capped is %v; system %s has no traffic caps", o.CappedShare, o.System)
 	case !(o.CappedShare >= 0 && o.CappedShare <= 1):
@@ -100,6 +102,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("placement is %q; expected %q or %q", o.Placement, placementDay, placementNoon)
 	case o.GatewayCoreCount < 0 || o.GatewayCoreCount > maxServerCount:
 		return fmt.Errorf("gateway-cores is %d; expected 0 to %d", o.GatewayCoreCount, maxServerCount)
+	case len(o.GatewayCoreList) > 0 && (!o.IsSingleHost() || o.GatewayCoreCount == 0 || len(o.GatewayCoreList)%o.GatewayCoreCount != 0):
+		return fmt.Errorf("gateway-core-list has %d cores; expected a single host, and a multiple of gateway-cores, which is %d", len(o.GatewayCoreList), o.GatewayCoreCount)
 	case o.MemberCount < 1:
 		return fmt.Errorf("members is %d; expected at least 1", o.MemberCount)
 	case o.FileCount < 1:

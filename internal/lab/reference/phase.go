@@ -40,6 +40,7 @@ type Phase struct {
 	FirstHour     int           `json:"first_hour"`
 	HasKills      bool          `json:"kills"`
 	Protocol      string        `json:"protocol"`
+	HasRedirects  bool          `json:"redirects"`
 	HourCount     int           `json:"hours"`
 	Client        string        `json:"client"`
 	CacheShare    float64       `json:"cache"`
@@ -78,6 +79,7 @@ func (p *Phase) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&p.FirstHour, "first-hour", p.FirstHour, "hour of the day, 22 or 23, at which an evening's measurement starts")
 	flags.BoolVar(&p.HasKills, "kills", p.HasKills, "kill a gateway, and the coordinator that leads the most shards, for the middle third of each hour of an evening")
 	flags.StringVar(&p.Protocol, "protocol", p.Protocol, "protocol of the clients: h2 (HTTPS with HTTP/2) or http (plain HTTP/1.1)")
+	flags.BoolVar(&p.HasRedirects, "redirects", p.HasRedirects, "give each gateway its --public-url, so that browsers are redirected to the owners")
 	flags.StringVar(&p.Client, "client", p.Client, "client of downloads by hash and name: plain (a browser at any gateway) or owner (the Go client)")
 	flags.Float64Var(&p.CacheShare, "cache", p.CacheShare, "share of the stored bytes that all gateways together may cache")
 	flags.Float64Var(&p.ReadFactor, "reads", p.ReadFactor, "multiple of the reference read rate")

@@ -77,6 +77,7 @@ type PhaseReport struct {
 	PeerBytesPerByte         float64 `json:"peer_bytes_per_byte_read"`
 	InterGatewayBytesPerByte float64 `json:"inter_gateway_bytes_per_byte_read"`
 	GatewaySecondsPerGB      float64 `json:"gateway_cpu_s_per_gb"`
+	GoodBytesPerCPUSecond    float64 `json:"bytes_in_time_per_gateway_cpu_s"`
 
 	Households   Households         `json:"households"`
 	Storage      Storage            `json:"storage"`
@@ -186,7 +187,8 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 	table.AddRow("  Video downloads", "first byte %v", p.Latencies[workload.LatencyVideoFirstByte])
 	h, s := p.Households, p.Storage
 	if hasEmulatedLinks {
-		table.AddRow("  Per byte read", "%.2f cache hits, %.2f from peers, %.2f between gateways", p.ByteHitRate, p.PeerBytesPerByte, p.InterGatewayBytesPerByte)
+		table.AddRow("  Per byte read", "%.2f cache hits, %.2f from peers, %.2f between gateways; %d reads redirected",
+			p.ByteHitRate, p.PeerBytesPerByte, p.InterGatewayBytesPerByte, p.RedirectedCount)
 		table.AddRow("  Households", "delay p95 %d ms; over 30 ms in %d of %d homes, at worst %d ms; uplinks %.0f%% used", h.DelayP95, h.DelayedCount, h.Count, h.WorstHomeDelay, 100*h.MeanUtilization)
 	} else {
 		table.AddRow("  Per byte read", "%.2f cache hits", p.ByteHitRate)
@@ -195,7 +197,8 @@ func (p *PhaseReport) addRows(table *summary.Table, kind string, hasEmulatedLink
 		s.CopiesPerFile, s.MinOnlineCount, 100*s.WorstUnreachableShare, float64(s.RepairBytes)/1e6, float64(s.WrittenBytes)/1e6)
 	// Usage is measured only on Linux.
 	if len(p.Usage) > 0 {
-		table.AddRow("  Gateways", "%.2f CPU seconds per GB; at most %.0f MB of memory", p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
+		table.AddRow("  Gateways", "%.0f MB in time for each CPU second; %.2f CPU seconds per GB; at most %.0f MB of memory",
+			p.GoodBytesPerCPUSecond/1e6, p.GatewaySecondsPerGB, float64(p.Usage[string(roleGateway)].MaxProcessPSSBytes)/1e6)
 		if len(p.GatewayCores) > 0 {
 			table.AddRow("", "busy share of their own cores: %s", formatMap("%d: %v", p.GatewayCores))
 		}

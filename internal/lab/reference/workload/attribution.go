@@ -20,6 +20,8 @@ type Route struct {
 	GatewayIndex int `json:"gateway"`
 	// IsRetry is set if the read has moved to another gateway after a broken connection.
 	IsRetry bool `json:"retried"`
+	// IsRedirected is set if another gateway has redirected the read to this one.
+	IsRedirected bool `json:"redirected"`
 	// Stage is where the read was when it failed or passed its deadline.
 	Stage string `json:"stage"`
 	// Cache is the response's X-Cache header.

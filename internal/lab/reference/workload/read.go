@@ -108,28 +108,49 @@ func (r *phaseRun) fetchResponse(ctx context.Context, c *connection, read Reques
 		return err
 	}
 	setReadHeaders(request.Header, read, body)
-	offset, sentAt := body.offset, time.Since(r.origin)
+	sentAt := time.Since(r.origin)
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}
+	if response.StatusCode == http.StatusTemporaryRedirect {
+		return r.followRedirect(c, response, read, body, destination)
+	}
+	return r.receiveResponse(response, sentAt, read, body, destination)
+}
+
+// receiveResponse closes a response from body.route's gateway.
+func (r *phaseRun) receiveResponse(response *http.Response, sentAt time.Duration, read Request, body *receiver, destination io.Writer) error {
 	defer response.Body.Close()
+	ctx, offset := response.Request.Context(), body.offset
 	body.route.Cache = response.Header.Get("X-Cache")
-	switch err = copyResponse(response, destination); {
+	err := copyResponse(response, destination)
+	switch {
 	case err == nil && (body.offset == offset || read.IsSafari && body.offset < body.end):
 		return content.ErrWrongLength
 	case err != nil && body.offset == body.end && classifyError(err) == causeConnection:
 		// Every byte has arrived, and only the end of the HTTP/2 stream has not.
 		return nil
-	case err != nil && ctx.Err() == nil && classifyError(err) == causeConnection && !r.plan.hadFault(c.gatewayIndex, sentAt, time.Since(r.origin)):
+	case err != nil && ctx.Err() == nil && classifyError(err) == causeConnection && !r.plan.hadFault(body.route.GatewayIndex, sentAt, time.Since(r.origin)):
 		return fmt.Errorf("%w: %w", errTruncatedBody, err)
 	}
 	return err
 }
 
 func setReadHeaders(header http.Header, read Request, body *receiver) {
-	if read.IsPlayer {
-		header.Set("Sec-Fetch-Dest", "video")
+	setMetadata := func(destination, mode, site string) {
+		header["Sec-Fetch-Dest"], header["Sec-Fetch-Mode"], header["Sec-Fetch-Site"] = []string{destination}, []string{mode}, []string{site}
+	}
+	switch {
+	case read.IsPlayer:
+		setMetadata("video", "no-cors", "cross-site")
+	case read.File.IsVideo:
+		setMetadata("document", "navigate", "cross-site")
+	case read.Addressing == ByLink:
+		setMetadata("image", "no-cors", "cross-site")
+	default:
+		// Only a script can send a token.
+		setMetadata("empty", "cors", "same-origin")
 	}
 	if read.IsSafari {
 		header.Set("User-Agent", safariUserAgent)

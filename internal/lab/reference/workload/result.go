@@ -18,6 +18,7 @@ const (
 	causeLate       = "late"
 	causeTimeout    = "timeout"
 	causeConnection = "connection"
+	causeRedirect   = "redirect"
 	causeAborted    = "aborted"
 	causeOverflow   = "overflow"
 	causeViolation  = "violation"
@@ -61,6 +62,8 @@ func classifyError(err error) string {
 	case hasStatus, errors.Is(err, content.ErrWrongBytes), errors.Is(err, content.ErrWrongLength),
 		errors.Is(err, errWrongAcknowledgement), errors.Is(err, errTruncatedBody):
 		return causeViolation
+	case errors.Is(err, errRedirectFailed):
+		return causeRedirect
 	}
 	return causeConnection
 }
@@ -91,6 +94,9 @@ type Counts struct {
 	// OfferedBytes counts the whole file of a download, and the watched bytes of a player.
 	OfferedBytes int64 `json:"offered_bytes"`
 	InTimeBytes  int64 `json:"bytes_in_time"`
+	MissedBytes  int64 `json:"bytes_missed"`
+	// RedirectedCount counts the reads that followed a redirect to another gateway.
+	RedirectedCount int64 `json:"reads_redirected"`
 	// PhotoCount and PhotoMissCount count reads of files under 4 MB.
 	PhotoCount     int64 `json:"photo_reads"`
 	PhotoMissCount int64 `json:"photo_misses"`
@@ -113,6 +119,8 @@ func (c *Counts) Add(other Counts) {
 	c.UnfinishedCount += other.UnfinishedCount
 	c.OfferedBytes += other.OfferedBytes
 	c.InTimeBytes += other.InTimeBytes
+	c.MissedBytes += other.MissedBytes
+	c.RedirectedCount += other.RedirectedCount
 	c.PhotoCount += other.PhotoCount
 	c.PhotoMissCount += other.PhotoMissCount
 	c.FaultyCount += other.FaultyCount
@@ -228,8 +236,11 @@ func (r *recorder) recordRead(request Request, o outcome) {
 		counts.UnfinishedCount = 1
 		r.result.Unfinished[request.getKind()]++
 	default:
-		counts.MissCount = 1
+		counts.MissCount, counts.MissedBytes = 1, o.size
 		r.recordMiss(request, o)
+	}
+	if o.route.IsRedirected {
+		counts.RedirectedCount = 1
 	}
 	if o.hasFailed() {
 		o.latency = InfiniteLatency

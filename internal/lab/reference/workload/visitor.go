@@ -122,6 +122,6 @@ func (v *visitor) callGateway(ctx context.Context, send func(c *connection, isRe
 func (c *Client) newTransport(dialer *net.Dialer) *countingTransport {
 	const idleTimeout = 20 * time.Second
 	return &countingTransport{client: c, Transport: http.Transport{
-		DialContext: dialer.DialContext, TLSClientConfig: c.options.TLS.Clone(), MaxIdleConnsPerHost: 256, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		DialContext: addHandshakeDelay(dialer), TLSClientConfig: c.options.TLS.Clone(), MaxIdleConnsPerHost: 256, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}}
 }
