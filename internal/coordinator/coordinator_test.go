@@ -131,7 +131,8 @@ func startFilledCluster(t *testing.T, indexedFiles int64) (c *testCluster, ids [
 		_, err := wire.GetShardStatus.Call(t.Context(), leader, &wire.ShardRequest{})
 		return err == nil
 	})
-	return c, []crypt.FileID{testSize.GetFileID(directory, 0, 3), testSize.GetFileID(directory, 1, 3)}, leader
+	key := c.configs[0].Cluster.Key
+	return c, []crypt.FileID{testSize.GetFirstFileID(key, testShardCount, 0), testSize.GetFirstFileID(key, testShardCount, 1)}, leader
 }
 
 func lookUpLocations(t *testing.T, caller link.Caller, ids ...crypt.FileID) (locations []wire.Location) {

@@ -31,6 +31,9 @@ const (
 // the coordinators.
 type FillOptions struct {
 	Size
+	// HasNames gives each file a name in Bucket. The last was uploaded at UploadEnd.
+	HasNames      bool
+	UploadEnd     time.Time
 	Cluster       *identity.ClusterFile
 	Settings      *wire.Settings
 	DataDirectory string
@@ -79,6 +82,11 @@ func Fill(ctx context.Context, options FillOptions) (report FillReport, err erro
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
 
+	files := generateFiles(options.Cluster.Key, options.RecordCount, options.Settings.ShardCount)
+	var names *nameTable
+	if options.HasNames {
+		names = newNameTable(files, options.UploadEnd)
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
 	for index, members := range directory.Groups {
@@ -90,10 +98,15 @@ func Fill(ctx context.Context, options FillOptions) (report FillReport, err erro
 				return host.Bootstrap(groupID, members.Voters, members.Learners, func(batch *pebble.Batch) error { return catalog.SeedRoot(batch, directory) })
 			})
 		default:
-			layout := newShardLayout(options.Size, directory, wire.GetGroupShard(groupID))
+			layout := newShardLayout(options.Size, files, directory, wire.GetGroupShard(groupID))
 			report.ShardCount++
 			report.RecordCount += layout.FileCount
-			tasks.Go(func() error { return fillShard(ctx, host, layout, members, options.Logger) })
+			tasks.Go(func() error {
+				if names != nil {
+					layout.Names = names.describeShard(layout.Shard)
+				}
+				return fillShard(ctx, host, layout, members, options.Logger)
+			})
 		}
 	}
 	err = tasks.Wait()

@@ -4,16 +4,12 @@
 package bigcatalog
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -41,22 +37,23 @@ func (s Size) Validate(settings *wire.Settings) error {
 	return nil
 }
 
-// GetFileID returns the ID of a shard's generated file at an index.
-func (s Size) GetFileID(directory *wire.Directory, shard uint32, index uint64) crypt.FileID {
-	file, _ := newShardLayout(s, directory, shard).getFile(index)
-	return crypt.FileID(file.FileId)
+// GetFirstFileID returns the lowest ID of a shard's generated files.
+func (s Size) GetFirstFileID(key crypt.Key, shardCount, shard uint32) crypt.FileID {
+	files := generateFiles(key, s.RecordCount, shardCount)
+	return files.ids[files.numbersByShard[shard][0]]
 }
 
-// shardLayout computes any record of one shard from its index, so that neither filling nor checking needs a table.
+// shardLayout computes any record of one shard from its index.
 type shardLayout struct {
 	catalog.BulkShard
+	files         *fileTable
 	peerCount     uint64
 	inverseFactor uint64
 }
 
-func newShardLayout(size Size, directory *wire.Directory, shard uint32) *shardLayout {
+func newShardLayout(size Size, files *fileTable, directory *wire.Directory, shard uint32) *shardLayout {
 	shardCount := uint64(directory.Settings.ShardCount)
-	l := &shardLayout{peerCount: size.PeerCount}
+	l := &shardLayout{files: files, peerCount: size.PeerCount}
 	l.BulkShard = catalog.BulkShard{
 		Shard: shard, Directory: directory, FileCount: size.RecordCount / shardCount, VolumeCount: size.VolumeCount / shardCount,
 		GetFile: l.getFile, ListVolumeFiles: l.listVolumeFiles, ListHolders: l.listHolders,
@@ -65,18 +62,9 @@ func newShardLayout(size Size, directory *wire.Directory, shard uint32) *shardLa
 	return l
 }
 
-// getFile returns IDs that ascend with index and belong to the shard. Their last 28 bytes are incompressible.
 func (l *shardLayout) getFile(index uint64) (file *wire.FileEntry, volumeIndex uint64) {
-	var seed [8]byte
-	binary.BigEndian.PutUint64(seed[:], uint64(l.Shard)<<32|index)
-	id := sha256.Sum256(seed[:])
-	uniform := (float64(binary.BigEndian.Uint32(id[:])) + 1) / (1 << 32)
-	shardCount := uint64(l.Directory.Settings.ShardCount)
-	binary.BigEndian.PutUint32(id[:], uint32(index*(1<<32/shardCount)/l.FileCount*shardCount)+l.Shard)
-	position := index * permutationFactor % l.FileCount
-	return &wire.FileEntry{
-		FileId: id[:], Generation: position/l.VolumeCount + 1, SealedSize: crypt.ComputeSealedSize(int64(-math.Log(uniform) * archive.MeanFileSize)),
-	}, position % l.VolumeCount
+	id, position := &l.files.ids[l.files.numbersByShard[l.Shard][index]], index*permutationFactor%l.FileCount
+	return &wire.FileEntry{FileId: id[:], Generation: position/l.VolumeCount + 1, SealedSize: crypt.ComputeSealedSize(computeSize(id))}, position % l.VolumeCount
 }
 
 func (l *shardLayout) listVolumeFiles(volumeIndex uint64) (files []*wire.FileEntry) {

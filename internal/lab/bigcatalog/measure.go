@@ -103,8 +103,9 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 		return nil, err
 	}
 	var layouts []*shardLayout
+	files := generateFiles(servers.ClusterFile.Key, options.RecordCount, directory.Settings.ShardCount)
 	for shard := range directory.Settings.ShardCount {
-		layouts = append(layouts, newShardLayout(options.Size, directory, shard))
+		layouts = append(layouts, newShardLayout(options.Size, files, directory, shard))
 	}
 	report := &MeasureReport{}
 	var group sync.WaitGroup

@@ -41,6 +41,9 @@ func newCatalogFillCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "new data directory of the coordinator")
 	flags.StringVar(&options.Address, "advertise-address", "", "the coordinator's address in the cluster file")
 	addCatalogSizeFlags(flags, &options.Size)
+	flags.BoolVar(&options.HasNames, "names", false, "give each file a name in the bucket "+bigcatalog.Bucket+", with its reference and index entries")
+	flags.TimeVar(&options.UploadEnd, "upload-end", time.Now().UTC().Truncate(24*time.Hour), []string{time.DateOnly},
+		"`date` at whose start the last name was uploaded; the same for every coordinator")
 	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)
 	cliutil.RequireFlags(command, "cluster-file", "data-directory", "advertise-address")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -51,7 +54,7 @@ func newCatalogFillCommand() *cobra.Command {
 		if err := settingsFlags.Apply(options.Settings); err != nil {
 			return err
 		}
-		options.Logger = newProgressLogger(command)
+		options.Settings.IsTrial, options.Logger = new(true), newProgressLogger(command)
 		report, err := bigcatalog.Fill(command.Context(), options)
 		if err != nil {
 			return err

@@ -17,9 +17,10 @@ const connectTimeout = 30 * time.Second
 
 // Servers is a connection to a cluster's coordinators.
 type Servers struct {
-	Authority *identity.Authority
-	Pool      *link.Pool
-	Client    *clusterclient.Client
+	ClusterFile *identity.ClusterFile
+	Authority   *identity.Authority
+	Pool        *link.Pool
+	Client      *clusterclient.Client
 	// Directory is the directory at the time of Connect.
 	Directory *wire.Directory
 }
@@ -30,7 +31,7 @@ func Connect(ctx context.Context, path string, logger *slog.Logger) (*Servers, e
 	if err != nil {
 		return nil, err
 	}
-	s := &Servers{Authority: identity.NewAuthority(clusterFile.Key)}
+	s := &Servers{ClusterFile: clusterFile, Authority: identity.NewAuthority(clusterFile.Key)}
 	s.Pool = link.NewPool(s.Authority.NewClientTLS())
 	s.Client = clusterclient.New(clusterclient.Options{Pool: s.Pool, CoordinatorAddresses: clusterFile.CoordinatorAddresses, Logger: logger})
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
