@@ -172,6 +172,13 @@ func (d *Disk) Get(key Key, cipher *crypt.FileCipher) *Buffer {
 	return Pin{disk: d, entry: e}.Read(cipher)
 }
 
+// WouldAdmit reports whether Offer is likely to cache a whole segment after one more access to it.
+func (d *Disk) WouldAdmit(key Key, cost float32) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.index.wouldAdmit(key, cost)
+}
+
 // Offer caches a segment if it is worth more than those that it would evict. plain is the whole segment.
 func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float32) {
 	if !d.HasCapacity() || !d.offers.TryAcquire(1) {

@@ -61,6 +61,22 @@ func TestScanLeavesTheSegmentsThatWereReadBefore(t *testing.T) {
 	}
 }
 
+func TestWouldAdmitPredictsTheNextAccess(t *testing.T) {
+	disk, candidate := openTestDisk(t, 100*diskBlockBytes), makeKey(100, 0)
+	if !disk.WouldAdmit(candidate, 1) || openTestDisk(t, 0).WouldAdmit(candidate, 1) {
+		t.Error("an empty cache refuses a segment, or one without capacity admits it")
+	}
+	for number := range 200 {
+		accessEntry(&disk.index, makeKey(number%100, 0), 1)
+	}
+	for index, expected := range []bool{false, false, true} {
+		isPredicted := disk.WouldAdmit(candidate, 1)
+		if accessEntry(&disk.index, candidate, 1); isPredicted != expected || (disk.index.entries[candidate] != nil) != expected {
+			t.Errorf("access %d: the prediction is %v; expected %v, and the same result", index, isPredicted, expected)
+		}
+	}
+}
+
 func TestHitRateIsNearThatOfTheMostPopularSegments(t *testing.T) {
 	const segmentCount, cachedCount, readCount = 10_000, 500, 100_000
 	cumulative := make([]float64, segmentCount+1)

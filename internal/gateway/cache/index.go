@@ -117,17 +117,36 @@ func (x *index) selectVictim() (victim *entry, victimValue float32) {
 	return victim, victimValue
 }
 
-// evictFor reports whether a segment fits in the cache, after the eviction of entries that are worth less. A segment
-// that was read once evicts only those that were not read for a long time, so a scan leaves the cache unchanged.
+// computeCandidateValue is the value of a segment that is not cached. One that was read once evicts only those that
+// were not read for a long time, so a scan leaves the cache unchanged.
+func computeCandidateValue(accessCount uint32, cost float32) float32 {
+	if accessCount < 2 {
+		return min(float32(accessCount)*cost, 0.5)
+	}
+	return float32(accessCount) * cost
+}
+
+func (x *index) hasRoom(diskBytes int64) bool {
+	return x.cachedBytes+diskBytes <= x.capacityBytes && len(x.cached) < maxEntryCount
+}
+
+// wouldAdmit predicts evictFor for a whole segment after one more access, and changes nothing.
+func (x *index) wouldAdmit(key Key, cost float32) bool {
+	diskBytes := roundToBlocks(crypt.ComputeSealedSize(SegmentBytes))
+	if diskBytes > x.capacityBytes || x.hasRoom(diskBytes) {
+		return diskBytes <= x.capacityBytes
+	}
+	_, victimValue := x.selectVictim()
+	return computeCandidateValue(x.frequencies.estimateCount(key)+1, cost) > victimValue
+}
+
+// evictFor reports whether a segment fits in the cache, after the eviction of entries that are worth less.
 func (x *index) evictFor(key Key, diskBytes int64, cost float32) bool {
 	if diskBytes > x.capacityBytes {
 		return false
 	}
-	value := x.getValue(key, cost)
-	if x.frequencies.estimateCount(key) < 2 {
-		value = min(value, 0.5)
-	}
-	for x.cachedBytes+diskBytes > x.capacityBytes || len(x.cached) >= maxEntryCount {
+	value := computeCandidateValue(x.frequencies.estimateCount(key), cost)
+	for !x.hasRoom(diskBytes) {
 		victim, victimValue := x.selectVictim()
 		if victimValue >= value {
 			return false
