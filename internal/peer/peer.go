@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -43,6 +44,8 @@ type Config struct {
 	SharedProcess bool
 	// SendDelay is link.Options.SendDelay for the links to gateways.
 	SendDelay time.Duration
+	// DialSocket, if not nil, is link.Options.DialSocket for those links, and replaces the environment's proxy.
+	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 	// ComputerName, if not empty, replaces the host name and machine ID, so that a test can stand for several computers.
 	ComputerName string
 	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
@@ -63,6 +66,7 @@ type daemon struct {
 	uplink        atomic.Pointer[link.Uplink]
 	bootID        uint64
 	sendDelay     time.Duration
+	dialSocket    func(ctx context.Context, address string) (net.Conn, error)
 	computerName  string
 	startTime     time.Time
 	releaser      releaser
@@ -100,6 +104,9 @@ func Run(ctx context.Context, config Config) error {
 		return errors.New("data directory is empty; expected a path")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.DialSocket == nil {
+		config.DialSocket = dialWithoutKeepalive
+	}
 	if !config.SharedProcess {
 		tuneRuntime()
 	}
@@ -131,6 +138,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		bootID:           rand.Uint64(),
 		startTime:        time.Now(),
 		sendDelay:        config.SendDelay,
+		dialSocket:       config.DialSocket,
 		computerName:     cmp.Or(config.ComputerName, getComputerName()),
 		saveWakeup:       make(chan struct{}, 1),
 		specWakeup:       make(chan struct{}, 1),

@@ -82,7 +82,7 @@ func (d *daemon) dialLink(ctx context.Context, address string, mux *link.Mux) (*
 		Uplink:                d.uplink.Load(),
 		Traffic:               &d.traffic.counter,
 		SendDelay:             d.sendDelay,
-		DialSocket:            dialWithoutKeepalive,
+		DialSocket:            d.dialSocket,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -36,7 +37,8 @@ func (c *Cluster) defineNodes() error {
 		if name := peer.Spec.GetName(); !getNodeNamePattern().MatchString(name) {
 			return fmt.Errorf("peer %d has name %q; expected it to match %s", index, name, getNodeNamePattern())
 		}
-		c.addNode(peer.Spec.Name, RolePeer, c.buildPeerFlags(peer.Spec)...).isDeferred = peer.Stopped
+		added := c.addNode(peer.Spec.Name, RolePeer, c.buildPeerFlags(peer.Spec)...)
+		added.isDeferred, added.spec = peer.Stopped, peer.Spec
 	}
 	clusterFileFlag := "--cluster-file=" + c.getClusterFilePath()
 	httpAddresses, s3Addresses := c.layout.listHTTPAddresses(), c.layout.listS3Addresses()
@@ -118,10 +120,18 @@ func (c *Cluster) buildPeerFlags(spec *wire.PeerSpec) []string {
 	if c.options.IgnoresDiskSize {
 		flags = append(flags, "--ignore-disk-size")
 	}
-	if c.options.PeerDelay > 0 && c.layout.GatewayCount == 0 {
-		flags = append(flags, "--send-delay="+c.options.PeerDelay.String())
+	if delay := c.getPeerSendDelay(); delay > 0 {
+		flags = append(flags, "--send-delay="+delay.String())
 	}
 	return flags
+}
+
+// getPeerSendDelay returns 0 if the cluster's own gateways apply Options.PeerDelay.
+func (c *Cluster) getPeerSendDelay() time.Duration {
+	if c.layout.GatewayCount > 0 {
+		return 0
+	}
+	return c.options.PeerDelay
 }
 
 // writeInvitations gives each peer a personal invitation, so that it keeps its ID after its disk is wiped. The files

@@ -24,7 +24,7 @@ const (
 	LayoutFileName = "layout.json"
 	layoutVersion  = 1
 
-	maxServerCountByRole = 100
+	maxServerCountByRole = 1000
 	loopbackHost         = "127.0.0.1"
 )
 

@@ -7,22 +7,45 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/childprocess"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 var errNodeExited = errors.New("a node exited during start-up")
+
+// Process is one run of a node. *childprocess.Process implements it.
+type Process interface {
+	GetPID() int
+	HasExited() bool
+	Kill() error
+	Stop(timeout time.Duration) error
+	Pause() error
+	Resume() error
+}
+
+// PeerStart describes a peer to Options.StartPeer.
+type PeerStart struct {
+	Spec                                   *wire.PeerSpec
+	DataDirectory, InvitationFile, LogFile string
+	SendDelay                              time.Duration
+	// OnUnexpectedExit must be called if the peer ends before Kill or Stop.
+	OnUnexpectedExit func(reason, logFile string)
+}
 
 // node is a node's description and its latest process.
 type node struct {
 	Node
 	isDeferred bool
+	// spec is nil for a server.
+	spec *wire.PeerSpec
 
 	mutex   sync.Mutex
-	process *childprocess.Process
+	process Process
 }
 
-func (n *node) getRunningProcess() *childprocess.Process {
+func (n *node) getRunningProcess() Process {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.process == nil || n.process.HasExited() {
@@ -58,7 +81,7 @@ func (c *Cluster) findNode(name string) (*node, error) {
 	return nil, fmt.Errorf("the cluster has no node named %q", name)
 }
 
-func (c *Cluster) findRunningProcess(name string) (*childprocess.Process, error) {
+func (c *Cluster) findRunningProcess(name string) (Process, error) {
 	node, err := c.findNode(name)
 	if err != nil {
 		return nil, err
@@ -89,14 +112,26 @@ func (c *Cluster) StartNode(name string) error {
 	if node.process != nil && !node.process.HasExited() {
 		return fmt.Errorf("node %s is already running with PID %d", name, node.process.GetPID())
 	}
-	node.process, err = childprocess.Start(node.buildCommand(), node.LogFile, func(state *os.ProcessState) {
-		c.options.Logger.Warn("node exited", "node", name, "state", state.String(), "log", node.LogFile)
-		c.failStartup(fmt.Errorf("%w: %s: %v; %s ends with:\n%s", errNodeExited, name, state, node.LogFile, childprocess.ReadLogTail(node.LogFile)))
-	})
+	process, err := c.startProcess(node)
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
+	node.process = process
 	return nil
+}
+
+func (c *Cluster) startProcess(n *node) (Process, error) {
+	reportExit := func(reason, logFile string) {
+		c.options.Logger.Warn("node exited", "node", n.Name, "state", reason, "log", logFile)
+		c.failStartup(fmt.Errorf("%w: %s: %s; %s ends with:\n%s", errNodeExited, n.Name, reason, logFile, childprocess.ReadLogTail(logFile)))
+	}
+	if n.spec != nil && c.options.StartPeer != nil {
+		return c.options.StartPeer(PeerStart{
+			Spec: n.spec, DataDirectory: n.DataDirectory, InvitationFile: c.getInvitationPath(n.Name), LogFile: n.LogFile,
+			SendDelay: c.getPeerSendDelay(), OnUnexpectedExit: reportExit,
+		})
+	}
+	return childprocess.Start(n.buildCommand(), n.LogFile, func(state *os.ProcessState) { reportExit(state.String(), n.LogFile) })
 }
 
 // KillNode ends a node at once, as in a crash, and waits for it. It does nothing when the node is not running.

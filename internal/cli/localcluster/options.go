@@ -60,6 +60,8 @@ type Options struct {
 	SizeScale float64
 	// EditNode, if set, may change each node's Command and DataDirectory before any node starts.
 	EditNode func(*Node)
+	// StartPeer, if set, runs each peer in place of its Command.
+	StartPeer func(PeerStart) (Process, error)
 	// StartsNoNode leaves every node of an existing cluster to StartNode.
 	StartsNoNode bool
 	// BeforePeers, if set, runs when the servers are up and no peer has started.

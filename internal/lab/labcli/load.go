@@ -49,7 +49,6 @@ Exits with status 1 after a violation: wrong or truncated bytes, 404 for an ackn
 	addSliceFlags(flags, &options.Slice, &options.StartTime, "files and rates")
 	flags.DurationVar(&options.HealthInterval, "health-interval", 0, "time between health checks that take failed gateways out of rotation; 0 disables them")
 	flags.BoolVar(&options.BalancesLoad, "least-busy", false, "send each request to the gateway with the fewest in flight, instead of to each in turn")
-	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "concurrent requests of the preload and the audit")
 	flags.StringVar(&phases.PopulationPath, "population", "", "file that keeps the uploaded files between runs; when it exists, nothing is preloaded")
 	flags.BoolVar(&phases.RunsAudit, "audit", false, "read every acknowledged file after the run")
 	command.MarkFlagsOneRequired("cluster", "gateway")
@@ -83,6 +82,9 @@ func addTrafficFlags(flags *pflag.FlagSet, options *load.Options) {
 	flags.Float64Var(&options.ZipfExponent, "zipf", options.ZipfExponent, "exponent of file popularity; 0 is uniform")
 	flags.Float64Var(&options.ReadRate, "read-rate", options.ReadRate, "reads per second")
 	flags.Float64Var(&options.UploadRate, "upload-rate", options.UploadRate, "uploads per second")
+	flags.Float64Var(&options.DeleteRate, "delete-rate", 0, "deletes per second, of uniformly chosen files")
+	flags.Float64Var(&options.NameShare, "name-share", 0, "share of the files that are uploaded, read and deleted by name")
+	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "concurrent requests of the preload and the audit")
 	flags.IntVar(&options.MaxInFlight, "max-in-flight", options.MaxInFlight, "concurrent reads, and concurrent uploads, beyond which a request fails")
 }
 

@@ -78,6 +78,7 @@ func addPlanFlags(flags *pflag.FlagSet, options *replay.Options) {
 func addReplayFlags(flags *pflag.FlagSet, options *replay.Options) *cliutil.SettingsFlags {
 	addPlanFlags(flags, options)
 	flags.Float64Var(&options.TimeScale, "time-scale", options.TimeScale, "trace seconds per real second")
+	flags.IntVar(&options.PeersPerProcess, "peers-per-process", 1, "peers that share each process; above 1 they run this program's peer code (Linux)")
 	flags.DurationVar(&options.PeerDelay, "peer-delay", 0, "delay that is added to each round trip between a gateway and a peer")
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of the cluster's ports; 0 selects free ports")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")

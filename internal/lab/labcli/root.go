@@ -36,6 +36,7 @@ func NewRootCommand() *cobra.Command {
 		newReferenceCommand(),
 		newReplayCommand(),
 		newSimulateCommand(),
+		newSwarmHostCommand(),
 		newThroughputCommand(),
 		newTraceCommand(),
 		newUsageCommand(),

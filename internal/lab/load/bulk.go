@@ -39,6 +39,9 @@ func (g *Generator) Preload(ctx context.Context) (PreloadReport, error) {
 	files := make([]file, g.options.Slice.CountItems(g.options.FileCount))
 	firstIndex := g.nextFileIndex.Add(uint64(len(files))) - uint64(len(files))
 	retries := &retrier{start: start, timeout: g.options.RetryTimeout}
+	if err := g.createBucket(ctx, retries); err != nil {
+		return PreloadReport{}, err
+	}
 	err := g.forEachIndex(ctx, len(files), func(ctx context.Context, index int) error {
 		files[index] = g.content.createFile(firstIndex + uint64(index))
 		if result := retries.repeatUntilSuccess(ctx, func() outcome { return g.uploadFile(files[index]) }); result.cause != "" {

@@ -17,9 +17,11 @@ const testToken = "test-token"
 
 // mockGateway stores files in memory. Its hooks are set before the requests that use them are sent.
 type mockGateway struct {
-	files       sync.Map
-	statusCount atomic.Int64
-	serveRead   func(http.ResponseWriter, []byte)
+	files               sync.Map
+	statusCount         atomic.Int64
+	serveRead           func(http.ResponseWriter, []byte)
+	deleteStatus        int
+	removesDeletedFiles bool
 	// interceptUpload returns true when it has answered the request.
 	interceptUpload func(http.ResponseWriter) bool
 }
@@ -53,6 +55,12 @@ func (m *mockGateway) startServer(t testing.TB) *httptest.Server {
 		default:
 			serveContent(writer, content.([]byte))
 		}
+	})
+	mux.HandleFunc("DELETE /v1/files/{hash}", func(writer http.ResponseWriter, request *http.Request) {
+		if m.removesDeletedFiles {
+			m.files.Delete(request.PathValue("hash"))
+		}
+		writer.WriteHeader(m.deleteStatus)
 	})
 	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, `{"file_count":100,"unreachable_files":25,"mean_counted_copies":8,"max_counted_copies":9,"repair_bytes_total":%d}`, 1000*m.statusCount.Add(1))

@@ -30,6 +30,7 @@ const (
 	streamRanking = iota + 1
 	streamReads
 	streamUploads
+	streamDeletes
 )
 
 // Generator owns a set of generated files and the connections to a cluster's gateways.
@@ -42,6 +43,8 @@ type Generator struct {
 	ranking       fileRanking
 	nextFileIndex atomic.Uint64
 	requestCount  atomic.Uint64
+	// deletedIndexes has the index of each file whose delete has begun.
+	deletedIndexes sync.Map
 
 	violationMutex sync.Mutex
 	violations     Violations
@@ -104,7 +107,7 @@ func (g *Generator) GetViolations() Violations {
 	return violations
 }
 
-// Run sends reads and uploads for Options.Duration, or until ctx ends, and waits for those in flight.
+// Run sends reads, uploads and deletes for Options.Duration, or until ctx ends, and waits for those in flight.
 func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	if g.options.ReadRate > 0 && len(g.ranking.listFiles()) == 0 {
 		return nil, errors.New("no file is stored; call Preload before Run")
@@ -121,6 +124,7 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	var group sync.WaitGroup
 	group.Go(func() { g.generateReads(ctx, results) })
 	group.Go(func() { g.generateUploads(ctx, results) })
+	group.Go(func() { g.generateDeletes(ctx, results) })
 	group.Go(func() { results.monitorCluster(ctx, g) })
 	sleepUntil(ctx, results.start.Add(g.options.Duration))
 	elapsed := min(time.Since(results.start), g.options.Duration)
@@ -152,7 +156,10 @@ type scheduledRead struct {
 
 func (g *Generator) publishRead(read scheduledRead, latency time.Duration, hasFailed bool) {
 	if g.options.OnRead != nil {
-		g.options.OnRead(ReadResult{Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, HasFailed: hasFailed})
+		g.options.OnRead(ReadResult{
+			Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, HasFailed: hasFailed,
+			IsMiss: hasFailed || latency > g.options.computeDeadline(read.file.size),
+		})
 	}
 }
 

@@ -58,6 +58,8 @@ func (r *Report) Merge(other *Report) error {
 	r.ViolationExamples = append(r.ViolationExamples, other.ViolationExamples...)
 	r.ViolationExamples = r.ViolationExamples[:min(len(r.ViolationExamples), maxViolationExamples)]
 	r.ViolationsByKind = addCounts(r.ViolationsByKind, other.ViolationsByKind)
+	r.DeleteCount += other.DeleteCount
+	r.UnconfirmedDeletes = addCounts(r.UnconfirmedDeletes, other.UnconfirmedDeletes)
 	r.MissCauses = addCounts(r.MissCauses, other.MissCauses)
 	r.RefusalCauses = addCounts(r.RefusalCauses, other.RefusalCauses)
 	return r.setLatencies(readLatency, uploadLatency)

@@ -43,10 +43,13 @@ type Options struct {
 	FixedSize bool `json:"fixed_size"`
 	// ZipfExponent skews popularity; 0 is uniform.
 	ZipfExponent float64 `json:"zipf"`
-	// ReadRate and UploadRate are requests per second.
+	// NameShare is the share of the files that are uploaded, read and deleted by name, and not by hash.
+	NameShare float64 `json:"name_share,omitempty"`
+	// ReadRate, UploadRate and DeleteRate are requests per second.
 	ReadRate   float64 `json:"read_rate"`
 	UploadRate float64 `json:"upload_rate"`
-	// MaxInFlight bounds concurrent reads and, separately, concurrent uploads.
+	DeleteRate float64 `json:"delete_rate,omitempty"`
+	// MaxInFlight bounds the concurrent requests of each of those kinds.
 	MaxInFlight int `json:"max_in_flight"`
 	// SizeScale is the factor by which the files are smaller than those that they represent, whose deadlines apply; 0 is 1.
 	SizeScale float64 `json:"size_scale,omitempty"`
@@ -81,6 +84,8 @@ type ReadResult struct {
 	ScheduledTime time.Time
 	Latency       time.Duration
 	HasFailed     bool
+	// IsMiss is set if the read has failed or is late.
+	IsMiss bool
 }
 
 // NewDefaultOptions returns the defaults of the load command.
@@ -114,6 +119,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("read rate is %v; expected 0 to %d per second", o.ReadRate, maxRate)
 	case !(o.UploadRate >= 0 && o.UploadRate <= maxRate):
 		return fmt.Errorf("upload rate is %v; expected 0 to %d per second", o.UploadRate, maxRate)
+	case !(o.DeleteRate >= 0 && o.DeleteRate <= maxRate):
+		return fmt.Errorf("delete rate is %v; expected 0 to %d per second", o.DeleteRate, maxRate)
+	case !(o.NameShare >= 0 && o.NameShare <= 1):
+		return fmt.Errorf("name share is %v; expected 0 to 1", o.NameShare)
 	case o.MaxInFlight < 1:
 		return fmt.Errorf("max in flight is %d; expected at least 1", o.MaxInFlight)
 	case !(o.TimeScale > 0) || math.IsInf(o.TimeScale, 0):

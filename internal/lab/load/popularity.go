@@ -25,6 +25,19 @@ func (r *fileRanking) addFile(f file) {
 	r.files[rank], r.files[last] = r.files[last], r.files[rank]
 }
 
+// removeFile removes the file of a uniformly random rank, unless it is the only one. The last file takes that rank.
+func (r *fileRanking) removeFile() (removed file, ok bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.files) < 2 {
+		return file{}, false
+	}
+	rank, last := r.random.IntN(len(r.files)), len(r.files)-1
+	removed, r.files[rank] = r.files[rank], r.files[last]
+	r.files = r.files[:last]
+	return removed, true
+}
+
 // sampleFile draws a rank among the files of all slices, which take the ranks in turn, and returns false when another
 // slice has it. It requires at least one file.
 func (r *fileRanking) sampleFile(random *rand.Rand, exponent float64, slice partition.Slice) (file, bool) {

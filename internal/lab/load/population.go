@@ -17,6 +17,7 @@ type population struct {
 	Slice         string
 	Key           [16]byte
 	NextFileIndex uint64
+	NameShare     float64
 	// Files are in order of popularity.
 	Files []populationFile
 }
@@ -30,6 +31,7 @@ type populationFile struct {
 // SavePopulation writes the acknowledged files, their ranks and the content key to path.
 func (g *Generator) SavePopulation(path string) error {
 	saved := population{Version: populationVersion, Slice: g.options.Slice.String(), Key: g.content.key, NextFileIndex: g.nextFileIndex.Load()}
+	saved.NameShare = g.options.NameShare
 	for _, f := range g.ranking.listFiles() {
 		saved.Files = append(saved.Files, populationFile{f.index, f.size, f.hash})
 	}
@@ -55,6 +57,9 @@ func (g *Generator) LoadPopulation(path string) error {
 	}
 	if slice := g.options.Slice.String(); saved.Slice != slice {
 		return fmt.Errorf("population file %s has slice %s; expected %s", path, saved.Slice, slice)
+	}
+	if saved.NameShare != g.options.NameShare {
+		return fmt.Errorf("population file %s has name share %v; expected %v", path, saved.NameShare, g.options.NameShare)
 	}
 	g.content = openContentSource(&g.options, saved.Key)
 	g.nextFileIndex.Store(saved.NextFileIndex)

@@ -38,6 +38,7 @@ func newRecorder(options *Options) *recorder {
 		scheduleLag: stats.NewHistogram(coarseDigits),
 		report:      Report{MissCauses: map[string]int64{}, RefusalCauses: map[string]int64{}},
 	}
+	r.report.UnconfirmedDeletes = map[string]int64{}
 	for hour := range int((options.Duration-1)/r.hourDuration) + 1 {
 		r.report.Hours = append(r.report.Hours, HourReport{Hour: hour})
 		r.hourLatencies = append(r.hourLatencies, stats.NewHistogram(coarseDigits))

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -55,6 +56,7 @@ type Report struct {
 	ScheduleLagP99Milliseconds float64 `json:"schedule_lag_p99_ms"`
 	ConnectionRetryCount       int64   `json:"connection_retries"`
 	Violations
+	DeleteReport
 
 	UploadCount int64 `json:"uploads"`
 	// RefusedUploadCount counts every upload that was not acknowledged; RefusalCauses says why.
@@ -133,6 +135,9 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	table.AddRow("Reads", "%d in %.0f s (%.0f/s in time), %.1f%% from cache", r.ReadCount, r.Seconds, r.ReadsPerSecond, 100*r.CacheHitRate)
 	table.AddRow("Read latency", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.0f ms", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
 	table.AddRow("Uploads", "%d, %d refused%s; p50 %.1f ms, p99 %.1f ms", r.UploadCount, r.RefusedUploadCount, formatCounts(r.RefusalCauses), r.UploadP50Milliseconds, r.UploadP99Milliseconds)
+	if r.DeleteCount > 0 {
+		table.AddRow("Deletes", "%d; unconfirmed:%s", r.DeleteCount, cmp.Or(formatCounts(r.UnconfirmedDeletes), " none"))
+	}
 	table.AddRow("Violations", "%d%s", r.ViolationCount, formatCounts(r.ViolationsByKind))
 	if r.StatusSampleCount > 0 {
 		table.AddRow("Stored", "%s in %d files; %s written in all copies", formatBytes(r.StoredBytes), r.FileCount, formatBytes(r.WrittenBytesTotal))

@@ -30,6 +30,7 @@ const (
 	violationWrongLength          = "wrong_length"
 	violationNotFound             = "not_found"
 	violationWrongAcknowledgement = "wrong_acknowledgement"
+	violationServedAfterDelete    = "served_after_delete"
 	violationUnreadable           = "unreadable_in_audit"
 )
 
@@ -95,7 +96,7 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 		errorBody []byte
 		violation string
 	)
-	r := request{method: http.MethodGet, path: "/v1/files/" + hex.EncodeToString(f.hash[:])}
+	r := request{method: http.MethodGet, path: g.getFilePath(f)}
 	r.handleResponse = func(response *httpconn.Response) (err error) {
 		if status = response.StatusCode; status != http.StatusOK {
 			errorBody, err = response.ReadSmallBody()
@@ -118,6 +119,8 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 		violation = violationWrongBytes
 	case errors.Is(err, content.ErrWrongLength):
 		violation = violationWrongLength
+	case status == http.StatusNotFound && g.isDeleted(f):
+		return result
 	case status == http.StatusNotFound:
 		violation = violationNotFound
 	}
@@ -157,7 +160,7 @@ func (g *Generator) uploadFile(f file) outcome {
 	)
 	deadline := time.Now().Add(uploadTimeout + g.options.computeDeadline(f.size))
 	retried, err := g.sendWithRetry(&request{
-		method: http.MethodPut, path: "/v1/files", bodySize: f.size,
+		method: http.MethodPut, path: g.getUploadPath(f), bodySize: f.size,
 		writeBody: func(writer io.Writer) error { return g.content.writeContent(writer, f) },
 		handleResponse: func(response *httpconn.Response) (err error) {
 			status = response.StatusCode
@@ -191,17 +194,19 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %.300s", e.Code, e.Body) }
 
-// FetchJSON decodes a gateway's answer to GET path into value. It may be called concurrently with any method.
-func (g *Generator) FetchJSON(path string, value any) error {
-	var (
-		status int
-		body   []byte
-	)
-	_, err := g.sendWithRetry(&request{method: http.MethodGet, path: path, handleResponse: func(response *httpconn.Response) (err error) {
+// exchange sends a request without a body. It returns the response's status even if its body is too large.
+func (g *Generator) exchange(method, path string, deadline time.Time) (status int, body []byte, err error) {
+	_, err = g.sendWithRetry(&request{method: method, path: path, handleResponse: func(response *httpconn.Response) (err error) {
 		status = response.StatusCode
 		body, err = response.ReadSmallBody()
 		return err
-	}}, time.Now().Add(queryTimeout), nil)
+	}}, deadline, nil)
+	return status, body, err
+}
+
+// FetchJSON decodes a gateway's answer to GET path into value. It may be called concurrently with any method.
+func (g *Generator) FetchJSON(path string, value any) error {
+	status, body, err := g.exchange(http.MethodGet, path, time.Now().Add(queryTimeout))
 	if err == nil && status != http.StatusOK {
 		err = &StatusError{Code: status, Body: string(body)}
 	}

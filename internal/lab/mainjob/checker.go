@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
@@ -41,16 +43,18 @@ type CheckReport struct {
 
 // checker verifies the acknowledgement rule and the copy limit. Each check writes only its own fields of report.
 type checker struct {
-	generator        *load.Generator
-	listPeers        func() []replay.PeerStatus
-	listFileIDs      func(dataDirectory string) ([]crypt.FileID, error)
-	copyLimit        int
+	generator   *load.Generator
+	listPeers   func() []replay.PeerStatus
+	listFileIDs func(dataDirectory string) ([]crypt.FileID, error)
+	copyLimit   int
+	// scanConcurrency is 1 while the load runs, with which a scan competes.
+	scanConcurrency  int
 	acknowledgements chan [32]byte
 	report           CheckReport
 }
 
 func newChecker(listPeers func() []replay.PeerStatus, copyLimit int) *checker {
-	return &checker{listPeers: listPeers, listFileIDs: listStoredFileIDs, copyLimit: copyLimit, acknowledgements: make(chan [32]byte)}
+	return &checker{listPeers: listPeers, listFileIDs: listStoredFileIDs, copyLimit: copyLimit, scanConcurrency: 1, acknowledgements: make(chan [32]byte)}
 }
 
 func listStoredFileIDs(dataDirectory string) ([]crypt.FileID, error) {
@@ -155,18 +159,29 @@ func (c *checker) checkCopyLimit() {
 // scanDisks returns, by file ID, the names of the selected and counted peers that store the file, once for each copy.
 func (c *checker) scanDisks(isSelected func(peerName string) bool) map[crypt.FileID][]string {
 	holdersByFile := map[crypt.FileID][]string{}
+	var (
+		group errgroup.Group
+		mutex sync.Mutex
+	)
+	group.SetLimit(c.scanConcurrency)
 	for _, status := range c.listPeers() {
 		if !status.HasStarted || !status.IsCounted || !isSelected(status.Name) {
 			continue
 		}
-		fileIDs, err := c.listFileIDs(status.DataDirectory)
-		if err != nil {
-			c.report.DiskErrorCount++
-			continue
-		}
-		for _, fileID := range fileIDs {
-			holdersByFile[fileID] = append(holdersByFile[fileID], status.Name)
-		}
+		group.Go(func() error {
+			fileIDs, err := c.listFileIDs(status.DataDirectory)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				c.report.DiskErrorCount++
+				return nil
+			}
+			for _, fileID := range fileIDs {
+				holdersByFile[fileID] = append(holdersByFile[fileID], status.Name)
+			}
+			return nil
+		})
 	}
+	_ = group.Wait() // No function returns an error.
 	return holdersByFile
 }

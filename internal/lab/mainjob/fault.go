@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
@@ -28,6 +30,10 @@ const (
 	FaultPausePeers  = "pause-peers"
 	FaultKillLeader  = "kill-leader"
 	FaultKillGateway = "kill-gateway"
+	// FaultKillServers is FaultKillLeader and FaultKillGateway at once.
+	FaultKillServers = "kill-servers"
+	// FaultRestartGateways kills every gateway, and is undone at once.
+	FaultRestartGateways = "restart-gateways"
 )
 
 const (
@@ -35,10 +41,11 @@ const (
 	slowReadLatency = 500 * time.Millisecond
 	// Each fault has an equal part of the window. It begins and is undone at these shares of that part.
 	faultStartShare, faultEndShare = 0.1, 0.6
+	maxConcurrentNodes             = 256
 	leaderQueryTimeout             = 2 * time.Second
 )
 
-var faultNames = []string{FaultNone, FaultPausePeers, FaultKillLeader, FaultKillGateway}
+var faultNames = []string{FaultNone, FaultPausePeers, FaultKillLeader, FaultKillGateway, FaultKillServers, FaultRestartGateways}
 
 // FaultReport covers the reads that were scheduled during one fault, or during the recovery from it.
 type FaultReport struct {
@@ -53,15 +60,23 @@ type FaultReport struct {
 	P99Milliseconds  float64 `json:"p99_ms"`
 	P999Milliseconds float64 `json:"p999_ms"`
 	MaxMilliseconds  float64 `json:"max_ms"`
+	// MissCount counts the failed and the late reads, with or without a reachable holder.
+	MissCount int `json:"misses"`
+	// ReconnectSeconds is the time from a recovery's start until the cluster had as many peers online as were running.
+	// It is nil if that did not happen within the window.
+	ReconnectSeconds *float64 `json:"reconnect_s,omitempty"`
 }
 
 func (r *FaultReport) addRow(table *summary.Table) {
 	label, subject := "Fault "+r.Fault, fmt.Sprintf("%d nodes", r.NodeCount)
 	if r.IsRecovery {
-		label, subject = "", "recovery"
+		label, subject = "", "recovery, with peers missing at the end"
+		if r.ReconnectSeconds != nil {
+			subject = fmt.Sprintf("recovery, with all peers online after %.1f s", *r.ReconnectSeconds)
+		}
 	}
-	table.AddRow(label, "%s; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder",
-		subject, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount)
+	table.AddRow(label, "%s; %d of %d reads failed; p99 %.0f ms, p99.9 %.0f ms, max %.0f ms; %d more had no reachable holder; %d misses",
+		subject, r.FailureCount, r.ReadCount, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.UnreachableCount, r.MissCount)
 }
 
 // faultPeriod records the reads during one fault, or during the recovery from it.
@@ -71,12 +86,14 @@ type faultPeriod struct {
 	// nodeNames has the nodes that are paused or killed.
 	nodeNames []string
 	// runningPeers has the peers that ran at the fault's start or end.
-	runningPeers map[string]bool
-	startTime    time.Time
+	runningPeers     map[string]bool
+	startTime        time.Time
+	reconnectSeconds *float64
 
 	mutex     sync.Mutex
 	latencies []time.Duration
 	slowReads []load.ReadResult
+	missCount int
 }
 
 // faultInjector injects faults in turn. Its periods alternate between faults and recoveries.
@@ -110,6 +127,9 @@ func (f *faultInjector) recordRead(read load.ReadResult) {
 func (p *faultPeriod) recordRead(read load.ReadResult) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if read.IsMiss {
+		p.missCount++
+	}
 	if read.HasFailed || read.Latency >= slowReadLatency {
 		p.slowReads = append(p.slowReads, read)
 	} else {
@@ -117,8 +137,10 @@ func (p *faultPeriod) recordRead(read load.ReadResult) {
 	}
 }
 
-func (f *faultInjector) injectFaults(ctx context.Context, duration time.Duration) error {
+func (f *faultInjector) injectFaults(ctx context.Context, generator *load.Generator, duration time.Duration) error {
 	start, faultCount := time.Now(), len(f.periods)/2
+	var reconnections sync.WaitGroup
+	defer reconnections.Wait()
 	waitUntil := func(partCount float64) error {
 		syncutil.Sleep(ctx, time.Until(start.Add(time.Duration(partCount*float64(duration)/float64(faultCount)))))
 		return ctx.Err()
@@ -132,13 +154,18 @@ func (f *faultInjector) injectFaults(ctx context.Context, duration time.Duration
 			return err
 		}
 		undo, err := f.startFault(ctx, period)
-		if err == nil {
+		if err == nil && period.fault != FaultRestartGateways {
 			err = waitUntil(float64(index) + faultEndShare)
 		}
 		if err == nil {
 			f.addRunningPeers(period)
 			err = applyToNodes(period.nodeNames, undo)
-			f.startNextPeriod()
+			recovery := f.startNextPeriod()
+			reconnections.Go(func() {
+				if waitForPeers(ctx, f.running, generator, start.Add(duration)) == nil {
+					recovery.reconnectSeconds = new(time.Since(recovery.startTime).Seconds())
+				}
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("fault %s: %w", period.fault, err)
@@ -173,7 +200,7 @@ func (f *faultInjector) startFault(ctx context.Context, period *faultPeriod) (un
 			period.nodeNames = append(period.nodeNames, names[index])
 		}
 		return cluster.ResumeNode, applyToNodes(period.nodeNames, cluster.PauseNode)
-	case FaultKillLeader:
+	case FaultKillLeader, FaultKillServers:
 		ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
 		defer cancel()
 		name, err := cluster.FindLeader(ctx, wire.GetShardGroup(0))
@@ -181,26 +208,44 @@ func (f *faultInjector) startFault(ctx context.Context, period *faultPeriod) (un
 			return nil, err
 		}
 		period.nodeNames = []string{name}
-	case FaultKillGateway:
-		period.nodeNames = []string{localcluster.RoleGateway + "-0"}
+	case FaultRestartGateways:
+		period.nodeNames = listGatewayNames(cluster)
+	}
+	if period.fault == FaultKillGateway || period.fault == FaultKillServers {
+		period.nodeNames = append(period.nodeNames, localcluster.RoleGateway+"-0")
 	}
 	return cluster.StartNode, applyToNodes(period.nodeNames, cluster.KillNode)
 }
 
 // applyToNodes skips the peers that churn has ended meanwhile.
 func applyToNodes(names []string, apply func(name string) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNodes)
 	for _, name := range names {
-		if err := apply(name); err != nil && !errors.Is(err, os.ErrProcessDone) {
-			return err
+		group.Go(func() error {
+			if err := apply(name); err != nil && !errors.Is(err, os.ErrProcessDone) {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func listGatewayNames(cluster *localcluster.Cluster) (names []string) {
+	for _, node := range cluster.Manifest().Nodes {
+		if node.Role == localcluster.RoleGateway {
+			names = append(names, node.Name)
 		}
 	}
-	return nil
+	return names
 }
 
 // buildReport decides reachability from the replay's own record of running peers. A file whose holders cannot be
 // listed counts as reachable.
 func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]client.Copy, error)) FaultReport {
 	report, copiesByHash := FaultReport{Fault: p.fault, IsRecovery: p.isRecovery, NodeCount: len(p.nodeNames)}, map[[32]byte][]client.Copy{}
+	report.MissCount, report.ReconnectSeconds = p.missCount, p.reconnectSeconds
 	for _, read := range p.slowReads {
 		copies, isKnown := copiesByHash[read.Hash]
 		if !isKnown {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ import (
 
 const (
 	// reconnectTimeout bounds the wait for running peers to be online before the audit.
-	reconnectTimeout = 30 * time.Second
+	reconnectTimeout = time.Minute
 	pollInterval     = 100 * time.Millisecond
 	// faultHealthInterval is the time between gateway health checks in a run with faults.
 	faultHealthInterval = time.Second
@@ -101,6 +102,7 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 		return nil, err
 	}
 
+	initialTraffic := sampleTraffic(ctx, running.ListPeers())
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return running.Run(groupContext) })
 	group.Go(func() (err error) {
@@ -110,11 +112,12 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 	group.Go(func() error {
 		return checks.scanDisksDuring(groupContext, options.Load.Duration, options.DiskScanCount)
 	})
-	group.Go(func() error { return faults.injectFaults(groupContext, options.Load.Duration) })
+	group.Go(func() error { return faults.injectFaults(groupContext, generator, options.Load.Duration) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	stopAcknowledgementChecks()
+	report.PeerTraffic = buildTrafficReport(initialTraffic, sampleTraffic(ctx, running.ListPeers()))
 	for _, period := range faults.periods {
 		report.Faults = append(report.Faults, period.buildReport(checks.listCopies))
 	}
@@ -127,10 +130,16 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 	if err := running.Finish(); err != nil {
 		return nil, err
 	}
-	waitForPeers(ctx, running, generator, options.Logger)
+	start := time.Now()
+	if err := waitForPeers(ctx, running, generator, start.Add(reconnectTimeout)); err != nil {
+		options.Logger.Warn("not every running peer is online", "error", err)
+	} else {
+		options.Logger.Info("all peers are online", "peers", running.CountRunningPeers(), "duration", time.Since(start).Round(100*time.Millisecond))
+	}
 	if report.Audit, err = generator.Audit(ctx); err != nil {
 		return nil, err
 	}
+	checks.scanConcurrency = runtime.GOMAXPROCS(0)
 	checks.checkCopyLimit()
 	report.Replay, report.Checks, report.Violations = running.BuildReport(), checks.report, generator.GetViolations()
 	return report, nil
@@ -138,36 +147,23 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 
 // restartGateways empties the caches, which would conceal lost files from the audit.
 func restartGateways(cluster *localcluster.Cluster) error {
-	for _, node := range cluster.Manifest().Nodes {
-		if node.Role != localcluster.RoleGateway {
-			continue
-		}
-		if err := cluster.KillNode(node.Name); err != nil {
-			return fmt.Errorf("kill %s: %w", node.Name, err)
-		}
-		if err := cluster.StartNode(node.Name); err != nil {
-			return fmt.Errorf("restart %s: %w", node.Name, err)
-		}
+	names := listGatewayNames(cluster)
+	if err := applyToNodes(names, cluster.KillNode); err != nil {
+		return err
 	}
-	return nil
+	return applyToNodes(names, cluster.StartNode)
 }
 
-// waitForPeers returns when the cluster reports every running peer online, or with a warning after reconnectTimeout.
-func waitForPeers(ctx context.Context, running *replay.Replay, generator *load.Generator, logger *slog.Logger) {
-	var runningCount int64
-	for _, peer := range running.ListPeers() {
-		if peer.IsRunning {
-			runningCount++
-		}
-	}
-	for deadline := time.Now().Add(reconnectTimeout); syncutil.Sleep(ctx, pollInterval); {
+// waitForPeers returns nil when the cluster reports as many peers online as are running.
+func waitForPeers(ctx context.Context, running *replay.Replay, generator *load.Generator, deadline time.Time) error {
+	for syncutil.Sleep(ctx, pollInterval) {
 		status, err := generator.FetchStatus()
-		if err == nil && status.PeersOnline >= runningCount {
-			return
+		if runningCount := running.CountRunningPeers(); err == nil && status.PeersOnline < int64(runningCount) {
+			err = fmt.Errorf("%d of %d running peers are online", status.PeersOnline, runningCount)
 		}
-		if time.Now().After(deadline) {
-			logger.Warn("not every running peer is online", "running", runningCount, "online", status.PeersOnline, "error", err)
-			return
+		if err == nil || time.Now().After(deadline) {
+			return err
 		}
 	}
+	return ctx.Err()
 }

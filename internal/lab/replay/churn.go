@@ -227,6 +227,17 @@ func (d *churnDriver) listPeerStatuses() []PeerStatus {
 	return statuses
 }
 
+func (d *churnDriver) countRunningPeers() (count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index := range d.states {
+		if d.states[index].isRunning {
+			count++
+		}
+	}
+	return count
+}
+
 func (d *churnDriver) getProcessVersion() uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -239,7 +250,7 @@ func (d *churnDriver) buildReport() Report {
 	report := Report{
 		PeerCount: len(d.plan.peers), IsResampled: d.plan.isResampled, Hours: (d.plan.end - d.plan.start).Hours(),
 		TimeScale: d.options.TimeScale, DetectionTraceMinutes: d.options.GetDetectionTime().Minutes() * d.options.TimeScale,
-		EventCounts: d.counts,
+		EventCounts: d.counts, PeersPerProcess: max(d.options.PeersPerProcess, 1),
 	}
 	report.describePeers(d.plan)
 	lags := stats.ComputePercentiles(d.lags)

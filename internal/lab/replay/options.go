@@ -34,6 +34,8 @@ type Options struct {
 	// PeerCount is the number of peers, chosen from the members during the window; 0 selects all of them.
 	PeerCount  int     `json:"peers"`
 	WarmupDays float64 `json:"warmup_days"`
+	// PeersPerProcess, if above 1, runs the peers in the processes of a swarm.Swarm.
+	PeersPerProcess int `json:"peers_per_process,omitempty"`
 	// Hours is the length of the window; 0 selects the rest of the trace.
 	Hours float64 `json:"hours"`
 	// TimeScale is trace seconds per real second.
@@ -83,6 +85,8 @@ func (o *Options) Validate() error {
 	switch {
 	case o.PeerCount < 0:
 		return fmt.Errorf("peers is %d; expected at least 0", o.PeerCount)
+	case o.PeersPerProcess < 0:
+		return fmt.Errorf("peers per process is %d; expected at least 1", o.PeersPerProcess)
 	case !(o.WarmupDays >= 0 && o.WarmupDays <= maxTraceDays):
 		return fmt.Errorf("warm-up days is %v; expected 0 to %d", o.WarmupDays, maxTraceDays)
 	case !(o.Hours >= 0 && o.Hours <= 24*maxTraceDays):

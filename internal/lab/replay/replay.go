@@ -12,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/lab/partition"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
+	"github.com/selwyn-commons/holdfast/internal/lab/swarm"
 	"github.com/selwyn-commons/holdfast/internal/lab/trace"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -28,7 +29,9 @@ type Replay struct {
 	cluster *localcluster.Cluster
 	// servers is nil unless Options.ClusterFile is set.
 	servers *remote.Servers
-	meter   *peerMeter
+	// swarm is nil if each peer has its own process.
+	swarm *swarm.Swarm
+	meter *peerMeter
 	// origin is the policy time of trace time 0.
 	origin time.Time
 }
@@ -70,12 +73,28 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 	}
 	report := r.BuildReport()
 	options.Logger.Info("starting cluster", "peers", report.PeerCount, "online", report.OnlineAtStartCount, "directory", options.Directory)
-	if r.cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
+	if err := r.startCluster(clusterOptions, func(options localcluster.Options) (*localcluster.Cluster, error) {
+		return localcluster.Start(ctx, options)
+	}); err != nil {
 		return nil, err
 	}
-	r.driver.nodes = r.cluster
 	r.meter = &peerMeter{plan: p, cluster: r.cluster, client: r.cluster.Client(), pool: r.cluster.GetPool(), getPeerID: r.cluster.GetPeerID}
 	return r, nil
+}
+
+// startCluster calls start with options that run the peers in a swarm, if the replay has one.
+func (r *Replay) startCluster(options localcluster.Options, start func(localcluster.Options) (*localcluster.Cluster, error)) (err error) {
+	if r.options.PeersPerProcess > 1 {
+		if r.swarm, err = swarm.New(r.options.PeersPerProcess); err != nil {
+			return err
+		}
+		options.StartPeer = r.swarm.StartPeer
+	}
+	if r.cluster, err = start(options); err != nil && r.swarm != nil {
+		r.swarm.Close()
+	}
+	r.driver.nodes = r.cluster
+	return err
 }
 
 func (p *plan) listPeerOptions() (peers []localcluster.PeerOptions) {
@@ -149,7 +168,7 @@ func (r *Replay) Run(ctx context.Context) error {
 			}
 			return r.setClockScale(ctx, r.getClient(), 1, time.Now())
 		case <-ticker.C:
-			if version := r.driver.getProcessVersion(); version != writtenVersion {
+			if version := r.driver.getProcessVersion(); version != writtenVersion && r.swarm == nil { // The pid of a swarm's peer cannot end that peer alone.
 				if err := r.cluster.WriteManifest(); err != nil {
 					r.options.Logger.Warn("cannot update cluster.json", "error", err)
 					continue
@@ -167,6 +186,9 @@ func (r *Replay) Finish() error {
 
 // Stop ends every process.
 func (r *Replay) Stop() {
+	if r.swarm != nil {
+		r.swarm.Close() // That is faster than ending each peer.
+	}
 	r.cluster.Stop()
 	if r.servers != nil {
 		r.servers.Close()
@@ -200,6 +222,9 @@ func (r *Replay) ListPeers() []PeerStatus {
 	}
 	return statuses
 }
+
+// CountRunningPeers returns the number of peers that the trace has online now.
+func (r *Replay) CountRunningPeers() int { return r.driver.countRunningPeers() }
 
 // BuildReport describes the replay so far.
 func (r *Replay) BuildReport() Report {

@@ -29,6 +29,7 @@ type EventCounts struct {
 // Report describes a replay and how closely it followed the trace.
 type Report struct {
 	PeerCount           int `json:"peers"`
+	PeersPerProcess     int `json:"peers_per_process"`
 	OnlineAtStartCount  int `json:"peers_online_at_start"`
 	LeftCount           int `json:"peers_left_permanently"`
 	WithoutZoneCount    int `json:"peers_without_time_zone"`
@@ -84,7 +85,11 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	if r.IsResampled {
 		resampled = ", resampled with shifts of whole days"
 	}
-	table.AddRow("Replay", "%d peer processes%s; %g trace hours at %g times real time", r.PeerCount, resampled, r.Hours, r.TimeScale)
+	kind := "peer processes"
+	if r.PeersPerProcess > 1 {
+		kind = fmt.Sprintf("peers, %d in each process", r.PeersPerProcess)
+	}
+	table.AddRow("Replay", "%d %s%s; %g trace hours at %g times real time", r.PeerCount, kind, resampled, r.Hours, r.TimeScale)
 	table.AddRow("Churn groups", "%s", r.ChurnGroups)
 	table.AddRow("Churn", "%d arrivals (%d wiped), %d departures (%d silent)", r.ArrivalCount, r.WipeCount, r.DepartureCount, r.SilentDepartureCount)
 	table.AddRow("Failure detection", "%.1f trace minutes", r.DetectionTraceMinutes)

@@ -69,11 +69,12 @@ func (r *Replay) startSlicePeers(ctx context.Context) (err error) {
 		return err
 	}
 	r.options.Logger.Info("starting peers", "peers", len(p.peers), "directory", r.options.Directory)
-	r.cluster, err = localcluster.StartPeers(ctx, localcluster.Options{
+	err = r.startCluster(localcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, Peers: p.listPeerOptions(), Logger: r.options.Logger,
 		PeerDelay: r.options.PeerDelay, IgnoresDiskSize: true,
-	}, r.servers.Authority, directory.GatewayAddresses)
-	r.driver.nodes = r.cluster
+	}, func(options localcluster.Options) (*localcluster.Cluster, error) {
+		return localcluster.StartPeers(ctx, options, r.servers.Authority, directory.GatewayAddresses)
+	})
 	r.meter = &peerMeter{plan: p, cluster: r.cluster, client: r.servers.Client, pool: r.servers.Pool, getPeerID: r.servers.GetPeerID}
 	return err
 }

@@ -105,6 +105,9 @@ func Measure(ctx context.Context, interval time.Duration, listProcesses func() [
 func readSamples(processes []Process) map[Process]sample {
 	samples := make(map[Process]sample, len(processes))
 	for _, process := range processes {
+		if _, isRead := samples[process]; isRead {
+			continue // Several nodes can share a process.
+		}
 		if reading, err := readSample(process.PID); err == nil {
 			samples[process] = reading
 		}

@@ -1,0 +1,2 @@
+// Package swarms tests the main job with many real peers in each process.
+package swarms
