@@ -68,12 +68,13 @@ func findListedObject(ctx context.Context, archive *client.Client, name client.N
 	return page.Objects[0], nil
 }
 
-// listKeys shows the object with exactly that name and the keys under it. Text is printed page by page.
+// listKeys shows the object with exactly that name and the keys under it. It prints page by page.
 func listKeys(ctx context.Context, command *cobra.Command, archive *client.Client, name client.Name, isRecursive bool) error {
-	result, entryCount := client.Page{Objects: []client.Object{}, Prefixes: []string{}}, 0
+	objects, prefixes, entryCount := cliutil.NewJSONList[client.Object](command, "objects"), []string{}, 0
+	defer objects.Close()
 	addPage := func(page client.Page) (err error) {
 		if entryCount += len(page.Objects) + len(page.Prefixes); cliutil.IsJSON(command) {
-			result.Objects, result.Prefixes = append(result.Objects, page.Objects...), append(result.Prefixes, page.Prefixes...)
+			prefixes, err = append(prefixes, page.Prefixes...), objects.PrintItems(page.Objects)
 		} else {
 			_, err = io.WriteString(command.OutOrStdout(), formatPage(name.Bucket, page))
 		}
@@ -105,7 +106,7 @@ func listKeys(ctx context.Context, command *cobra.Command, archive *client.Clien
 	if entryCount == 0 && name.Key != "" {
 		return newAbsentNameError(ctx, archive, name)
 	}
-	return cliutil.PrintResult(command, result, "")
+	return objects.Finish(map[string]any{"prefixes": prefixes})
 }
 
 // formatPage merges a page's objects and prefixes in the order of their keys.

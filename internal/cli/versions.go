@@ -78,14 +78,18 @@ overwritten, its expiry, its size and its name. Pass the ID to undelete --versio
 		if err != nil {
 			return err
 		}
-		versions, isEmpty := []client.Version{}, true
+		versions, isEmpty := cliutil.NewJSONList[client.Version](command, "versions"), true
+		defer versions.Close()
 		for version, err := range listVersions(ctx, archive, name) {
 			if err != nil {
 				return err
 			}
 			if isEmpty = false; cliutil.IsJSON(command) {
-				versions = append(versions, version)
-			} else if _, err := io.WriteString(command.OutOrStdout(), formatVersion(version)); err != nil {
+				err = versions.PrintItems([]client.Version{version})
+			} else {
+				_, err = io.WriteString(command.OutOrStdout(), formatVersion(version))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -95,7 +99,7 @@ overwritten, its expiry, its size and its name. Pass the ID to undelete --versio
 			}
 			command.PrintErrln("no retained versions")
 		}
-		return cliutil.PrintResult(command, map[string]any{"versions": versions}, "")
+		return versions.Finish(map[string]any{})
 	}, completeName)
 	addIgnoredRecursiveFlag(command.Flags(), nil)
 	return command
@@ -110,17 +114,19 @@ func formatVersion(version client.Version) string {
 		formatLocalTime(version.ExpiresAt), cliutil.FormatBytes(version.Size), cliutil.EscapeText(version.String()))
 }
 
-// deletedListing is one run of ls --deleted. Text is printed page by page.
+// deletedListing is one run of ls --deleted. It prints page by page.
 type deletedListing struct {
 	command     *cobra.Command
 	archive     *client.Client
 	isRecursive bool
-	result      client.VersionPage
+	versions    *cliutil.JSONList[client.Version]
+	prefixes    []string
 	entryCount  int
 }
 
 func listDeleted(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string, isRecursive bool) error {
-	listing := &deletedListing{command: command, archive: archive, isRecursive: isRecursive, result: client.VersionPage{Versions: []client.Version{}, Prefixes: []string{}}}
+	listing := &deletedListing{command: command, archive: archive, isRecursive: isRecursive, versions: cliutil.NewJSONList[client.Version](command, "versions"), prefixes: []string{}}
+	defer listing.versions.Close()
 	if len(arguments) == 0 {
 		return listing.listBuckets(ctx)
 	}
@@ -134,7 +140,11 @@ func listDeleted(ctx context.Context, command *cobra.Command, archive *client.Cl
 	if err != nil {
 		return err
 	}
-	return cliutil.PrintResult(command, listing.result, "")
+	return listing.finishResult()
+}
+
+func (l *deletedListing) finishResult() error {
+	return l.versions.Finish(map[string]any{"prefixes": l.prefixes})
 }
 
 func (l *deletedListing) listBuckets(ctx context.Context) error {
@@ -150,7 +160,7 @@ func (l *deletedListing) listBuckets(ctx context.Context) error {
 	case err != nil:
 		return err
 	case l.isRecursive:
-		return cliutil.PrintResult(l.command, l.result, "")
+		return l.finishResult()
 	}
 	return cliutil.PrintResult(l.command, client.BucketNames{Buckets: buckets}, "")
 }
@@ -173,8 +183,8 @@ func (l *deletedListing) listKeys(ctx context.Context, name client.Name) error {
 
 func (l *deletedListing) addPage(bucket string, page client.VersionPage) error {
 	if l.entryCount += len(page.Versions) + len(page.Prefixes); cliutil.IsJSON(l.command) {
-		l.result.Versions, l.result.Prefixes = append(l.result.Versions, page.Versions...), append(l.result.Prefixes, page.Prefixes...)
-		return nil
+		l.prefixes = append(l.prefixes, page.Prefixes...)
+		return l.versions.PrintItems(page.Versions)
 	}
 	rows := client.Page{Prefixes: page.Prefixes}
 	for _, version := range page.Versions {

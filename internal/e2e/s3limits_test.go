@@ -17,6 +17,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -82,12 +83,15 @@ func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 				response.Body = io.NopCloser(bytes.NewReader(body))
 				return response, nil
 			})
-			code := getS3ErrorCode(c.clients[0].CompleteMultipartUpload(t.Context(), input, func(options *s3.Options) { options.HTTPClient = recordResponse }))
+			completed, err := c.clients[0].CompleteMultipartUpload(t.Context(), input, func(options *s3.Options) { options.HTTPClient = recordResponse })
+			code := getS3ErrorCode(completed, err)
 			if _, rest, _ := strings.Cut(string(body), "?>\n"); status != http.StatusOK || !strings.HasPrefix(rest, " ") || code != expectedCode {
 				t.Fatalf("status is %d, the error %s and the body %q; expected 200, %s and white space before the element", status, code, body, expectedCode)
 			}
-			_, err := c.clients[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: s3Bucket, Key: input.Key})
-			expectS3Value(t, "the object's existence", err == nil, name == "success")
+			object, err := c.clients[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: s3Bucket, Key: input.Key})
+			if expectS3Value(t, "the object's existence", err == nil, name == "success"); err == nil {
+				expectS3Value(t, "the completion's version ID", aws.ToString(completed.VersionId), *object.VersionId)
+			}
 		})
 	}
 }

@@ -78,7 +78,7 @@ func FuzzParse(f *testing.F) {
 
 func TestPairObjectsPrefersExactPaths(t *testing.T) {
 	var manifest Manifest
-	for _, path := range []string{`.\dir\a`, "\u00e9", "\u00f6", "o\u0308", "u\u0308", "absent", "twice"} {
+	for _, path := range []string{`.\dir\a `, "\u00e9", "\u00f6", "o\u0308", "u\u0308", "absent", "twice"} {
 		manifest.Entries = append(manifest.Entries, Entry{Path: path})
 	}
 	manifest.Entries = append(manifest.Entries, Entry{Path: "twice", Hash: crypto.MD5})
@@ -101,7 +101,7 @@ func TestPairObjectsPrefersExactPaths(t *testing.T) {
 		}
 		actual = append(actual, path+"="+key)
 	}
-	expected := []string{"=extra", "twice=twice", "twice=twice", "\u00e9=\u00e9", "\u00f6=\u00f6", `.\dir\a=dir/a`, "=e\u0301", "u\u0308=\u00fc", "o\u0308=", "absent="}
+	expected := []string{"=extra", "twice=twice", "twice=twice", "\u00e9=\u00e9", "\u00f6=\u00f6", `.\dir\a =dir/a`, "=e\u0301", "u\u0308=\u00fc", "o\u0308=", "absent="}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("the pairs are %+q; expected %+q", actual, expected)
 	}

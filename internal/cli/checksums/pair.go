@@ -9,9 +9,10 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 )
 
-// normalizePath removes the differences between the paths that Windows, macOS and Linux write for one file.
+// normalizePath removes the differences between the paths that Windows, macOS and Linux write for one file, and the white space
+// that editors leave at the end of a line.
 func normalizePath(path string) string {
-	return strings.TrimPrefix(norm.NFC.String(strings.ReplaceAll(path, `\`, "/")), "./")
+	return strings.TrimPrefix(norm.NFC.String(strings.ReplaceAll(strings.TrimRight(path, " \t"), `\`, "/")), "./")
 }
 
 // Pair is an entry with its object. Entry is nil for an object that the manifest lacks, and Object for an entry without one.

@@ -31,11 +31,15 @@ func hasJSONArgument(arguments []string) bool { return slices.Contains(arguments
 
 // PrintJSON prints result as one line of standard output.
 func PrintJSON(command *cobra.Command, result any) error {
+	markPrinted(command)
+	return printJSONLine(command, result)
+}
+
+func markPrinted(command *cobra.Command) {
 	if command.Annotations == nil {
 		command.Annotations = map[string]string{}
 	}
 	command.Annotations[printedAnnotation] = "true"
-	return printJSONLine(command, result)
 }
 
 // PrintItem is PrintResult for one of the lines that precede a command's result or error.
@@ -47,14 +51,19 @@ func PrintItem(command *cobra.Command, item any, text string) error {
 }
 
 func printJSONLine(command *cobra.Command, result any) error {
+	encoded, err := encodeJSON(result)
+	if err == nil {
+		_, err = io.WriteString(command.OutOrStdout(), encoded+"\n")
+	}
+	return err
+}
+
+func encodeJSON(value any) (string, error) {
 	var encoded strings.Builder
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(result); err != nil {
-		return err
-	}
-	_, err := io.WriteString(command.OutOrStdout(), escapeJSON(encoded.String()))
-	return err
+	err := encoder.Encode(value)
+	return escapeJSON(strings.TrimSuffix(encoded.String(), "\n")), err
 }
 
 // PrintResult prints result under --json, and text otherwise.

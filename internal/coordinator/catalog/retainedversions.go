@@ -57,7 +57,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 		next.VersionId, next.CurrentSinceMs, result.VersionId = current.VersionId, current.GetStartMs(), current.VersionId
 		return false
 	case next != nil:
-		result.VersionId = t.issueVersionID(change.ProposedMs)
+		result.VersionId = t.chooseVersionID(change, current)
 		next.VersionId, next.CurrentSinceMs = result.VersionId, change.ProposedMs
 		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.Count > 0 && t.readObject(deletedKey) != nil {
 			t.remove(deletedKey)
@@ -78,6 +78,22 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 		result.VersionId = markers[0].VersionId
 	}
 	return isRetained
+}
+
+// chooseVersionID implements wire.ChangeName.SuggestedVersionId for the successor of current, which may be nil.
+func (t *shardTransaction) chooseVersionID(change *wire.ChangeName, current *wire.ObjectRecord) uint64 {
+	issuedID, suggestedID := t.issueVersionID(change.ProposedMs), change.SuggestedVersionId
+	if suggestedID == 0 || suggestedID > issuedID {
+		return issuedID
+	}
+	if current == nil {
+		current = t.findVersion(change.Bucket, change.Key, math.MaxUint64)
+	}
+	markers := current.GetRetention().GetDeleteMarkers()
+	if suggestedID <= current.GetVersionId() || len(markers) > 0 && suggestedID <= markers[0].VersionId {
+		return issuedID
+	}
+	return suggestedID
 }
 
 // issueVersionID puts the time in an ID, so that it is not issued again after the restore of a backup.

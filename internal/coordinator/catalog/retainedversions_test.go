@@ -238,3 +238,25 @@ func BenchmarkExpireVersions(b *testing.B) {
 		shard.expireVersions(int64(b.N))
 	}
 }
+
+func TestSuggestedVersionIDIsUsedOnlyInOrder(t *testing.T) {
+	shard := openFencedShard(t).testShard
+	putContent := func(contentNumber int, suggestedID uint64) uint64 {
+		change := newVersionedChange("key", contentNumber, 1000, 0)
+		change.ProposedMs, change.SuggestedVersionId = int64(1000*contentNumber), suggestedID
+		return shard.applyChange(change).VersionId
+	}
+	if id := putContent(1, 500<<16); id != 500<<16 {
+		t.Errorf("the first version has the ID %x; expected the suggested one", id)
+	}
+	if id := putContent(2, 400<<16); id != 2000<<16 {
+		t.Errorf("a suggestion below the object's ID gave the ID %x", id)
+	}
+	if id := putContent(3, 9000<<16); id != 3000<<16 {
+		t.Errorf("a suggestion in the future gave the ID %x", id)
+	}
+	markerID := shard.applyChange(newVersionedChange("key", 0, 1000, 0)).VersionId
+	if id := putContent(4, markerID); id != 4000<<16 {
+		t.Errorf("the suggestion of the delete marker's ID gave the ID %x", id)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/glob"
+	"github.com/selwyn-commons/holdfast/internal/base/words"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -36,10 +37,11 @@ func SearchObjects(reader pebble.Reader, request *wire.SearchObjectsRequest) (re
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	response = &wire.SearchObjectsResponse{}
 	limit, keyOffset, startedAt := min(max(int(request.Limit), 1), maxScanEntries), len(makeKey("")), time.Now()
+	searchWords := words.SplitSearch(request.Filter.GetWords())
 	var examinedCount, byteCount int
 	for isValid := iterator.SeekGE(slices.Concat(makeKey(request.After), []byte{0})); isValid; {
 		key := string(iterator.Key()[keyOffset:])
-		if pattern.Matches(key) {
+		if pattern.Matches(key) && (len(searchWords) == 0 || words.ContainsAll(words.FoldText(key[len(request.Prefix):]), searchWords)) {
 			object := &wire.ObjectRecord{}
 			if err := proto.Unmarshal(iterator.Value(), object); err != nil {
 				return nil, err

@@ -250,7 +250,7 @@ func testPagingAndSearch(p *page) {
 	p.runActions(chromedp.Click(chromedp.CSS("#more")))
 	p.waitForRows(slices.Concat([]string{"albums/"}, names)...)
 	p.runActions(chromedp.SendKeys(chromedp.CSS("#search"), "beach zoë otaki"+kb.Enter))
-	p.waitForText("#listing-status", "1 match among 206 names")
+	p.waitForText("#listing-status", "1 match.")
 	p.expectNoScriptError()
 	p.runActions(chromedp.Reload())
 	p.waitForRows("albums/Ōtaki/Zoe\u0308 at the beach.JPG")

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/words"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -144,7 +145,7 @@ func convertRow(row *wire.RosterRow) *Peer {
 	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
 		peer.TimeZone = time.Unix(0, 0).In(time.FixedZone("", 60*int(*row.Spec.TimeZoneMinutes))).Format("UTC-07:00")
 	}
-	peer.searchText = foldText(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network, cmp.Or(peer.Version, unknownVersion), peer.Platform}, "\n"))
+	peer.searchText = words.FoldText(strings.Join([]string{peer.Name, peer.ID, peer.ChurnGroup, peer.TimeZone, peer.Network, cmp.Or(peer.Version, unknownVersion), peer.Platform}, "\n"))
 	return peer
 }
 
@@ -189,9 +190,9 @@ type peerQuery struct {
 func (s *snapshot) findPeers(query peerQuery) PeerPage {
 	sorted := memoize(&s.orders, query.order, func() []*Peer { return slices.SortedStableFunc(slices.Values(s.peers), peerOrders[query.order]) })
 	page := PeerPage{Peers: []*Peer{}, IsComplete: len(s.overview.MissingShards)+len(s.overview.MissingGateways) == 0}
-	words := splitSearch(query.search)
+	searchWords := words.SplitSearch(query.search)
 	for _, peer := range sorted {
-		if (query.state == "" || peer.State == query.state) && containsWords(peer.searchText, words) {
+		if (query.state == "" || peer.State == query.state) && words.ContainsAll(peer.searchText, searchWords) {
 			if page.MatchCount >= query.offset && len(page.Peers) < query.limit {
 				page.Peers = append(page.Peers, peer)
 			}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -143,10 +144,18 @@ type Completion struct {
 	Condition  *Condition
 	// RequestDigest identifies the request, so that a repetition can be told from another request.
 	RequestDigest []byte
+	// SuggestedVersionID is zero, or a result of SuggestVersionID.
+	SuggestedVersionID uint64
 	// Digest, if not nil, receives the whole content. Verify is then called before anything is committed, and may
 	// complete Attributes.Checksum.
 	Digest io.Writer
 	Verify func() error
+}
+
+// SuggestVersionID returns an ID that a later completion gives its object, unless the key is changed first or the clocks differ.
+// Its low bits are random, and above those of the IDs that a shard issues within a millisecond.
+func SuggestVersionID() uint64 {
+	return uint64(time.Now().UnixMilli())<<16 | 1<<15 | mathrand.Uint64N(1<<15)
 }
 
 // IsWholeFile reports whether parts, of which there is at least one, are the consecutive slices of one file.
@@ -174,7 +183,7 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 		object.PartSizes = append(object.PartSizes, part.Size)
 	}
 	write := objectWrite{change: newPutChange(name, object, completion.Condition)}
-	write.change.UploadId, write.change.IsNewVersion = uploadID, completion.Attributes.IsNewVersion
+	write.change.UploadId, write.change.IsNewVersion, write.change.SuggestedVersionId = uploadID, completion.Attributes.IsNewVersion, completion.SuggestedVersionID
 	upload, err := s.StatUpload(ctx, name, uploadID)
 	if err != nil {
 		return nil, err

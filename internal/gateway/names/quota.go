@@ -1,7 +1,8 @@
 package names
 
 // A write to a bucket with a quota reads the bucket's exact usage, and adds the writes in progress at this gateway. So only
-// writes that overlap at different gateways can exceed the quota, each gateway's by at most the space that was left.
+// writes that overlap at different gateways can exceed the quota, each gateway's by at most one write or maxOverlappingBytes,
+// and by at most the space that was left.
 
 import (
 	"cmp"
@@ -18,6 +19,9 @@ import (
 
 // ErrQuotaExceeded means that a write would take its bucket past its quota.
 var ErrQuotaExceeded = errors.New("quota exceeded")
+
+// maxOverlappingBytes bounds the writes to one bucket that a gateway commits concurrently, because no other gateway counts them.
+const maxOverlappingBytes = 256 << 20
 
 // reservation is a write in progress, which the shards' counters may or may not include yet.
 type reservation struct {
@@ -147,7 +151,7 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, write object
 		reservedBytes += other.byteCount
 	}
 	freeBytes, err := s.readFreeBytes(ctx, change.Bucket, quotaBytes)
-	if err != nil || reservedBytes <= freeBytes {
+	if err != nil || reservedBytes <= freeBytes && (len(earlier) == 0 || reservedBytes <= maxOverlappingBytes) {
 		return err
 	}
 	// An earlier write may be counted twice, or may fail, so only its end decides.

@@ -31,7 +31,9 @@ type ObjectFilter struct {
 	// Applies to modified_ms.
 	Stored *TimeRange `protobuf:"bytes,2,opt,name=stored,proto3" json:"stored,omitempty"`
 	// Applies to the modification time that the uploader declared, or else to modified_ms.
-	Modified      *TimeRange `protobuf:"bytes,3,opt,name=modified,proto3" json:"modified,omitempty"`
+	Modified *TimeRange `protobuf:"bytes,3,opt,name=modified,proto3" json:"modified,omitempty"`
+	// A search of package words, for the part of the key that follows the prefix.
+	Words         string `protobuf:"bytes,4,opt,name=words,proto3" json:"words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *ObjectFilter) GetModified() *TimeRange {
 		return x.Modified
 	}
 	return nil
+}
+
+func (x *ObjectFilter) GetWords() string {
+	if x != nil {
+		return x.Words
+	}
+	return ""
 }
 
 // TimeRange has Unix times. It includes start_ms and excludes end_ms.
@@ -685,11 +694,12 @@ var File_wire_namequeries_proto protoreflect.FileDescriptor
 
 const file_wire_namequeries_proto_rawDesc = "" +
 	"\n" +
-	"\x16wire/namequeries.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\"\x90\x01\n" +
+	"\x16wire/namequeries.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\"\xa6\x01\n" +
 	"\fObjectFilter\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x120\n" +
 	"\x06stored\x18\x02 \x01(\v2\x18.holdfast.wire.TimeRangeR\x06stored\x124\n" +
-	"\bmodified\x18\x03 \x01(\v2\x18.holdfast.wire.TimeRangeR\bmodified\"_\n" +
+	"\bmodified\x18\x03 \x01(\v2\x18.holdfast.wire.TimeRangeR\bmodified\x12\x14\n" +
+	"\x05words\x18\x04 \x01(\tR\x05words\"_\n" +
 	"\tTimeRange\x12\x1e\n" +
 	"\bstart_ms\x18\x01 \x01(\x03H\x00R\astartMs\x88\x01\x01\x12\x1a\n" +
 	"\x06end_ms\x18\x02 \x01(\x03H\x01R\x05endMs\x88\x01\x01B\v\n" +

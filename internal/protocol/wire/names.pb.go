@@ -1435,8 +1435,10 @@ type ChangeName struct {
 	RemovedVersionId *uint64 `protobuf:"fixed64,262,opt,name=removed_version_id,json=removedVersionId,proto3,oneof" json:"removed_version_id,omitempty"`
 	// The number of the file's lifted takedown, once the gateway has seen that object.reference has outlasted that.
 	LiftedTakedown uint32 `protobuf:"varint,240,opt,name=lifted_takedown,json=liftedTakedown,proto3" json:"lifted_takedown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a put: the ID of the new version, if it is above every ID of the key and below the one that the shard would issue.
+	SuggestedVersionId uint64 `protobuf:"fixed64,380,opt,name=suggested_version_id,json=suggestedVersionId,proto3" json:"suggested_version_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeName) Reset() {
@@ -1633,6 +1635,13 @@ func (x *ChangeName) GetRemovedVersionId() uint64 {
 func (x *ChangeName) GetLiftedTakedown() uint32 {
 	if x != nil {
 		return x.LiftedTakedown
+	}
+	return 0
+}
+
+func (x *ChangeName) GetSuggestedVersionId() uint64 {
+	if x != nil {
+		return x.SuggestedVersionId
 	}
 	return 0
 }
@@ -2865,7 +2874,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x8a\t\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xbd\t\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2895,7 +2904,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eis_new_version\x18\x84\x02 \x01(\bR\fisNewVersion\x12%\n" +
 	"\x0esets_only_tags\x18\x85\x02 \x01(\bR\fsetsOnlyTags\x122\n" +
 	"\x12removed_version_id\x18\x86\x02 \x01(\x06H\x02R\x10removedVersionId\x88\x01\x01\x12(\n" +
-	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\"}\n" +
+	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\x121\n" +
+	"\x14suggested_version_id\x18\xfc\x02 \x01(\x06R\x12suggestedVersionId\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +

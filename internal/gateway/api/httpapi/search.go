@@ -12,7 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-var searchParameters = []string{"prefix", "after", "limit", "pattern", "stored_since", "stored_before", "modified_since", "modified_before"}
+var searchParameters = []string{"prefix", "after", "limit", "pattern", "words", "stored_since", "stored_before", "modified_since", "modified_before"}
 
 // checkKeyParameters refuses a parameter that cannot be a part of a key.
 func (e exchange) checkKeyParameters(parameters ...string) error {
@@ -50,11 +50,11 @@ func (h *Handler) serveSearch(current exchange) (int, error) {
 	limit, limitErr := current.parseInteger("limit", names.MaxListEntries, 1, names.MaxListEntries)
 	stored, storedErr := current.parseTimeRange("stored")
 	modified, modifiedErr := current.parseTimeRange("modified")
-	if err := cmp.Or(limitErr, storedErr, modifiedErr, current.checkKeyParameters("prefix", "after")); err != nil {
+	if err := cmp.Or(limitErr, storedErr, modifiedErr, current.checkKeyParameters("prefix", "after", "words")); err != nil {
 		return 0, err
 	}
 	entries, nextAfter, err := h.config.Names.Store.SearchObjects(current.ctx, bucket, names.ListOptions{Prefix: query.Get("prefix"), After: query.Get("after"), Limit: limit},
-		&wire.ObjectFilter{Pattern: query.Get("pattern"), Stored: stored, Modified: modified})
+		&wire.ObjectFilter{Pattern: query.Get("pattern"), Words: query.Get("words"), Stored: stored, Modified: modified})
 	if err != nil {
 		return 0, err
 	}

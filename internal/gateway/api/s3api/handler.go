@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -102,6 +103,8 @@ type exchange struct {
 	// xmlMemoryBytes is the request's share of xmlMemory.
 	xmlMemory      *semaphore.Weighted
 	xmlMemoryBytes int64
+	// expectedVersionID, unless it is zero, goes into a header that runWithKeepalive sends before the result is known.
+	expectedVersionID atomic.Uint64
 	// hasSentInterim is set by sendInterimResponse.
 	hasSentInterim bool
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -239,8 +240,10 @@ func (h *Handler) completeUpload(e *exchange) error {
 	requestDigest := digestCompletion(e.request.Header, request.Part)
 	err := e.runWithKeepalive(func() error {
 		completion, err := h.planCompletion(e, request.Part)
-		if completion.RequestDigest = requestDigest; err == nil {
+		if completion.RequestDigest, completion.SuggestedVersionID = requestDigest, names.SuggestVersionID(); err == nil {
+			e.expectedVersionID.Store(completion.SuggestedVersionID)
 			object, err = h.Names.CompleteUpload(e.ctx, e.name, e.getUploadID(), completion)
+			e.expectedVersionID.Store(object.GetVersionId())
 		}
 		if errors.Is(err, names.ErrNoUpload) {
 			// A client repeats the request when the response was lost.
@@ -251,6 +254,10 @@ func (h *Handler) completeUpload(e *exchange) error {
 	})
 	if err != nil {
 		return err
+	}
+	// The repeated request finds the upload completed, and has the right header.
+	if sentID := e.writer.Header().Get(versionIDHeader); sentID != "" && sentID != wire.FormatVersionID(object.VersionId) {
+		return fmt.Errorf("%w: the object is stored, but not as version %s, because its key was changed meanwhile; repeat the request", gateway.ErrUnavailable, sentID)
 	}
 	e.setVersionHeader(versionIDHeader, object)
 	return e.writeXML("CompleteMultipartUploadResult", struct {

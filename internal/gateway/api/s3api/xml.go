@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
 const (
@@ -79,6 +80,9 @@ func (e *exchange) writeXML(rootName string, value any) error {
 func (e *exchange) runWithKeepalive(run func() error) error {
 	stop := syncutil.StartPeriodic(keepaliveInterval, func() {
 		if e.status == 0 {
+			if versionID := e.expectedVersionID.Load(); versionID != 0 {
+				e.setVersionHeader(versionIDHeader, &names.Object{VersionId: versionID})
+			}
 			e.startXML(http.StatusOK)
 		}
 		_, _ = io.WriteString(e.newBodyWriter(), " ")

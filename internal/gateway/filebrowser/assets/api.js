@@ -85,10 +85,11 @@ export async function callAPI(method, url, options = {}) {
 export const findResource = (url, options) => callAPI("GET", url, options).catch((error) => { if (error.status !== 404) throw error; return null; });
 
 // Returns {entries, after} for a page of a directory. An entry is an object with its path, or only the path of a subdirectory.
-export async function listPage(directory, { isDeleted, isRecursive, after = "", limit = 1000 }, options) {
-  const { bucket, key } = splitPath(directory), query = { prefix: key, delimiter: isRecursive ? "" : "/", after, limit };
-  const page = await callAPI("GET", formatBucketURL(bucket, isDeleted ? "/deleted" : ""), { ...options, query });
-  const entries = [...page.prefixes.map((prefix) => ({ key: prefix })), ...page.objects ?? page.versions];
+// With words, it has the matching objects at any depth, and may be empty although more follow.
+export async function listPage(directory, { isDeleted, isRecursive, words, after = "", limit = 1000 }, options) {
+  const { bucket, key } = splitPath(directory), query = { prefix: key, after, limit, ...words ? { words } : { delimiter: isRecursive ? "" : "/" } };
+  const page = await callAPI("GET", formatBucketURL(bucket, words ? "/search" : isDeleted ? "/deleted" : ""), { ...options, query });
+  const entries = [...(page.prefixes ?? []).map((prefix) => ({ key: prefix })), ...page.objects ?? page.versions];
   return { entries: entries.map((entry) => ({ ...entry, path: `${bucket}/${entry.key}` })), after: page.next_after };
 }
 

@@ -5,8 +5,8 @@ import { openPreview } from "./preview.js";
 import { createButton, createName, escapeName, formatError, formatLocalTime, getElement, showNotice } from "./widgets.js";
 
 const pageSize = 200;
-// The catalog has no index of words, so a search reads names. It pauses after this many, or after a page of results.
-const maxSearchedNames = 50000;
+// The catalog has no index of words, so a search scans names. It pauses after this many requests, or after a page of results.
+const maxSearchRequests = 50;
 
 // The view is in the URL's fragment, which no server or proxy receives.
 export function formatViewURL({ directory, search = "", isDeleted = false }) {
@@ -35,7 +35,6 @@ export class Listing {
   #checkboxes = new Map();
   // #after continues the listing, and is undefined at its end.
   #after = "";
-  #searchedCount = 0;
   #isLoading = false;
 
   constructor(session, view, onSelectionChange) {
@@ -74,24 +73,25 @@ export class Listing {
       this.#after = undefined;
       return roots.map((path) => ({ path }));
     }
-    const page = await listPage(directory, { isDeleted, isRecursive: Boolean(search), after: this.#after, limit: search ? 1000 : pageSize }, { signal });
+    // The gateway searches only current objects.
+    const words = isDeleted ? "" : search, localWords = isDeleted ? foldText(search).split(/\s+/) : [];
+    const page = await listPage(directory, { isDeleted, words, isRecursive: Boolean(search), after: this.#after, limit: search && isDeleted ? 1000 : pageSize }, { signal });
     this.#after = page.after;
-    this.#searchedCount += page.entries.length;
-    const words = foldText(search).split(/\s+/), hasWords = (text) => words.every((word) => text.includes(word));
+    const hasWords = (entry) => localWords.every((word) => foldText(entry.path.slice(directory.length)).includes(word));
     // An empty object that is named like a directory only marks that directory.
-    return page.entries.filter((entry) => !(entry.sha256 && entry.path.endsWith("/") && !entry.size) && hasWords(foldText(entry.path.slice(directory.length))));
+    return page.entries.filter((entry) => !(entry.sha256 && entry.path.endsWith("/") && !entry.size) && hasWords(entry));
   }
 
   #describeEnd() {
     const { directory, search, isDeleted } = this.#view, count = this.#checkboxes.size, hasMore = this.#after !== undefined;
-    if (search) return `${formatQuantity(count, "match", "matches")} among ${hasMore ? "the first " : ""}${formatQuantity(this.#searchedCount, "name")}.`;
+    if (search) return `${formatQuantity(count, "match", "matches")}${hasMore ? ` up to ${escapeName(this.#after)}` : ""}.`;
     if (count) return hasMore ? `The first ${formatCount(count)} items.` : `${formatQuantity(count, "item")}.`;
     return isDeleted ? "Nothing here was deleted." : directory ? "This folder is empty." : "There are no buckets yet.";
   }
 
   // Adds a page of rows, and returns the first of them, if any.
   async loadMore() {
-    const status = getElement("listing-status"), more = getElement("more"), earlierCount = this.#checkboxes.size, searchLimit = this.#searchedCount + maxSearchedNames;
+    const status = getElement("listing-status"), more = getElement("more"), earlierCount = this.#checkboxes.size;
     if (this.#view.directory && !this.#session.may_list) {
       more.hidden = true;
       return showNotice(status, "Your token can upload here, but cannot list files.");
@@ -99,10 +99,11 @@ export class Listing {
     if (this.#isLoading) return undefined;
     this.#isLoading = true;
     try {
+      let requestCount = 0;
       do {
-        showNotice(status, this.#view.search ? `Searching; ${formatQuantity(this.#searchedCount, "name")} so far…` : "Loading…");
+        showNotice(status, this.#view.search ? "Searching…" : "Loading…");
         this.#addRows(await this.#readEntries());
-      } while (this.#view.search && this.#after !== undefined && this.#checkboxes.size < earlierCount + pageSize && this.#searchedCount < searchLimit);
+      } while (this.#view.search && this.#after !== undefined && this.#checkboxes.size < earlierCount + pageSize && ++requestCount < maxSearchRequests);
       showNotice(status, this.#describeEnd());
       more.textContent = this.#view.search ? "Search further" : "Show more";
     } catch (error) {

@@ -1,4 +1,5 @@
-package dashboard
+// Package words searches text for words in any order, regardless of letter case and accents.
+package words
 
 import (
 	"slices"
@@ -14,8 +15,8 @@ const maxSearchWords = 16
 // letterReplacer covers what keyboards commonly lack and Unicode does not decompose.
 var letterReplacer = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ð", "d", "ħ", "h", "ı", "i", "ß", "ss", "æ", "ae", "œ", "oe", "þ", "th", "ς", "σ", "’", "'")
 
-// foldText removes the differences of case and accents.
-func foldText(text string) string {
+// FoldText removes the differences of case and accents.
+func FoldText(text string) string {
 	return letterReplacer.Replace(strings.Map(func(character rune) rune {
 		if unicode.Is(unicode.Mn, character) {
 			return -1
@@ -24,12 +25,13 @@ func foldText(text string) string {
 	}, norm.NFKD.String(text)))
 }
 
-// splitSearch also splits at commas, as in "Müller, Zoë".
-func splitSearch(search string) []string {
-	words := strings.Fields(strings.ReplaceAll(foldText(search), ",", " "))
+// SplitSearch returns the folded words of search. It also splits at commas, as in "Müller, Zoë".
+func SplitSearch(search string) []string {
+	words := strings.Fields(strings.ReplaceAll(FoldText(search), ",", " "))
 	return words[:min(len(words), maxSearchWords)]
 }
 
-func containsWords(foldedText string, words []string) bool {
+// ContainsAll takes results of FoldText and SplitSearch.
+func ContainsAll(foldedText string, words []string) bool {
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(foldedText, word) })
 }

@@ -1,0 +1,66 @@
+package cliutil
+
+import (
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// JSONList prints a result whose first field is an array of any length, in constant memory.
+type JSONList[Item any] struct {
+	command *cobra.Command
+	field   string
+	// isOpen means that the line has begun, and has not ended.
+	isOpen bool
+}
+
+// NewJSONList returns a list for a field whose name needs no escapes. The caller defers Close.
+func NewJSONList[Item any](command *cobra.Command, field string) *JSONList[Item] {
+	return &JSONList[Item]{command: command, field: field}
+}
+
+// PrintItems appends to the array.
+func (l *JSONList[Item]) PrintItems(items []Item) error {
+	if len(items) == 0 {
+		return nil
+	}
+	array, err := encodeJSON(items)
+	if err != nil {
+		return err
+	}
+	start := ","
+	if !l.isOpen {
+		start, l.isOpen = l.formatStart(), true
+	}
+	_, err = io.WriteString(l.command.OutOrStdout(), start+array[1:len(array)-1])
+	return err
+}
+
+func (l *JSONList[Item]) formatStart() string { return `{"` + l.field + `":[` }
+
+// Finish ends the result with otherFields, which must not be nil. Without --json it does nothing.
+func (l *JSONList[Item]) Finish(otherFields map[string]any) error {
+	object, err := encodeJSON(otherFields)
+	if err != nil || !IsJSON(l.command) {
+		return err
+	}
+	var text strings.Builder
+	if !l.isOpen {
+		text.WriteString(l.formatStart())
+	}
+	if text.WriteString("]"); len(otherFields) > 0 {
+		text.WriteString(",")
+	}
+	l.isOpen = false
+	markPrinted(l.command)
+	_, err = io.WriteString(l.command.OutOrStdout(), text.String()+object[1:]+"\n")
+	return err
+}
+
+// Close ends the line of an unfinished result, which stays invalid JSON, so that the command's error has a line of its own.
+func (l *JSONList[Item]) Close() {
+	if l.isOpen {
+		_, _ = io.WriteString(l.command.OutOrStdout(), "\n") // The command has failed already.
+	}
+}
