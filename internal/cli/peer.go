@@ -148,15 +148,16 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 	}
 	if config.IsOnTrial = f.isOnTrial; f.isOnTrial {
 		command.SetContext(selfupdate.FollowTrial(command.Context()))
-	} else {
-		config.Updates = peer.NewUpdates(listFlags(command, "log-level", "send-delay", "computer-name", "ignore-disk-size")...)
 	}
+	config.Updates = peer.NewUpdates(listFlags(command, "log-level", "send-delay", "computer-name", "ignore-disk-size")...)
 	err = f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.ComputerName = f.computerName
 		config.Logger, config.SendDelay, config.IgnoresDiskSize = logger, f.sendDelay, f.ignoresDiskSize
 		return f.explainEmptyInvitation(peer.Run(ctx, config))
 	})
-	if errors.Is(err, peer.ErrUpdated) {
+	if errors.Is(err, peer.ErrSuperseded) {
+		return nil
+	} else if errors.Is(err, peer.ErrUpdated) {
 		// The flags of stored settings are omitted, because they would undo 'holdfast peer set'.
 		return selfupdate.Restart(config.Updates.Executable, append(config.Updates.BuildArguments(config.DataDirectory), listFlags(command, "debug-address")...))
 	}

@@ -128,6 +128,8 @@ func formatPeerStatus(status peer.Status) string {
 
 func formatPeerVersion(status peer.Status) string {
 	switch failed := status.FailedUpdate; {
+	case status.IsOnTrial:
+		return status.Version + ", on trial under the previous program"
 	case !status.CanUpdate:
 		return status.Version + ", which does not update itself"
 	case status.DeclinesUpdates:

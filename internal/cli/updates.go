@@ -38,8 +38,8 @@ func newPublishCommand() *cobra.Command {
 	command := newOperatorCommand(&cobra.Command{
 		Use: "publish RELEASE_DIRECTORY", Short: "Store a signed release on the gateways, and offer it to the peers in stages", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, run *operatorRun) error {
-		if soak < time.Second {
-			return cliutil.UsageErrorf("--soak is %v; expected at least 1s", soak)
+		if soak < 100*time.Millisecond {
+			return cliutil.UsageErrorf("--soak is %v; expected at least 100ms", soak)
 		}
 		if len(publicKeys) == 0 {
 			return cliutil.UsageErrorf("this program was built without UPDATE_KEYS; pass the key of the peers' programs as --public-key")
@@ -49,7 +49,7 @@ func newPublishCommand() *cobra.Command {
 		}
 		return printRolloutStatus(ctx, run)
 	})
-	command.Flags().Var((*cliutil.Duration)(&soak), "soak", "how long a peer must run the release to count as healthy")
+	command.Flags().Var((*cliutil.Duration)(&soak), "soak", "how long a peer must run the release to count as healthy; its trial is 24 times as long")
 	command.Flags().StringSliceVar(&publicKeys, "public-key", publicKeys, "minisign key that the peers' programs trust")
 	return command
 }

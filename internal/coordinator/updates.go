@@ -24,7 +24,19 @@ func (c *coordinator) registerUpdateMethods(mux *link.Mux) {
 	controller := c.newRolloutController()
 	wire.ChangeRollout.Handle(mux, controller.ChangeRollout)
 	wire.GetRolloutStatus.Handle(mux, controller.GetStatus)
+	wire.ListDistrustedPeers.Handle(mux, c.listDistrustedPeers)
 	handleOnLeader(c, mux, wire.SelectKeptPeers, (*shardleader.Leader).SelectKeptPeers)
+}
+
+func (c *coordinator) listDistrustedPeers(context.Context, *wire.Empty) (*wire.DistrustedPeers, error) {
+	peers, err := rolloutCluster{c}.ListPeers()
+	response := &wire.DistrustedPeers{}
+	for _, peer := range peers {
+		if peer.IsDistrusted {
+			response.PeerIds = append(response.PeerIds, peer.ID)
+		}
+	}
+	return response, err
 }
 
 // rolloutCluster implements rollout.Cluster.
@@ -55,12 +67,27 @@ func (c rolloutCluster) ListPeers() (peers []rollout.Peer, err error) {
 			for _, row := range rows[:min(len(rows), rosterRowsPerLock)] {
 				peers = append(peers, rollout.Peer{
 					ID: row.ID, BootID: row.BootID, Spec: row.Spec, ChurnGroup: table.Population.GetGroupName(row.Index),
-					IsOnline: row.IsOnline(), IsExpired: row.State == policy.StateExpired,
+					IsOnline: row.IsOnline(), IsExpired: row.State == policy.StateExpired, IsDistrusted: row.Distrusted,
 				})
 			}
 		})
 	}
 	return peers, nil
+}
+
+// ListDistrustedPeers omits the coordinators that do not answer, because their shards get other leaders.
+func (c rolloutCluster) ListDistrustedPeers(ctx context.Context) map[uint64]bool {
+	_, root := c.getRoot()
+	isDistrusted := map[uint64]bool{}
+	for _, address := range root.Directory.GetCoordinatorAddresses() {
+		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
+		response, _ := wire.ListDistrustedPeers.Call(ctx, c.pool.Get(address), &wire.Empty{})
+		cancel()
+		for _, peerID := range response.GetPeerIds() {
+			isDistrusted[peerID] = true
+		}
+	}
+	return isDistrusted
 }
 
 func (c rolloutCluster) SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (map[uint64]bool, error) {

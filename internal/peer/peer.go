@@ -52,7 +52,7 @@ type Config struct {
 	IgnoresDiskSize bool
 	// Updates, if not nil, lets the archive update the program. Run then may return ErrUpdated.
 	Updates *Updates
-	// IsOnTrial hides the program's version from the archive, which would take it for a finished update.
+	// IsOnTrial reports that the previous program runs this one. Run then installs no update, and may return ErrSuperseded.
 	IsOnTrial bool
 }
 
@@ -241,6 +241,9 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	if config.EnrollOnly {
 		return d.prepareService(ctx, config.Invitation, invitation)
 	}
+	if interrupted := d.findInterruptedTrial(ctx); interrupted != nil {
+		return interrupted
+	}
 	return d.serveWithWorkers(ctx, config, invitation)
 }
 
@@ -309,15 +312,11 @@ func (d *daemon) applySettings(settings Settings) {
 // getSpec returns what the peer declares to a gateway.
 func (d *daemon) getSpec() *wire.PeerSpec {
 	status := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes)
-	spec := &wire.PeerSpec{
+	return &wire.PeerSpec{
 		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
 		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.getSustainedUplink(),
-		Platform: buildinfo.GetPlatform(), AcceptsUpdates: d.updater.Updates != nil && !status.DeclinesUpdates,
+		ProgramVersion: buildinfo.GetVersion(), Platform: buildinfo.GetPlatform(), AcceptsUpdates: d.updater.Updates != nil && !status.DeclinesUpdates,
 	}
-	if !d.isOnTrial {
-		spec.ProgramVersion = buildinfo.GetVersion()
-	}
-	return spec
 }
 
 // serve enrols if there is no identity, or if the stored one is refused and invitation is a new one.

@@ -23,6 +23,10 @@ type Status struct {
 	// Version is that of the running program. CanUpdate is false if its build, its directory or its command rules out updates.
 	Version   string `json:"version,omitempty"`
 	CanUpdate bool   `json:"can_update"`
+	// IsOnTrial is true while the previous program runs this one, and can still return.
+	IsOnTrial bool `json:"on_trial"`
+	// FailsTrial asks that program to return, because this one fails the archive's audits.
+	FailsTrial bool `json:"fails_trial,omitempty"`
 	// FailedUpdate is set if the peer has given up a later version.
 	FailedUpdate *UpdateAttempt `json:"failed_update,omitempty"`
 	Settings
@@ -78,7 +82,8 @@ func (d *daemon) getStatus() Status {
 	status.TrafficBudgetBytes, status.Restriction = int64(budget.getRemainingBytes()), d.getRestriction().String()
 	status.SentBytes, status.ReceivedBytes = d.traffic.counter.GetBytes()
 	status.Lifetime, status.Version = d.getTotals(), buildinfo.GetVersion()
-	status.CanUpdate, status.FailedUpdate = d.updater.Updates != nil || d.isOnTrial, d.getFailedUpdate()
+	status.CanUpdate, status.IsOnTrial, status.FailedUpdate = d.updater.Updates != nil, d.isOnTrial, d.getFailedUpdate()
+	status.FailsTrial = d.isOnTrial && d.updater.failsAudits.Load()
 	select {
 	case <-d.store.Loaded():
 	default:

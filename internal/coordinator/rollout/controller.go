@@ -22,6 +22,8 @@ const (
 	// A step follows each quarter of the soak time, within these bounds.
 	minStepInterval = 250 * time.Millisecond
 	maxStepInterval = time.Minute
+	// trialSoakTimes is the length of a trial. Until its end, a peer returns to its previous program by itself.
+	trialSoakTimes = 24
 	// idleStepInterval applies before the first rollout.
 	idleStepInterval    = 2 * time.Second
 	offerTimeout        = 10 * time.Second
@@ -35,6 +37,8 @@ type Cluster interface {
 	ReadRollout(ctx context.Context) (*wire.RolloutRecord, map[uint64]*wire.PeerUpdate, error)
 	RecordRollout(ctx context.Context, command *wire.RecordRollout) error
 	ListPeers() ([]Peer, error)
+	// ListDistrustedPeers returns the union of the coordinators' answers to wire.ListDistrustedPeers.
+	ListDistrustedPeers(ctx context.Context) map[uint64]bool
 	// SelectKeptPeers returns the union of every shard's answer to wire.SelectKeptPeers.
 	SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (map[uint64]bool, error)
 	RoutePeer(peerID uint64) link.Caller
@@ -96,15 +100,24 @@ func (c Controller) Run(ctx context.Context) {
 }
 
 func (c Controller) advancePlan(ctx context.Context, p *storedPlan) error {
+	if slices.ContainsFunc(p.peers, func(peer Peer) bool { return p.mayBeOnTrial(p.progress[peer.ID]) }) {
+		isDistrusted := c.Cluster.ListDistrustedPeers(ctx)
+		for index, peer := range p.peers {
+			p.peers[index].IsDistrusted = peer.IsDistrusted || isDistrusted[peer.ID]
+		}
+	}
 	p.observePeers()
-	if err := c.commitChanges(ctx, p, nil); err != nil || p.rollout.IsPaused {
+	if err := c.commitChanges(ctx, p, nil); err != nil {
 		return err
+	}
+	if c.sendOffers(ctx, &wire.OfferUpdateRequest{FailsAudits: true}, p.listWithdrawals()); p.rollout.IsPaused {
+		return nil
 	}
 	if err := c.startStages(ctx, p); err != nil {
 		return err
 	}
-	peerIDs := p.listOffers()
-	for index, response := range c.sendOffers(ctx, p.rollout, peerIDs) {
+	peerIDs, offer := p.listOffers(), &wire.OfferUpdateRequest{Release: p.rollout.Release, TrialMs: trialSoakTimes * p.rollout.SoakMs}
+	for index, response := range c.sendOffers(ctx, offer, peerIDs) {
 		if state := response.GetState(); state == wire.PeerUpdate_STATE_FAILED || state == wire.PeerUpdate_STATE_DECLINED {
 			reason := strings.ToValidUTF8(response.Reason[:min(len(response.Reason), maxReasonBytes)], "")
 			p.setProgress(&wire.PeerUpdate{PeerId: peerIDs[index], State: state, Reason: reason})
@@ -133,7 +146,7 @@ func (c Controller) startStages(ctx context.Context, p *storedPlan) error {
 }
 
 // sendOffers returns nil for each peer that did not answer.
-func (c Controller) sendOffers(ctx context.Context, current *wire.Rollout, peerIDs []uint64) []*wire.OfferUpdateResponse {
+func (c Controller) sendOffers(ctx context.Context, offer *wire.OfferUpdateRequest, peerIDs []uint64) []*wire.OfferUpdateResponse {
 	responses := make([]*wire.OfferUpdateResponse, len(peerIDs))
 	var offers errgroup.Group
 	offers.SetLimit(maxConcurrentOffers)
@@ -141,7 +154,7 @@ func (c Controller) sendOffers(ctx context.Context, current *wire.Rollout, peerI
 		offers.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 			defer cancel()
-			responses[index], _ = wire.OfferUpdate.Call(ctx, c.Cluster.RoutePeer(peerID), &wire.OfferUpdateRequest{Release: current.Release, TrialMs: current.SoakMs})
+			responses[index], _ = wire.OfferUpdate.Call(ctx, c.Cluster.RoutePeer(peerID), offer)
 			return nil
 		})
 	}

@@ -33,6 +33,8 @@ type Peer struct {
 	Spec                *wire.PeerSpec
 	ChurnGroup          string
 	IsOnline, IsExpired bool
+	// IsDistrusted reports that the peer fails audits.
+	IsDistrusted bool
 }
 
 // plan is the state of a rollout at one time. Its methods do no I/O.
@@ -60,19 +62,35 @@ func isUnproven(update *wire.PeerUpdate) bool {
 	return update != nil && (update.State == wire.PeerUpdate_STATE_OFFERED || update.State == wire.PeerUpdate_STATE_UPDATED)
 }
 
-// observePeers advances the unproven peers that are online. A restart begins the soak time again, so a program that
-// keeps crashing never becomes healthy.
+// mayBeOnTrial reports whether a peer is unproven, or has changed its state within the length of a trial.
+func (p *plan) mayBeOnTrial(update *wire.PeerUpdate) bool {
+	return isUnproven(update) || update != nil && p.nowMs-update.ChangedMs < trialSoakTimes*p.rollout.SoakMs
+}
+
+func newAuditFailure(peer Peer) *wire.PeerUpdate {
+	return &wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_FAILED, Reason: wire.ReasonFailsAudits}
+}
+
+// observePeers advances the peers that are online. A restart begins the soak time again, so a program that
+// keeps crashing never becomes healthy. A peer that has returned to its previous program gets the offer again, even if it was
+// healthy, and answers with the cause or continues its trial.
 func (p *plan) observePeers() {
 	for _, peer := range p.peers {
 		switch update := p.progress[peer.ID]; {
-		case !isUnproven(update) || !peer.IsOnline || !semver.IsValid(peer.Spec.GetProgramVersion()):
+		case update == nil || !peer.IsOnline || !semver.IsValid(peer.Spec.GetProgramVersion()):
 		case p.needsRelease(peer):
-			if update.State == wire.PeerUpdate_STATE_UPDATED {
-				p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_FAILED, Reason: "the previous program was put back"})
+			if update.State == wire.PeerUpdate_STATE_UPDATED || update.State == wire.PeerUpdate_STATE_HEALTHY {
+				p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_OFFERED})
 			}
+		case update.State == wire.PeerUpdate_STATE_HEALTHY && peer.IsDistrusted && p.mayBeOnTrial(update):
+			p.setProgress(newAuditFailure(peer))
+		case !isUnproven(update):
 		case update.State == wire.PeerUpdate_STATE_OFFERED || update.BootId != peer.BootID:
 			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_UPDATED, BootId: peer.BootID, IsWaived: update.IsWaived})
-		case p.nowMs-update.ChangedMs >= p.rollout.SoakMs:
+		case p.nowMs-update.ChangedMs < p.rollout.SoakMs: // The distrust may still be due to the previous program.
+		case peer.IsDistrusted:
+			p.setProgress(newAuditFailure(peer))
+		default:
 			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_HEALTHY})
 		}
 	}
@@ -193,6 +211,17 @@ func (p *plan) startStage(next stage, isKept map[uint64]bool) {
 	for _, peerID := range peerIDs[:min(len(peerIDs), next.size)] {
 		p.setProgress(&wire.PeerUpdate{PeerId: peerID, State: wire.PeerUpdate_STATE_OFFERED})
 	}
+}
+
+// listWithdrawals returns the peers that still run the release with which they have failed their audits.
+func (p *plan) listWithdrawals() (peerIDs []uint64) {
+	for _, peer := range p.peers {
+		update := p.progress[peer.ID]
+		if update.GetState() == wire.PeerUpdate_STATE_FAILED && p.mayBeOnTrial(update) && peer.IsOnline && peer.Spec.GetProgramVersion() == p.rollout.Version {
+			peerIDs = append(peerIDs, peer.ID)
+		}
+	}
+	return peerIDs
 }
 
 // listOffers returns the peers to send the release to. An offer is repeated until the peer is updated, fails or declines.

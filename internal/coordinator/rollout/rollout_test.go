@@ -37,6 +37,8 @@ type mockCluster struct {
 	progress  map[uint64]*wire.PeerUpdate
 	isKept    map[uint64]bool
 	isOffered map[uint64]bool
+	// failsAudits has the peers that another coordinator distrusts while they run the release.
+	failsAudits func(Peer) bool
 	// stages has the peers of each command that recorded new offers.
 	stages [][]uint64
 }
@@ -96,6 +98,14 @@ func (c *mockCluster) RecordRollout(_ context.Context, command *wire.RecordRollo
 
 func (c *mockCluster) ListPeers() ([]Peer, error) { return slices.Clone(c.peers), nil }
 
+func (c *mockCluster) ListDistrustedPeers(context.Context) map[uint64]bool {
+	isDistrusted := map[uint64]bool{}
+	for _, peer := range c.peers {
+		isDistrusted[peer.ID] = c.failsAudits != nil && peer.Spec.ProgramVersion == newVersion && c.failsAudits(peer)
+	}
+	return isDistrusted
+}
+
 func (c *mockCluster) SelectKeptPeers(_ context.Context, _, unprovenIDs []uint64) (map[uint64]bool, error) {
 	for peerID, update := range c.progress {
 		if isUnproven(update) && !slices.Contains(unprovenIDs, peerID) {
@@ -107,9 +117,13 @@ func (c *mockCluster) SelectKeptPeers(_ context.Context, _, unprovenIDs []uint64
 
 func (c *mockCluster) RoutePeer(peerID uint64) link.Caller {
 	mux := link.NewMux()
-	wire.OfferUpdate.Handle(mux, func(context.Context, *wire.OfferUpdateRequest) (*wire.OfferUpdateResponse, error) {
+	wire.OfferUpdate.Handle(mux, func(_ context.Context, request *wire.OfferUpdateRequest) (*wire.OfferUpdateResponse, error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		if request.FailsAudits {
+			c.peers[peerID].Spec.ProgramVersion = oldVersion
+			return &wire.OfferUpdateResponse{}, nil
+		}
 		if c.isOffered[peerID] = true; !isUnproven(c.progress[peerID]) {
 			c.t.Errorf("peer %d got an offer that is not on record", peerID)
 		}
@@ -183,6 +197,40 @@ func TestBadReleaseGetsNoSecondStageUntilOperatorResumes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *mockCluster) countVersion(version string) int64 {
+	status, err := c.GetStatus(c.t.Context(), nil)
+	testutil.RequireNoError(c.t, err)
+	return status.PeersByVersion[version]
+}
+
+func TestReleaseThatFailsAuditsIsStoppedAndWithdrawn(t *testing.T) {
+	// In the second case, the first stage is healthy before the audits start to fail.
+	for goodSoakTimes, offerCount := range map[int]int{0: 4, 2: 16} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newMockCluster(t, 400, installRelease)
+			c.runSoakTimes(goodSoakTimes, nil)
+			c.failsAudits = func(Peer) bool { return true }
+			c.runSoakTimes(12, nil)
+			if c.expectStates(offerCount, stateStopped, stateStopped); c.countVersion(newVersion) != 0 {
+				t.Errorf("%d peers still run the release", c.countVersion(newVersion))
+			}
+		})
+	}
+}
+
+func TestHealthyPeersThatReturnStopTheRollout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMockCluster(t, 400, installRelease)
+		c.runSoakTimes(2, nil)
+		c.onOffer = func(*Peer) wire.PeerUpdate_State { return wire.PeerUpdate_STATE_FAILED }
+		for _, peerID := range c.stages[0] {
+			c.peers[peerID].Spec.ProgramVersion = oldVersion
+		}
+		c.runSoakTimes(12, nil)
+		c.expectStates(16, stateStopped, stateStopped)
+	})
 }
 
 func TestCrashesOnOnePlatformStopOnlyThatPlatform(t *testing.T) {

@@ -122,16 +122,22 @@ func (d *desktop) stopProgram() {
 // killProgram ends the process of the program that this test has installed, as a power cut would.
 func (d *desktop) killProgram() {
 	d.T.Helper()
+	killProcesses(d.Cluster, d.getProfilePath("holdfast"))
+	d.waitForText("This page is not connected")
+}
+
+// killProcesses ends the processes of executable, which must be a file of this test.
+func killProcesses(c *clustertest.Cluster, executable string) {
+	c.T.Helper()
 	links, err := filepath.Glob("/proc/[0-9]*/exe")
-	d.Require(err)
+	c.Require(err)
 	for _, link := range links {
-		if target, _ := os.Readlink(link); target == d.getProfilePath("holdfast") {
+		if target, _ := os.Readlink(link); target == executable {
 			pid, err := strconv.Atoi(filepath.Base(filepath.Dir(link)))
-			d.Require(err)
-			d.Require(syscall.Kill(pid, syscall.SIGKILL))
+			c.Require(err)
+			c.Require(syscall.Kill(pid, syscall.SIGKILL))
 		}
 	}
-	d.waitForText("This page is not connected")
 }
 
 func (d *desktop) evaluateScript(expression string) (string, error) {

@@ -37,7 +37,7 @@ func startWithRelease(t *testing.T) (*desktop, *publisher) {
 	if *usesWine {
 		p.platform = "windows-amd64"
 	}
-	program := p.unpackRelease(p.buildRelease("v1.0.0"), "v1.0.0")
+	program := p.unpackRelease(p.copyRelease("v1.0.0"), "v1.0.0")
 	d.Require(d.runCommand(program))
 	d.Require(os.RemoveAll(filepath.Dir(program)))
 	d.openPage("Join the archive")
@@ -108,13 +108,14 @@ func TestNewUserJoinsUpdatesAndLeaves(t *testing.T) {
 	d.waitForSentMegabytes(3)
 	d.takeScreenshot("serving")
 
-	p.publishRelease(d.Cluster, cliutil.ExitSuccess, p.buildRelease("v1.1.0"))
-	failsAsPeer, failsAsPage := p.buildFaultyRelease("v1.2.0", "--"+peer.TrialFlag), p.buildFaultyRelease("v1.3.0", "serve")
+	p.publishRelease(d.Cluster, cliutil.ExitSuccess, p.copyRelease("v1.1.0"), shortSoakTime)
 	waitForRollout(d.Cluster, `"state":"complete"`, `"healthy":1`)
 	d.waitForText("This page is not connected")
 	d.openPage("Version v1.1.0.")
-	for index, release := range []string{failsAsPeer, failsAsPage} {
-		p.publishRelease(d.Cluster, cliutil.ExitSuccess, release)
+	// The first release fails as a peer, and the second as the page, after it has passed its trial.
+	for index, fatalArgument := range []string{"--" + peer.TrialFlag, "serve"} {
+		setFatalArgument(t, d.getProfilePath(""), fatalArgument)
+		p.publishRelease(d.Cluster, cliutil.ExitSuccess, p.copyRelease(fmt.Sprintf("v1.%d.0", index+2)), shortSoakTime)
 		waitForRollout(d.Cluster, `"state":"stopped"`, "exit status 3")
 		d.openPage(fmt.Sprintf("Version v1.1.0. The update to v1.%d.0 did not work here", index+2))
 	}

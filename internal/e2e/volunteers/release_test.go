@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"testing/fstest"
 
 	"aead.dev/minisign"
 
@@ -20,8 +22,11 @@ import (
 )
 
 const (
-	nativePlatform = "linux-" + runtime.GOARCH
-	buildPackage   = "github.com/selwyn-commons/holdfast/internal/base/buildinfo"
+	nativePlatform     = "linux-" + runtime.GOARCH
+	firstFaultyVersion = "v1.2.0"
+	// A peer installs a release with shortSoakTime within seconds. With longSoakTime, its trial outlasts any wait of a test.
+	shortSoakTime, longSoakTime = "100ms", "8s"
+	buildPackage                = "github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -50,10 +55,53 @@ type publisher struct {
 	privateKey minisign.PrivateKey
 }
 
+// The tests share one key and their releases, because each takes seconds to link and compress.
+var (
+	sharedPublicKey, sharedPrivateKey, _ = minisign.GenerateKey(nil) // crypto/rand does not fail.
+	sharedReleases                       sync.Map
+)
+
+type sharedRelease struct {
+	mutex sync.Mutex
+	files fstest.MapFS
+}
+
 func newPublisher(t *testing.T, platform string) *publisher {
-	publicKey, privateKey, err := minisign.GenerateKey(nil)
-	testutil.RequireNoError(t, err)
-	return &publisher{t, platform, publicKey, privateKey}
+	return &publisher{t, platform, sharedPublicKey, sharedPrivateKey}
+}
+
+// copyRelease returns a new directory with a signed release. From firstFaultyVersion, its program is testdata/faulty.
+func (p *publisher) copyRelease(version string) (directory string) {
+	p.t.Helper()
+	value, _ := sharedReleases.LoadOrStore(p.platform+version, &sharedRelease{})
+	shared := value.(*sharedRelease)
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if shared.files != nil {
+		directory = p.t.TempDir()
+		testutil.RequireNoError(p.t, os.CopyFS(directory, shared.files))
+		return directory
+	}
+	if version < firstFaultyVersion {
+		directory = p.buildRelease(version)
+	} else {
+		directory = p.buildFaultyRelease(version)
+	}
+	entries, err := os.ReadDir(directory)
+	testutil.RequireNoError(p.t, err)
+	files := fstest.MapFS{}
+	for _, entry := range entries {
+		data, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		testutil.RequireNoError(p.t, err)
+		files[entry.Name()] = &fstest.MapFile{Data: data}
+	}
+	shared.files = files
+	return directory
+}
+
+// setFatalArgument makes the faulty programs in directory exit if they get argument. No program gets an empty one.
+func setFatalArgument(t *testing.T, directory, argument string) {
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "fatal-argument"), []byte(argument), 0o600))
 }
 
 // buildRelease runs the script of "make release", signs the result, and returns its directory.
@@ -67,8 +115,8 @@ func (p *publisher) buildRelease(version string, environment ...string) (directo
 	return directory
 }
 
-// buildFaultyRelease is buildRelease for a program that exits if it gets fatalArgument.
-func (p *publisher) buildFaultyRelease(version, fatalArgument string) (directory string) {
+// buildFaultyRelease is buildRelease for testdata/faulty.
+func (p *publisher) buildFaultyRelease(version string) (directory string) {
 	p.t.Helper()
 	directory, name := p.t.TempDir(), "holdfast-"+version+"-"+p.platform
 	system, architecture, _ := strings.Cut(p.platform, "-")
@@ -77,7 +125,7 @@ func (p *publisher) buildFaultyRelease(version, fatalArgument string) (directory
 		programName, pack = "holdfast.exe", `zip -qr "$1.zip" "$1"`
 	}
 	runProgram(p.t, []string{"CGO_ENABLED=0", "GOOS=" + system, "GOARCH=" + architecture}, "go", "build", "-trimpath", "-o", filepath.Join(directory, name, programName),
-		fmt.Sprintf("-ldflags=-s -w -X %[1]s.version=%s -X %[1]s.updateKeys=%[3]s -X main.fatalArgument=%s", buildPackage, version, p.publicKey, fatalArgument),
+		fmt.Sprintf("-ldflags=-s -w -X %[1]s.version=%s -X %[1]s.updateKeys=%[3]s", buildPackage, version, p.publicKey),
 		"./internal/e2e/volunteers/testdata/faulty")
 	runProgram(p.t, nil, "sh", "-ec", `cd "$0"; `+pack+`; rm -r "$1"; sha256sum "$1".* > SHA256SUMS`, directory, name)
 	p.signRelease(directory)
@@ -103,9 +151,9 @@ func (p *publisher) unpackRelease(directory, version string) string {
 	return filepath.Join(destination, name, "holdfast")
 }
 
-func (p *publisher) publishRelease(c *clustertest.Cluster, expected cliutil.ExitCode, directory string) {
+func (p *publisher) publishRelease(c *clustertest.Cluster, expected cliutil.ExitCode, directory, soakTime string) {
 	c.T.Helper()
-	c.RequireOperatorCommand(expected, nil, "updates", "publish", directory, "--soak", "1s", "--public-key", p.publicKey.String())
+	c.RequireOperatorCommand(expected, nil, "updates", "publish", directory, "--soak", soakTime, "--public-key", p.publicKey.String())
 }
 
 // waitForRollout waits until the JSON of "holdfast updates status" contains each of the expected texts.

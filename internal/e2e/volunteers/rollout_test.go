@@ -3,6 +3,7 @@
 package volunteers
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"aead.dev/minisign"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
@@ -28,12 +31,12 @@ func getPeerStatus(c *clustertest.Cluster, name string) peer.Status {
 	return status
 }
 
-func TestRolloutStopsAtBadReleaseAndCompletesWithGoodOne(t *testing.T) {
+// startReleasedPeers starts a cluster whose peers each have their own file of release v1.0.0.
+func startReleasedPeers(t *testing.T, peerCount int) (*clustertest.Cluster, *publisher) {
 	p := newPublisher(t, nativePlatform)
-	var program string
-	c := clustertest.Start(t, func(options *localcluster.Options) {
-		program = p.unpackRelease(p.buildRelease("v1.0.0"), "v1.0.0")
-		options.Peers, options.GatewayCount, options.Settings.Target = localcluster.GeneratePeers(4), 2, 3
+	return clustertest.Start(t, func(options *localcluster.Options) {
+		program := p.unpackRelease(p.copyRelease("v1.0.0"), "v1.0.0")
+		options.Peers, options.GatewayCount, options.Settings.Target = localcluster.GeneratePeers(peerCount), 2, 3
 		options.EditNode = func(node *localcluster.Node) {
 			if node.Role == localcluster.RolePeer {
 				node.Command[0] = filepath.Join(t.TempDir(), "holdfast")
@@ -42,38 +45,103 @@ func TestRolloutStopsAtBadReleaseAndCompletesWithGoodOne(t *testing.T) {
 				}
 			}
 		}
-	})
+	}), p
+}
+
+func TestPeerReturnsToPreviousProgramThroughoutTrial(t *testing.T) {
+	c, p := startReleasedPeers(t, 3)
+	names := c.ListNodes(localcluster.RolePeer)
+	for _, name := range names[1:] {
+		c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(name).DataDirectory, "--updates=false")
+	}
+	node, file := c.GetNode(names[0]), c.Upload(clustertest.MakeContent(1000))
+	programDirectory := filepath.Dir(node.Command[0])
+	waitForProgram := func(version string, isOnTrial bool) {
+		t.Helper()
+		c.WaitUntil(func() error {
+			status, err := peer.Control(t.Context(), node.DataDirectory, peer.Change{})
+			if err == nil && (status.Version != version || status.IsOnTrial != isOnTrial || len(status.ConnectedGateways) == 0) {
+				return fmt.Errorf("the status is %+v; expected a connected %s with IsOnTrial %v", status, version, isOnTrial)
+			}
+			return err
+		})
+	}
+	restartPeer := func() { c.Require(errors.Join(c.StopNode(node.Name), c.StartNode(node.Name))) }
+
+	// A trial continues after a restart, which needs no offer. Opting out ends it.
+	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.1.0"), longSoakTime)
+	waitForProgram("v1.1.0", true)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "updates", "pause")
+	restartPeer()
+	waitForProgram("v1.1.0", true)
+	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", node.DataDirectory, "--updates=false")
+	waitForProgram("v1.0.0", false)
+	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", node.DataDirectory, "--updates=true")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "updates", "resume")
+	waitForProgram("v1.1.0", true)
+
+	// A later release replaces the one on trial, and crashes after it has served.
+	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.2.0"), longSoakTime)
+	waitForProgram("v1.2.0", true)
+	killProcesses(c, filepath.Join(programDirectory, ".holdfast-update-"+getPeerStatus(c, node.Name).PeerID))
+	waitForProgram("v1.0.0", false)
+	waitForRollout(c, `"state":"stopped"`, "signal: killed")
+
+	// The next one fails only at a later start.
+	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.3.0"), longSoakTime)
+	waitForProgram("v1.3.0", true)
+	setFatalArgument(t, programDirectory, "peer")
+	restartPeer()
+	waitForProgram("v1.0.0", false)
+	waitForRollout(c, `"state":"stopped"`, "exit status 3", `{"v1.0.0":3}`)
+	c.ApplyToNodes(c.KillNode, names[1:]...)
+	c.WaitUntil(func() error { return c.CheckRead(file) })
+}
+
+func TestRolloutStopsAtBadReleaseAndCompletesWithGoodOne(t *testing.T) {
+	c, p := startReleasedPeers(t, 4)
+	setFault := func(fatalArgument string) {
+		for _, name := range c.ListNodes(localcluster.RolePeer) {
+			setFatalArgument(t, filepath.Dir(c.GetNode(name).Command[0]), fatalArgument)
+		}
+	}
+	setFault("--" + peer.TrialFlag)
 	file, names := c.Upload(clustertest.MakeContent(100_000)), c.ListNodes(localcluster.RolePeer)
 	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(names[0]).DataDirectory, "--updates=false")
 	c.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", c.GetNode(names[1]).DataDirectory, "--quota", "123MB")
 
 	// Whoever has the cluster file can publish a release with another key, but no peer installs it.
-	bad, forger := p.buildFaultyRelease("v1.1.0", "--"+peer.TrialFlag), newPublisher(t, nativePlatform)
+	bad, forger := p.copyRelease("v1.2.0"), newPublisher(t, nativePlatform)
+	forger.publicKey, forger.privateKey, _ = minisign.GenerateKey(nil)
 	forger.signRelease(bad)
-	p.publishRelease(c, cliutil.ExitDenied, bad)
-	forger.publishRelease(c, cliutil.ExitSuccess, bad)
+	p.publishRelease(c, cliutil.ExitDenied, bad, shortSoakTime)
+	forger.publishRelease(c, cliutil.ExitSuccess, bad, shortSoakTime)
 	waitForRollout(c, `"declined":3`, "is not signed by any of the keys")
 
 	p.signRelease(bad)
-	p.publishRelease(c, cliutil.ExitSuccess, bad)
+	p.publishRelease(c, cliutil.ExitSuccess, bad, shortSoakTime)
 	waitForRollout(c, `"state":"stopped"`, `"failed":1`, `"waived":0`, "exit status 3", `{"v1.0.0":4}`)
-	good := p.buildRelease("v1.2.0")
+	good := p.copyRelease("v1.3.0")
 	waitForRollout(c, `"state":"stopped"`, `"failed":1`, `"soaking":0`)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "updates", "resume")
 	waitForRollout(c, `"state":"stopped"`, `"failed":1`, `"waived":1`, `{"v1.0.0":4}`)
 
-	p.publishRelease(c, cliutil.ExitSuccess, good)
-	p.publishRelease(c, cliutil.ExitConflict, bad)
-	waitForRollout(c, `"state":"complete"`, `"healthy":3`, `{"v1.0.0":1,"v1.2.0":3}`)
+	setFault("")
+	p.publishRelease(c, cliutil.ExitSuccess, good, shortSoakTime)
+	p.publishRelease(c, cliutil.ExitConflict, bad, shortSoakTime)
+	waitForRollout(c, `"state":"complete"`, `"healthy":3`, `{"v1.0.0":1,"v1.3.0":3}`)
 	c.WaitUntil(func() error { return c.CheckRead(file) })
 	if status := getPeerStatus(c, names[0]); status.Version != "v1.0.0" {
 		t.Errorf("the peer that opted out has version %s", status.Version)
 	}
-	if status := getPeerStatus(c, names[1]); status.QuotaBytes != 123e6 {
-		t.Errorf("the update changed the quota to %d", status.QuotaBytes)
-	}
-	if entries, err := os.ReadDir(filepath.Dir(c.GetNode(names[1]).Command[0])); len(entries) != 2 {
-		t.Errorf("the program's directory has %v, %v; expected the program and its predecessor", entries, err)
+	c.WaitUntil(func() error {
+		if status := getPeerStatus(c, names[1]); status.Version != "v1.3.0" || status.IsOnTrial || status.QuotaBytes != 123e6 {
+			return fmt.Errorf("the status is %+v; expected an installed v1.3.0 with the earlier quota", status)
+		}
+		return nil
+	})
+	if entries, err := os.ReadDir(filepath.Dir(c.GetNode(names[1]).Command[0])); len(entries) != 3 {
+		t.Errorf("the program's directory has %v, %v; expected the program, its predecessor and the test's file", entries, err)
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package selfupdate replaces the file of the running program.
 //
-// A new program is staged beside that file, and replaces it only after it has worked in a trial under the old one. So a
-// crash at any earlier point leaves the old program in place.
+// A new program is staged beside that file, and replaces it only after it has worked in a trial under the old one. Until
+// then every start runs the old program, so the new one needs no working code to be abandoned.
 package selfupdate
 
 import (
@@ -67,6 +67,11 @@ func (p *Program) Stage(ctx context.Context, archive release.Archive, download f
 	if err := p.extractProgram(archive, download); err != nil {
 		return err
 	}
+	return p.CheckVersion(ctx)
+}
+
+// CheckVersion fails unless the staged program exists and reports its version.
+func (p *Program) CheckVersion(ctx context.Context) error {
 	version, err := ReadVersion(ctx, p.path)
 	if err == nil && version != p.Version {
 		err = fmt.Errorf("its version is %q; expected %s", version, p.Version)

@@ -12,6 +12,8 @@ var (
 	ChangeRollout    = link.Method[ChangeRolloutRequest, Empty]{ID: 585, Name: "ChangeRollout"}
 	GetRolloutStatus = link.Method[Empty, RolloutStatus]{ID: 586, Name: "GetRolloutStatus"}
 	SelectKeptPeers  = link.Method[KeptPeersRequest, KeptPeersResponse]{ID: 587, Name: "SelectKeptPeers"}
+	// ListDistrustedPeers is served by every coordinator, for the audits of the shards that it leads.
+	ListDistrustedPeers = link.Method[Empty, DistrustedPeers]{ID: 690, Name: "ListDistrustedPeers"}
 	// OfferUpdate is served by a peer.
 	OfferUpdate = link.Method[OfferUpdateRequest, OfferUpdateResponse]{ID: 588, Name: "OfferUpdate"}
 	// A gateway serves ReadArchive to peers, from another gateway if necessary, and the other two to servers.
@@ -25,6 +27,9 @@ const (
 	MaxVersionBytes  = 56
 	MaxPlatformBytes = 16
 )
+
+// ReasonFailsAudits is the PeerUpdate.Reason of a peer that is connected with the release, but does not return its copies.
+const ReasonFailsAudits = "the peer failed its audits with the new program"
 
 // IsEarlierVersion reports whether version is a semantic version, and precedes other.
 func IsEarlierVersion(version, other string) bool {

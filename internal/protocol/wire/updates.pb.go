@@ -653,18 +653,64 @@ func (x *PlatformRollout) GetDeclineReason() string {
 	return ""
 }
 
+type DistrustedPeers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DistrustedPeers) Reset() {
+	*x = DistrustedPeers{}
+	mi := &file_wire_updates_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DistrustedPeers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DistrustedPeers) ProtoMessage() {}
+
+func (x *DistrustedPeers) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_updates_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DistrustedPeers.ProtoReflect.Descriptor instead.
+func (*DistrustedPeers) Descriptor() ([]byte, []int) {
+	return file_wire_updates_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DistrustedPeers) GetPeerIds() []uint64 {
+	if x != nil {
+		return x.PeerIds
+	}
+	return nil
+}
+
 type OfferUpdateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *SignedRelease         `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	// How long the new program must serve before it replaces the old one.
-	TrialMs       int64 `protobuf:"varint,2,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`
+	TrialMs int64 `protobuf:"varint,2,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`
+	// Replaces the other fields for a peer that fails its audits with the release. If that is on trial, the previous program returns.
+	FailsAudits   bool `protobuf:"varint,3,opt,name=fails_audits,json=failsAudits,proto3" json:"fails_audits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferUpdateRequest) Reset() {
 	*x = OfferUpdateRequest{}
-	mi := &file_wire_updates_proto_msgTypes[8]
+	mi := &file_wire_updates_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +722,7 @@ func (x *OfferUpdateRequest) String() string {
 func (*OfferUpdateRequest) ProtoMessage() {}
 
 func (x *OfferUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_updates_proto_msgTypes[8]
+	mi := &file_wire_updates_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +735,7 @@ func (x *OfferUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferUpdateRequest.ProtoReflect.Descriptor instead.
 func (*OfferUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_updates_proto_rawDescGZIP(), []int{8}
+	return file_wire_updates_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OfferUpdateRequest) GetRelease() *SignedRelease {
@@ -706,6 +752,13 @@ func (x *OfferUpdateRequest) GetTrialMs() int64 {
 	return 0
 }
 
+func (x *OfferUpdateRequest) GetFailsAudits() bool {
+	if x != nil {
+		return x.FailsAudits
+	}
+	return false
+}
+
 // OfferUpdateResponse has STATE_OFFERED while the peer installs the release, or else STATE_FAILED or STATE_DECLINED.
 type OfferUpdateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -717,7 +770,7 @@ type OfferUpdateResponse struct {
 
 func (x *OfferUpdateResponse) Reset() {
 	*x = OfferUpdateResponse{}
-	mi := &file_wire_updates_proto_msgTypes[9]
+	mi := &file_wire_updates_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +782,7 @@ func (x *OfferUpdateResponse) String() string {
 func (*OfferUpdateResponse) ProtoMessage() {}
 
 func (x *OfferUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_updates_proto_msgTypes[9]
+	mi := &file_wire_updates_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +795,7 @@ func (x *OfferUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferUpdateResponse.ProtoReflect.Descriptor instead.
 func (*OfferUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_wire_updates_proto_rawDescGZIP(), []int{9}
+	return file_wire_updates_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OfferUpdateResponse) GetState() PeerUpdate_State {
@@ -772,7 +825,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_wire_updates_proto_msgTypes[10]
+	mi := &file_wire_updates_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +837,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_updates_proto_msgTypes[10]
+	mi := &file_wire_updates_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +850,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_wire_updates_proto_rawDescGZIP(), []int{10}
+	return file_wire_updates_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchivePart) GetSha256() []byte {
@@ -835,7 +888,7 @@ type KeptPeersRequest struct {
 
 func (x *KeptPeersRequest) Reset() {
 	*x = KeptPeersRequest{}
-	mi := &file_wire_updates_proto_msgTypes[11]
+	mi := &file_wire_updates_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +900,7 @@ func (x *KeptPeersRequest) String() string {
 func (*KeptPeersRequest) ProtoMessage() {}
 
 func (x *KeptPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_updates_proto_msgTypes[11]
+	mi := &file_wire_updates_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +913,7 @@ func (x *KeptPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPeersRequest.ProtoReflect.Descriptor instead.
 func (*KeptPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_updates_proto_rawDescGZIP(), []int{11}
+	return file_wire_updates_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeptPeersRequest) GetShard() uint32 {
@@ -893,7 +946,7 @@ type KeptPeersResponse struct {
 
 func (x *KeptPeersResponse) Reset() {
 	*x = KeptPeersResponse{}
-	mi := &file_wire_updates_proto_msgTypes[12]
+	mi := &file_wire_updates_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +958,7 @@ func (x *KeptPeersResponse) String() string {
 func (*KeptPeersResponse) ProtoMessage() {}
 
 func (x *KeptPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_updates_proto_msgTypes[12]
+	mi := &file_wire_updates_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +971,7 @@ func (x *KeptPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPeersResponse.ProtoReflect.Descriptor instead.
 func (*KeptPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_updates_proto_rawDescGZIP(), []int{12}
+	return file_wire_updates_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeptPeersResponse) GetPeerIds() []uint64 {
@@ -987,10 +1040,13 @@ const file_wire_updates_proto_rawDesc = "" +
 	"\x05state\x18\t \x01(\tR\x05state\x12%\n" +
 	"\x0efailure_reason\x18\n" +
 	" \x01(\tR\rfailureReason\x12%\n" +
-	"\x0edecline_reason\x18\v \x01(\tR\rdeclineReason\"g\n" +
+	"\x0edecline_reason\x18\v \x01(\tR\rdeclineReason\",\n" +
+	"\x0fDistrustedPeers\x12\x19\n" +
+	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\"\x8a\x01\n" +
 	"\x12OfferUpdateRequest\x126\n" +
 	"\arelease\x18\x01 \x01(\v2\x1c.holdfast.wire.SignedReleaseR\arelease\x12\x19\n" +
-	"\btrial_ms\x18\x02 \x01(\x03R\atrialMs\"d\n" +
+	"\btrial_ms\x18\x02 \x01(\x03R\atrialMs\x12!\n" +
+	"\ffails_audits\x18\x03 \x01(\bR\vfailsAudits\"d\n" +
 	"\x13OfferUpdateResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.holdfast.wire.PeerUpdate.StateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"V\n" +
@@ -1018,7 +1074,7 @@ func file_wire_updates_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_updates_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_updates_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_updates_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_updates_proto_goTypes = []any{
 	(PeerUpdate_State)(0),        // 0: holdfast.wire.PeerUpdate.State
 	(*SignedRelease)(nil),        // 1: holdfast.wire.SignedRelease
@@ -1029,12 +1085,13 @@ var file_wire_updates_proto_goTypes = []any{
 	(*RolloutRecord)(nil),        // 6: holdfast.wire.RolloutRecord
 	(*RolloutStatus)(nil),        // 7: holdfast.wire.RolloutStatus
 	(*PlatformRollout)(nil),      // 8: holdfast.wire.PlatformRollout
-	(*OfferUpdateRequest)(nil),   // 9: holdfast.wire.OfferUpdateRequest
-	(*OfferUpdateResponse)(nil),  // 10: holdfast.wire.OfferUpdateResponse
-	(*ArchivePart)(nil),          // 11: holdfast.wire.ArchivePart
-	(*KeptPeersRequest)(nil),     // 12: holdfast.wire.KeptPeersRequest
-	(*KeptPeersResponse)(nil),    // 13: holdfast.wire.KeptPeersResponse
-	nil,                          // 14: holdfast.wire.RolloutStatus.PeersByVersionEntry
+	(*DistrustedPeers)(nil),      // 9: holdfast.wire.DistrustedPeers
+	(*OfferUpdateRequest)(nil),   // 10: holdfast.wire.OfferUpdateRequest
+	(*OfferUpdateResponse)(nil),  // 11: holdfast.wire.OfferUpdateResponse
+	(*ArchivePart)(nil),          // 12: holdfast.wire.ArchivePart
+	(*KeptPeersRequest)(nil),     // 13: holdfast.wire.KeptPeersRequest
+	(*KeptPeersResponse)(nil),    // 14: holdfast.wire.KeptPeersResponse
+	nil,                          // 15: holdfast.wire.RolloutStatus.PeersByVersionEntry
 }
 var file_wire_updates_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Rollout.release:type_name -> holdfast.wire.SignedRelease
@@ -1045,7 +1102,7 @@ var file_wire_updates_proto_depIdxs = []int32{
 	2,  // 5: holdfast.wire.RolloutRecord.rollout:type_name -> holdfast.wire.Rollout
 	2,  // 6: holdfast.wire.RolloutStatus.rollout:type_name -> holdfast.wire.Rollout
 	8,  // 7: holdfast.wire.RolloutStatus.platforms:type_name -> holdfast.wire.PlatformRollout
-	14, // 8: holdfast.wire.RolloutStatus.peers_by_version:type_name -> holdfast.wire.RolloutStatus.PeersByVersionEntry
+	15, // 8: holdfast.wire.RolloutStatus.peers_by_version:type_name -> holdfast.wire.RolloutStatus.PeersByVersionEntry
 	1,  // 9: holdfast.wire.OfferUpdateRequest.release:type_name -> holdfast.wire.SignedRelease
 	0,  // 10: holdfast.wire.OfferUpdateResponse.state:type_name -> holdfast.wire.PeerUpdate.State
 	11, // [11:11] is the sub-list for method output_type
@@ -1067,7 +1124,7 @@ func file_wire_updates_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_updates_proto_rawDesc), len(file_wire_updates_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,7 @@ export function describeHealth(view) {
 
 export function describeVersion(status) {
   if (!status) return "";
+  if (status.on_trial) return `Version ${status.version}, which is new. If it fails, Holdfast returns to the previous one.`;
   if (!status.can_update) return `Version ${status.version}, which does not update itself.`;
   if (status.failed_update) return `Version ${status.version}. The update to ${status.failed_update.program_version} did not work here, so it was not kept.`;
   return `Version ${status.version}.`;
