@@ -10,11 +10,18 @@ import (
 
 // FetchBody sends GET url on a connection that is closed afterwards. A status other than 200 is an error.
 func FetchBody(ctx context.Context, url string) ([]byte, error) {
+	return FetchBodyWithToken(ctx, url, "")
+}
+
+// FetchBodyWithToken is FetchBody with a bearer token, unless that is empty.
+func FetchBodyWithToken(ctx context.Context, url, token string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Close = true
+	if request.Close = true; token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -98,7 +98,9 @@ func (s *shard) watchDeletes() {
 		}
 		if s.hasRenewalFailed.Store(err != nil); err == nil {
 			s.applyDeletes(answer)
-			s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
+			if s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond)) {
+				r.config.Metrics.LeaseLapses.Inc()
+			}
 			syncutil.Notify(s.renewed)
 			if s.isLeaderUnreachable.Swap(false) {
 				r.config.Logger.Info("shard leader is reachable", "shard", s.index)

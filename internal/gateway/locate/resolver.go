@@ -73,7 +73,7 @@ type Registration struct {
 
 // Metrics counts a Resolver's calls.
 type Metrics struct {
-	Lookups, Hedges, UnconfirmedLookups, IndexedLookups, SearchRounds, SearchCalls prometheus.Counter
+	Lookups, Hedges, UnconfirmedLookups, IndexedLookups, SearchRounds, SearchCalls, LeaseLapses prometheus.Counter
 }
 
 // Config is what a Resolver depends on.

@@ -112,7 +112,7 @@ func (s *simulation) restartGateway(g *simulatedGateway) {
 		Peers: g, Cluster: g, Address: g.address, GetGateway: func(address string) link.Caller { return s.gateways[address].tombstoneServer },
 		Fetch: s.fetchChunk, CountFetches: func() int64 { return 0 }, OnDelete: func(crypt.FileID, *Location) {},
 		CacheBytes: s.cacheBytes, IndexBytes: s.indexBytes,
-		StartGoroutine: func(run func()) { go run() }, Metrics: Metrics{counter, counter, counter, counter, counter, counter}, Logger: slog.New(slog.DiscardHandler),
+		StartGoroutine: func(run func()) { go run() }, Metrics: Metrics{counter, counter, counter, counter, counter, counter, counter}, Logger: slog.New(slog.DiscardHandler),
 	}, Registration{Epoch: modelEpoch, ShardCount: 1, IncarnationID: previousID + 1}))
 }
 

@@ -107,7 +107,9 @@ func (s *Store) watchNames(shard *shard) {
 			continue
 		}
 		s.applyRevocations(lease, answer)
-		lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond))
+		if lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond)) {
+			s.leaseLapses.Inc()
+		}
 	}
 }
 

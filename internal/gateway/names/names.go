@@ -118,11 +118,11 @@ type Config struct {
 type Store struct {
 	config Config
 	// ctx ends at Close.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	readers    goroutine.Pool
-	lookups    prometheus.Counter
+	ctx                  context.Context
+	cancel               context.CancelFunc
+	goroutines           sync.WaitGroup
+	readers              goroutine.Pool
+	lookups, leaseLapses prometheus.Counter
 	// cache is nil if it is disabled.
 	cache      *objectCache
 	shardsOnce sync.Once
@@ -142,6 +142,9 @@ func New(config Config) *Store {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
+	})
+	s.leaseLapses = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "holdfast_gateway_name_lease_lapses_total", Help: "Renewals of a shard's lease on names that came after its end.",
 	})
 	if config.CacheBytes > 0 {
 		s.cache = newObjectCache(config.CacheBytes)

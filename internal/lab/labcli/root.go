@@ -25,6 +25,7 @@ func NewRootCommand() *cobra.Command {
 		newCatalogCommand(),
 		newCheckCommand(),
 		newCompareCommand(),
+		newControlPlaneCommand(),
 		newDemoCommand(),
 		newEvaluateCommand(),
 		newGroupsCommand(),
