@@ -55,13 +55,13 @@ type trimJob struct {
 	verified, unreadable map[uint64]seqset.Set
 	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
 	compared, identical, empty evictionPlan
-	// discards run beside the later steps, so that a silent destination does not prolong the excess.
-	discards sync.WaitGroup
+	// background has the discards and the records of bytes read. They run beside the later steps, so that they do not prolong the excess.
+	background sync.WaitGroup
 }
 
 // run takes each step from the current volume, so that changes during a long verification do not waste it.
 func (j *trimJob) run(ctx context.Context) error {
-	defer j.discards.Wait()
+	defer j.background.Wait()
 	j.verified, j.unreadable = map[uint64]seqset.Set{}, map[uint64]seqset.Set{}
 	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
 	for range maxTrimSteps {
@@ -92,7 +92,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		case holder.State == catalog.HolderStaged && !j.isForRepair:
 			err := j.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE)
 			if err == nil {
-				j.discards.Go(func() { j.slots.discardStagedFiles(ctx, holder.PeerID, makePlacementRequest(volume, holder)) })
+				j.background.Go(func() { j.slots.discardStagedFiles(ctx, holder.PeerID, makePlacementRequest(volume, holder)) })
 			}
 			return err
 		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
@@ -202,7 +202,7 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 			if err := j.copier.verifyStoredCopies(ctx, job); err != nil {
 				j.Logger.Debug("a remaining copy failed verification", "error", err)
 			}
-			j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes})
+			j.background.Go(func() { j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes}) })
 		})
 	}
 	reads.Wait()

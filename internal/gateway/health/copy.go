@@ -27,11 +27,11 @@ const (
 
 // AcquireCopyWindow waits until a background read of length bytes may be sent to the peer. The caller must call release.
 func (p *Peer) AcquireCopyWindow(ctx context.Context, length int64) (release func(), err error) {
-	weight := max(length, minCopyReadBytes)
+	weight := length
 	if !p.SourcePace.isFast() {
 		weight *= copyWindowBytes / wire.PartSize // One part fills the window.
 	}
-	weight = min(weight, copyWindowBytes)
+	weight = min(max(weight, minCopyReadBytes), copyWindowBytes)
 	if err := p.copyWindow.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ import (
 const (
 	// CopyFileWindow lets the destination sync many small files in one group commit.
 	CopyFileWindow = 32
+	// verificationFileWindow applies without a destination. A surplus copy stays until the read-back of another has ended.
+	verificationFileWindow = 128
 	// copyWindowBytes bounds what one request queues on its source's uplink.
 	copyWindowBytes = 4 * wire.PartSize
 	// maxCopyAppendCount is the most appends that one request has in progress.
@@ -101,7 +103,9 @@ func (c *Copier) CopyFiles(ctx context.Context, request *wire.CopyFilesRequest) 
 	}
 
 	var files errgroup.Group
-	files.SetLimit(CopyFileWindow)
+	if files.SetLimit(CopyFileWindow); request.DestinationPeerId == 0 {
+		files.SetLimit(verificationFileWindow)
+	}
 	window := semaphore.NewWeighted(copyWindowBytes)
 	for _, file := range request.Files {
 		weight := min(max(file.GetSealedSize(), 1), peerwrite.PartWindow*wire.PartSize)

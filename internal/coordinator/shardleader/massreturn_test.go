@@ -1,0 +1,80 @@
+package shardleader
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// slowSteps adds one delay to each commit, and to each call to a peer or a gateway.
+type slowSteps struct {
+	Group
+	Network
+	delay *atomic.Int64
+}
+
+func (s slowSteps) Propose(ctx context.Context, command []byte) (any, error) {
+	syncutil.Sleep(ctx, time.Duration(s.delay.Load()))
+	return s.Group.Propose(ctx, command)
+}
+
+func (s slowSteps) delayCalls(caller link.Caller) link.Caller {
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		syncutil.Sleep(ctx, time.Duration(s.delay.Load()))
+		return caller.Call(ctx, request)
+	})
+}
+
+func (s slowSteps) Route(peerID uint64) link.Caller { return s.delayCalls(s.Network.Route(peerID)) }
+
+func (s slowSteps) RouteToGateway(peerID uint64) (link.Caller, error) {
+	caller, err := s.Network.RouteToGateway(peerID)
+	if err != nil {
+		return nil, err
+	}
+	return s.delayCalls(caller), nil
+}
+
+// The steps of one volume take turns, so on a starved machine their number decides how long an excess lasts. Volumes do not wait for each other.
+func TestExcessAfterMassReturnEndsInFewSerialSteps(t *testing.T) {
+	const stepDuration, maxStepCount = 200 * time.Millisecond, 20
+	runSimulation(t, layout{18, 6, 4, 1}, func(s *simulation) {
+		var delay atomic.Int64
+		s.stopLeader()
+		s.configureTerm = func(_ context.Context, config *Config) {
+			slow := slowSteps{config.Group, config.Network, &delay}
+			config.Group, config.Network = slow, slow
+		}
+		s.startLeader()
+		files := append(s.uploadFiles(200, smallFileSize), s.uploadFiles(20, volumeFileSize)...)
+		var absent []uint64
+		for range 3 {
+			absent = append(absent, s.listReadableCopies(files[0])[:2]...)
+			s.setOnline(false, absent...)
+			time.Sleep(4 * policyDay)
+		}
+		countExcess := func() (count int) {
+			for _, file := range files {
+				count += max(len(s.listDiskCopies(file))-s.settings.GetCopyLimit(), 0)
+			}
+			return count
+		}
+		if count := countExcess(); count < len(files) {
+			t.Fatalf("the disks have %d surplus copies; expected at least %d", count, len(files))
+		}
+		delay.Store(int64(stepDuration))
+		s.setOnline(true, absent...)
+		startTime := time.Now()
+		for countExcess() > 0 && time.Since(startTime) < time.Minute {
+			time.Sleep(stepDuration / 4)
+		}
+		if stepCount := int(time.Since(startTime) / stepDuration); stepCount > maxStepCount {
+			t.Errorf("the excess lasted for %d commits and calls; expected at most %d", stepCount, maxStepCount)
+		}
+		delay.Store(0)
+	})
+}
