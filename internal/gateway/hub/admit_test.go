@@ -5,10 +5,12 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/liveness/livenesstest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -52,79 +54,87 @@ func TestEnrollmentAndRenewal(t *testing.T) {
 
 func TestPeerCannotCallServerMethodsOrOtherPeers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, longHeartbeat)
-	g, other := c.gateways[0], c.newPeer("other")
-	other.connect(g.proxy)
-	conn := c.newPeer("alice").connect(g.proxy)
-	for _, request := range []link.Request{
-		{Method: wire.WatchPresence.ID}, {Method: wire.CopyFiles.ID},
-		{Method: wire.Read.ID, Target: other.id}, {Method: wire.Hello.ID, Target: other.id},
-	} {
-		_, err := conn.Call(c.ctx, request)
-		expectCode(t, err, link.CodeDenied)
-	}
-	_, err := conn.Call(c.ctx, link.Request{Method: wire.Hello.ID, Payload: make([]byte, maxPeerRequestSize+1)})
-	expectCode(t, err, link.CodeOverloaded)
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 1, longHeartbeat)
+		g, other := c.gateways[0], c.newPeer("other")
+		other.connect(g.proxy)
+		conn := c.newPeer("alice").connect(g.proxy)
+		for _, request := range []link.Request{
+			{Method: wire.WatchPresence.ID}, {Method: wire.CopyFiles.ID},
+			{Method: wire.Read.ID, Target: other.id}, {Method: wire.Hello.ID, Target: other.id},
+		} {
+			_, err := conn.Call(c.ctx, request)
+			expectCode(t, err, link.CodeDenied)
+		}
+		_, err := conn.Call(c.ctx, link.Request{Method: wire.Hello.ID, Payload: make([]byte, maxPeerRequestSize+1)})
+		expectCode(t, err, link.CodeOverloaded)
+	})
 }
 
 func TestRevocationDisconnectsAndRefuses(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, longHeartbeat)
-	g, alice, bob := c.gateways[0], c.newPeer("alice"), c.newPeer("bob")
-	aliceConn, bobConn := alice.connect(g.proxy), bob.connect(g.proxy)
-	c.directory.RevokedPeerIds = []uint64{alice.id}
-	g.SetDirectory(c.directory)
-	waitForClose(t, aliceConn)
-	waitForClose(t, alice.sendHello(g.proxy, link.CodeDenied))
-	bob.expectRead(g.Route(bob.id))
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 1, longHeartbeat)
+		g, alice, bob := c.gateways[0], c.newPeer("alice"), c.newPeer("bob")
+		aliceConn, bobConn := alice.connect(g.proxy), bob.connect(g.proxy)
+		c.directory.RevokedPeerIds = []uint64{alice.id}
+		g.SetDirectory(c.directory)
+		waitForClose(t, aliceConn)
+		waitForClose(t, alice.sendHello(g.proxy, link.CodeDenied))
+		bob.expectRead(g.Route(bob.id))
 
-	c.directory.RevokedInvitationIds = []uint64{bob.invitationID}
-	g.SetDirectory(c.directory)
-	waitForClose(t, bobConn)
-	_, err := wire.Enroll.Call(c.ctx, bob.dial(g.proxy), &wire.EnrollRequest{PublicKey: bob.publicKey})
-	expectCode(t, err, link.CodeDenied)
+		c.directory.RevokedInvitationIds = []uint64{bob.invitationID}
+		g.SetDirectory(c.directory)
+		waitForClose(t, bobConn)
+		_, err := wire.Enroll.Call(c.ctx, bob.dial(g.proxy), &wire.EnrollRequest{PublicKey: bob.publicKey})
+		expectCode(t, err, link.CodeDenied)
+	})
 }
 
 func TestConnectionWithoutHelloIsClosed(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, longHeartbeat)
-	g := c.gateways[0]
-	g.stop()
-	c.timeouts.hello = time.Second
-	c.startGateway(g)
-	p := c.newPeer("alice")
-	p.connect(g.proxy)
-	waitForClose(t, p.dial(g.proxy))
-	p.expectRead(g.Route(p.id))
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 1, longHeartbeat)
+		g := c.gateways[0]
+		g.stop()
+		c.timeouts.hello = time.Second
+		c.startGateway(g)
+		p := c.newPeer("alice")
+		p.connect(g.proxy)
+		waitForClose(t, p.dial(g.proxy))
+		p.expectRead(g.Route(p.id))
+	})
 }
 
 func TestOneBootPerIdentity(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, longHeartbeat)
-	g, p := c.gateways[0], c.newPeer("alice")
-	expectBoot := func(expected uint64) {
-		t.Helper()
-		if _, presence := g.GetPeer(p.id); presence.GetBootId() != expected {
-			t.Fatalf("presence is %v; expected boot %d", presence, expected)
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 1, longHeartbeat)
+		g, p := c.gateways[0], c.newPeer("alice")
+		expectBoot := func(expected uint64) {
+			t.Helper()
+			if _, presence := g.GetPeer(p.id); presence.GetBootId() != expected {
+				t.Fatalf("presence is %v; expected boot %d", presence, expected)
+			}
 		}
-	}
-	p.hello.BootId, p.hello.RunningMs = 1, time.Hour.Milliseconds()
-	first := p.connect(g.proxy)
-	p.hello.BootId, p.hello.RunningMs = 2, 0
-	p.sendHello(g.proxy, link.CodeConflict)
-	expectBoot(1)
+		p.hello.BootId, p.hello.RunningMs = 1, time.Hour.Milliseconds()
+		first := p.connect(g.proxy)
+		p.hello.BootId, p.hello.RunningMs = 2, 0
+		p.sendHello(g.proxy, link.CodeConflict)
+		expectBoot(1)
 
-	path := c.newPeerProxy(g)
-	p.hello.BootId, p.hello.RunningMs = 3, 2*time.Hour.Milliseconds()
-	p.connect(path)
-	waitForClose(t, first)
-	expectBoot(3)
+		path := c.newPeerProxy(g)
+		p.hello.BootId, p.hello.RunningMs = 3, 2*time.Hour.Milliseconds()
+		p.connect(path)
+		waitForClose(t, first)
+		expectBoot(3)
 
-	path.Pause()
-	p.hello.BootId, p.hello.RunningMs = 4, 0
-	p.connect(g.proxy)
-	expectBoot(4)
-	p.expectRead(g.Route(p.id))
+		path.Pause()
+		p.hello.BootId, p.hello.RunningMs = 4, 0
+		p.connect(g.proxy)
+		expectBoot(4)
+		p.expectRead(g.Route(p.id))
+	})
 }
 
 func TestNormalizeSpec(t *testing.T) {
@@ -169,21 +179,23 @@ func TestLargestSnapshotFitsInOneMessage(t *testing.T) {
 
 func TestFormerCertificateMustBeOfTheSameKeyAndCluster(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, longHeartbeat)
-	g, p := c.gateways[0], c.newPeer("alice")
-	issueCertificate := func(authority *identity.Authority, publicKey []byte) []byte {
-		certificate, err := authority.IssuePeerCertificate(7, 1, publicKey)
-		expectCode(t, err, link.CodeOK)
-		return certificate
-	}
-	for _, p.hello.FormerCertificate = range [][]byte{
-		{1}, issueCertificate(c.authority, make([]byte, 32)), issueCertificate(identity.NewAuthority(crypt.Key{2}), p.publicKey),
-	} {
-		p.sendHello(g.proxy, link.CodeInvalid)
-	}
-	p.hello.FormerCertificate, p.hello.Spec.FormerPeerId, p.hello.Spec.ComputerId = issueCertificate(c.authority, p.publicKey), 8, 9
-	p.connect(g.proxy)
-	if _, presence := g.GetPeer(p.id); presence.GetSpec().GetFormerPeerId() != 7 || presence.GetSpec().GetComputerId() != 0 {
-		t.Fatalf("presence is %v; expected former_peer_id 7 and no computer_id", presence)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 1, longHeartbeat)
+		g, p := c.gateways[0], c.newPeer("alice")
+		issueCertificate := func(authority *identity.Authority, publicKey []byte) []byte {
+			certificate, err := authority.IssuePeerCertificate(7, 1, publicKey)
+			expectCode(t, err, link.CodeOK)
+			return certificate
+		}
+		for _, p.hello.FormerCertificate = range [][]byte{
+			{1}, issueCertificate(c.authority, make([]byte, 32)), issueCertificate(identity.NewAuthority(crypt.Key{2}), p.publicKey),
+		} {
+			p.sendHello(g.proxy, link.CodeInvalid)
+		}
+		p.hello.FormerCertificate, p.hello.Spec.FormerPeerId, p.hello.Spec.ComputerId = issueCertificate(c.authority, p.publicKey), 8, 9
+		p.connect(g.proxy)
+		if _, presence := g.GetPeer(p.id); presence.GetSpec().GetFormerPeerId() != 7 || presence.GetSpec().GetComputerId() != 0 {
+			t.Fatalf("presence is %v; expected former_peer_id 7 and no computer_id", presence)
+		}
+	})
 }

@@ -209,12 +209,14 @@ func TestGatewayFaultIsNoDeparture(t *testing.T) {
 
 func TestStartingPeerIsPingedBeforeFirstHeartbeat(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, 10*longHeartbeat)
-	p := c.newPeer("alice")
-	p.hello.Health = &wire.PeerHealth{Serving: true}
-	p.connect(c.gateways[0].proxy)
-	waitUntil(t, "the peer accepts uploads", func() bool {
-		_, details := c.view.GetPeer(p.id)
-		return details.GetHealth().GetAccepting()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 1, 10*longHeartbeat)
+		p := c.newPeer("alice")
+		p.hello.Health = &wire.PeerHealth{Serving: true}
+		p.connect(c.gateways[0].proxy)
+		waitUntil(t, "the peer accepts uploads", func() bool {
+			_, details := c.view.GetPeer(p.id)
+			return details.GetHealth().GetAccepting()
+		})
 	})
 }
