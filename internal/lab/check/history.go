@@ -130,6 +130,8 @@ type Probe struct {
 	Start, End Time
 	// Mismatch says how an answer broke the rule.
 	Mismatch string
+	// ForbiddingGateway names the gateway if the mismatch is a 403 to a valid signature, which only a wrong clock explains.
+	ForbiddingGateway string
 }
 
 // Peer holds the labels that a peer declares, which define its churn group.

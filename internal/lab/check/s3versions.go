@@ -105,7 +105,7 @@ func (w *Workload) runStackSequence(ctx context.Context, random *rand.Rand, maxD
 		}
 		isCorrect, isDecided := false, false
 		for !isDecided && syncutil.Sleep(ctx, drawDuration(random, 0, maxDelay)) {
-			isCorrect, isDecided = k.checkState(w.selectS3Client(random))
+			isCorrect, isDecided = k.checkState(random.IntN(len(w.s3Clients)))
 		}
 		if !isCorrect {
 			return
@@ -207,11 +207,17 @@ func (k *stackedKey) postForm(ctx context.Context, api *s3.Client, content []byt
 	return "", response.StatusCode
 }
 
-// sendChange reports whether the change was acknowledged. It records files as versionedKey.sendChange does.
+// sendChange reports whether the change's outcome is known. It records files as versionedKey.sendChange does.
 func (k *stackedKey) sendChange(change stackChange, gatewayIndex int) bool {
 	w, probe := k.workload, Probe{Rule: RuleVersions, Start: getTime()}
 	id, status := change.send(context.Background(), w.s3Clients[gatewayIndex])
 	end := getTime()
+	if status == http.StatusForbidden {
+		// The stack stays as it is, so the next check finds a refused change that took effect.
+		probe.Mismatch, probe.ForbiddingGateway = fmt.Sprintf("%s in key %s has status %d", change.name, *k.key, status), w.gatewayNames[gatewayIndex]
+		w.recorder.recordProbe(probe)
+		return true
+	}
 	for _, f := range k.files {
 		operation := Operation{File: f.key, Gateway: w.gatewayNames[gatewayIndex], Method: MethodPut, Start: probe.Start, End: end, Status: status}
 		if k.stacks[0].hasFile(f) && !change.next.hasFile(f) {
@@ -236,7 +242,8 @@ func (k *stackedKey) sendChange(change stackChange, gatewayIndex int) bool {
 }
 
 // checkState compares the key's listing and object with the model, and each version's tag if no change is undecided.
-func (k *stackedKey) checkState(api *s3.Client) (isCorrect, isDecided bool) {
+func (k *stackedKey) checkState(gatewayIndex int) (isCorrect, isDecided bool) {
+	api := k.workload.s3Clients[gatewayIndex]
 	ctx, probe := context.Background(), Probe{Rule: RuleVersions, Start: getTime()}
 	err := k.checkListing(ctx, api)
 	if err == nil {
@@ -252,8 +259,11 @@ func (k *stackedKey) checkState(api *s3.Client) (isCorrect, isDecided bool) {
 	} else if err != nil {
 		probe.Mismatch = fmt.Sprintf("key %s: %v", *k.key, err)
 	}
+	if getS3Status(err) == http.StatusForbidden {
+		probe.ForbiddingGateway = k.workload.gatewayNames[gatewayIndex]
+	}
 	k.workload.recorder.recordProbe(probe)
-	return err == nil, true
+	return err == nil, probe.ForbiddingGateway == ""
 }
 
 var errStackMismatch = errors.New("the answer differs from the acknowledged changes")

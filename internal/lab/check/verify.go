@@ -304,8 +304,12 @@ func (v *verifier) checkOperation(f *fileHistory, o *Operation) {
 // isRefusedForClockSkew reports whether S3's limit on the age of a signature refused a request while its gateway's clock was wrong.
 func (v *verifier) isRefusedForClockSkew(o *Operation) bool {
 	index, isS3 := strings.CutPrefix(o.Gateway, s3EndpointPrefix)
-	return isS3 && o.Status == http.StatusForbidden && strings.Contains(o.Message, "RequestTimeTooSkewed") && slices.ContainsFunc(v.faults, func(f Fault) bool {
-		return f.Kind == faultClockSkew && f.affects("gateway-"+index) && interval{f.Start, f.End + v.recoveryTime}.overlaps(o.Start, o.End)
+	return isS3 && o.Status == http.StatusForbidden && strings.Contains(o.Message, "RequestTimeTooSkewed") && v.hadClockSkew("gateway-"+index, o.Start, o.End)
+}
+
+func (v *verifier) hadClockSkew(node string, start, end Time) bool {
+	return slices.ContainsFunc(v.faults, func(f Fault) bool {
+		return f.Kind == faultClockSkew && f.affects(node) && interval{f.Start, f.End + v.recoveryTime}.overlaps(start, end)
 	})
 }
 

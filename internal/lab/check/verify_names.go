@@ -114,6 +114,7 @@ func (v *verifier) mayNameDestroyedFile(history []NameOperation) bool {
 
 func (v *verifier) checkProbes(probes []Probe) {
 	for _, probe := range probes {
-		v.require(probe.Rule, probe.Mismatch == "", 0, probe.Start, func() string { return probe.Mismatch })
+		isCorrect := probe.Mismatch == "" || probe.ForbiddingGateway != "" && v.hadClockSkew(probe.ForbiddingGateway, probe.Start, probe.End)
+		v.require(probe.Rule, isCorrect, 0, probe.Start, func() string { return probe.Mismatch })
 	}
 }

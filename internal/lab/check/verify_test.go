@@ -251,6 +251,10 @@ func TestRules(t *testing.T) {
 		put := s.addOperation(MethodPut, 20, 403)
 		put.Gateway, put.Message = s3EndpointPrefix+"0", "RequestTimeTooSkewed"
 	}
+	refuseProbe := func(s *script, forbiddingGateway string) {
+		s.addFault(faultClockSkew, 15, 25, "gateway-0")
+		s.Probes = []Probe{{Rule: RuleVersions, Start: convertSeconds(20), End: convertSeconds(21), Mismatch: "403", ForbiddingGateway: forbiddingGateway}}
+	}
 	readFromSlowUplink := func(s *script, seconds float64) {
 		read := s.addOperation(MethodGet, 20, 200)
 		read.TransferTime, read.End = 15*time.Second, convertSeconds(20+seconds)
@@ -460,6 +464,9 @@ func TestRules(t *testing.T) {
 		"CopyDuringSmallPartition":           {"", func(s *script) { copyDuringLargePartition(s, 7) }},
 		"SkewedGatewayRefusesSignature":      {"", func(s *script) { refuseSignature(s, "gateway-0") }},
 		"OtherGatewayRefusesSignature":       {RuleExactRead, func(s *script) { refuseSignature(s, "gateway-1") }},
+		"SkewedGatewayRefusesProbe":          {"", func(s *script) { refuseProbe(s, "gateway-0") }},
+		"OtherGatewayRefusesProbe":           {RuleVersions, func(s *script) { refuseProbe(s, "gateway-1") }},
+		"SkewExplainsNoOtherMismatch":        {RuleVersions, func(s *script) { refuseProbe(s, "") }},
 		"ReadTakesTimeOfSlowUplink":          {"", func(s *script) { readFromSlowUplink(s, 29) }},
 		"ReadIsSlowerThanSlowUplink":         {RuleReadability, func(s *script) { readFromSlowUplink(s, 31) }},
 		"CopyAfterFaultOfItsPeer":            {"", func(s *script) { copyDuringFault(s, faultPause, 9, 12, "p3") }},

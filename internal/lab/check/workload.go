@@ -356,7 +356,7 @@ func (w *Workload) Audit(ctx context.Context) {
 		w.sendNameOperation(NameOperation{Method: MethodGet, IsAudit: true}, int64(index), index%gatewayCount)
 	})
 	runInParallel(ctx, len(w.versionedKeys), func(index int) { w.versionedKeys[index].checkState(index % gatewayCount) })
-	runInParallel(ctx, len(w.stackedKeys), func(index int) { w.stackedKeys[index].checkState(w.s3Clients[index%len(w.s3Clients)]) })
+	runInParallel(ctx, len(w.stackedKeys), func(index int) { w.stackedKeys[index].checkState(index % len(w.s3Clients)) })
 }
 
 func (w *Workload) uploadAtEachGateway() {
