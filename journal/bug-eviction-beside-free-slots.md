@@ -8,6 +8,6 @@ three, and the file had two. The guard against this protected only a file whose 
 **Fix.** Every failed holder is read back before a copy is evicted, and those that pass keep their groups (`canReplaceCopy`). A copy goes only if
 readable copies in three groups remain, or if the free slots are too few and no working group is lost.
 
-**Tests.** `TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups`, `TestUploadReplacesUnreadableCopyWithoutFreeSlot`.
+**Tests.** `TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups`.
 
 **Cost.** Such an upload gets 503 unless its stalled targets recover; its retry starts without failed holders.

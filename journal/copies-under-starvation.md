@@ -27,9 +27,14 @@ The earlier guess, that a mark outlasts its error, explained only the first `flo
 Forbidding every eviction for an unrecorded failure was rejected: an upload could then never replace an unreadable copy in a cluster without spare slots.
 The last fix changed `TestSlowDeliveryOfUndeliveredCopyDoesNotBlockRepair`, which had expected a seventh copy at a `target` of 5.
 
-**What remains is the design.** A file at risk that has no usable slot loses the copy of a peer that fails its audits, or a marked copy that cannot be rewritten, after another copy was verified. An empty slot on a second failing peer counts as taken.
-The checker cannot see empty slots, so it reports that removal, and has no exemption for it. That the last violation took this path is an inference: an upload can no longer cause it, and its upload had met failing peers.
-In every history examined, the file kept two copies and regained a third.
+That left what was taken for the design: a file without a usable slot lost a failing peer's copy at once. A later run of the six seeds had 17 such removals, so it was no rare case. Each followed an error of 3 to 15 s.
+
+| Rule | Six seeds | Test |
+| --- | --- | --- |
+| A repair evicts a failing copy only after it has needed the slot for 10 minutes. An upload evicts no copy that the leader cannot read. | 6 removals, all during repeated uploads. Their holders had failed the upload, but were not known to be unreadable. | `TestMarkedCopyKeepsItsSlotUntilItsFailureHasLasted` |
+| An upload evicts only an excess, or an intact copy whose churn group has another working holder. | See below | `TestUploadWaitsUntilRepairHasReplacedUnreadableCopy` |
+
+This reverses the rejection above, and its test. The price is a 503 for a repeated upload at the copy limit, until the error passes or repair has replaced the copy.
 
 ## Deletes that answer 202, and copies over the limit
 

@@ -18,6 +18,8 @@ const (
 	maxExpiredHolders = 32
 	// discardTimeout bounds the request to discard a fenced transfer, which the peer does by itself later.
 	discardTimeout = 2 * time.Second
+	// minObstructionTime is the policy time for which a peer must fail before a repair evicts its copy, which may be intact after a passing read error.
+	minObstructionTime = 10 * time.Minute
 	// trimInventoryTimeout bounds the time for which an eviction waits for the holders' inventories, which show empty slots.
 	trimInventoryTimeout = time.Second
 )
@@ -180,7 +182,7 @@ func (c *cleanupScheduler) startDistrustedEviction(ctx context.Context, state *v
 			files = files.Union(holder.SelectReserved(lacking).Intersect(holder.Corrupt))
 		}
 	}
-	if files.IsEmpty() || state.work.transfer.isRunning() {
+	if files = state.work.selectLastingObstructions(files, c.index.policyTime); files.IsEmpty() || state.work.transfer.isRunning() {
 		return
 	}
 	job := &trimJob{trimmer: c.trimmer, volumeID: state.volume.ID, slotCount: c.Settings.GetCopyLimit() - 1, isForRepair: true}
@@ -191,6 +193,18 @@ func (c *cleanupScheduler) startDistrustedEviction(ctx context.Context, state *v
 	if !job.files.IsEmpty() {
 		c.runner.startTask(ctx, taskTrim, &state.work.cleanup, job.run, nil)
 	}
+}
+
+// selectLastingObstructions returns those of files that every call has had for minObstructionTime. The others' time starts
+// when none of those is left.
+func (w *volumeWork) selectLastingObstructions(files seqset.Set, now time.Duration) seqset.Set {
+	if w.obstructed = w.obstructed.Intersect(files); w.obstructed.IsEmpty() {
+		w.obstructed, w.obstructedTime = files, now
+	}
+	if now-w.obstructedTime < minObstructionTime {
+		return ""
+	}
+	return w.obstructed
 }
 
 // listFilesWithReserve returns the files whose last spare slot the policy does not spend: those with two reachable

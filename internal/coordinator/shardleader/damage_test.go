@@ -108,6 +108,20 @@ func TestDamagedCopyOnFullHolderGivesItsSlotToRepair(t *testing.T) {
 	}
 }
 
+func TestMarkedCopyKeepsItsSlotUntilItsFailureHasLasted(t *testing.T) {
+	runSimulation(t, layout{8, 8, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.isFull, peer.isNotAccepting = true, true }, holders[0])
+		start := time.Now()
+		s.markDamaged(file, holders[0])
+		s.waitForCondition("the marked copy is gone", policyDay, func() bool { return !slices.Contains(s.listDiskCopies(file), holders[0]) })
+		if elapsed, expected := time.Since(start), policyHour/6; elapsed < expected {
+			s.t.Errorf("the marked copy was evicted after %v; expected at least %v", elapsed, expected)
+		}
+	})
+}
+
 // A passing read error marks a copy whose bytes are intact.
 func TestMarkedCopyStaysBesideIntactOnes(t *testing.T) {
 	runSimulation(t, layout{6, 6, 6, 4}, func(s *simulation) {

@@ -136,11 +136,8 @@ func (j *trimJob) canReplaceCopy(table *roster.Table, evicted fileSlot, slots, o
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
 		return len(filterSlots(slots, fileSlot.mayBeFilled)) > j.Settings.GetCopyLimit()
 	}
-	// Read errors and distrust may pass, but an eviction is final, and the upload may fail. So such a copy goes only if
-	// every slot has a copy, and its own is the only missing group. Otherwise the upload waits for repair.
-	copyCount := len(filterSlots(slots, func(slot fileSlot) bool { return slot.hasCopy }))
-	if (!evicted.isReadable || evicted.peer.Distrusted) &&
-		(copyCount < j.Settings.GetCopyLimit() || countSlotGroups(table, others, isIntact) < wire.AcknowledgementGroups-1) {
+	// A failure may pass, but an eviction is final. Only a repair evicts a failing copy, once the failure has lasted.
+	if !isIntact(evicted) {
 		return false
 	}
 	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)

@@ -47,15 +47,22 @@ func TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups(t *testing.T) {
 	}
 }
 
-func TestUploadReplacesUnreadableCopyWithoutFreeSlot(t *testing.T) {
+func TestUploadWaitsUntilRepairHasReplacedUnreadableCopy(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, smallFileSize)[0]
 		holders := s.listDiskCopies(file)
 		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[0])
 		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]}
+		if _, err := s.leader.Load().BeginUpload(s.t.Context(), request); err == nil {
+			s.t.Fatal("BeginUpload succeeded with two working holders and no free slot; expected an error")
+		}
+		s.requireDiskCopies(file, holders...)
+		s.waitForCondition("another peer has the third copy", policyDay, func() bool {
+			copies := s.listRecordedCopies(file)
+			return len(copies) == 3 && !slices.Contains(copies, holders[0])
+		})
 		_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
 		s.require(err)
-		s.requireDiskCopies(file, holders[1:]...)
 	})
 }
 
