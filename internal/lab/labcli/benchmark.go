@@ -18,7 +18,10 @@ const generatorGCPercent = 400
 // configureRuntime tunes the Go runtime of the generator and of the servers, which inherit its environment. If each of them
 // assumed that it had every core, their idle threads would spin on the cores that the others need; see
 // journal/main-job.md. GOMAXPROCS overrides the limit.
-func configureRuntime() error {
+func configureRuntime() error { return configureRuntimeFor(1) }
+
+// configureRuntimeFor divides the cores that four gateways would have among gatewayCount, if that is more.
+func configureRuntimeFor(gatewayCount int) error {
 	const minProcessorCount, processorDivisor = 4, 4
 	debug.SetGCPercent(generatorGCPercent)
 	if os.Getenv("GOMAXPROCS") != "" {
@@ -27,6 +30,7 @@ func configureRuntime() error {
 	available := runtime.GOMAXPROCS(0)
 	count := min(available, max(available/processorDivisor, minProcessorCount))
 	runtime.GOMAXPROCS(count)
+	count = min(count, max(count*processorDivisor/gatewayCount, 2))
 	return os.Setenv("GOMAXPROCS", strconv.Itoa(count))
 }
 
@@ -55,7 +59,7 @@ Exits with status 1 after any violation.`,
 		if err := options.Validate(); err != nil {
 			return cliutil.WithExitCode(cliutil.ExitUsage, err)
 		}
-		if err := configureRuntime(); err != nil {
+		if err := configureRuntimeFor(options.Replay.GatewayCount); err != nil {
 			return err
 		}
 		options.Logger = newProgressLogger(command)

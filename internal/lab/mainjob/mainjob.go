@@ -113,6 +113,10 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 		return checks.scanDisksDuring(groupContext, options.Load.Duration, options.DiskScanCount)
 	})
 	group.Go(func() error { return faults.injectFaults(groupContext, generator, options.Load.Duration) })
+	group.Go(func() error {
+		report.GatewayCounters = sumGatewayCounters(groupContext, manifest, options.Load.Duration)
+		return nil
+	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,9 @@ type Report struct {
 	Checks      CheckReport        `json:"checks"`
 	Audit       load.AuditReport   `json:"audit"`
 	PeerTraffic TrafficReport      `json:"peer_traffic"`
-	Faults      []FaultReport      `json:"faults,omitempty"`
+	// GatewayCounters has the increase of the gateways' metrics during the window.
+	GatewayCounters map[string]float64 `json:"gateway_counters"`
+	Faults          []FaultReport      `json:"faults,omitempty"`
 	*load.Report
 }
 

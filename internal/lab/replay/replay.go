@@ -85,7 +85,7 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 // startCluster calls start with options that run the peers in a swarm, if the replay has one.
 func (r *Replay) startCluster(options localcluster.Options, start func(localcluster.Options) (*localcluster.Cluster, error)) (err error) {
 	if r.options.PeersPerProcess > 1 {
-		if r.swarm, err = swarm.New(r.options.PeersPerProcess); err != nil {
+		if r.swarm, err = swarm.New(len(options.Peers), r.options.PeersPerProcess); err != nil {
 			return err
 		}
 		options.StartPeer = r.swarm.StartPeer

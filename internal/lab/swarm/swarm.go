@@ -29,21 +29,21 @@ import (
 // HostCommandName is the subcommand of this program that must call Serve.
 const HostCommandName = "swarm-host"
 
-// Swarm assigns peers to hosts in the order of their first start, and starts the hosts that it needs.
+// Swarm assigns peers to hosts in turn, in the order of their first start, so that all hosts share a burst of starts.
 type Swarm struct {
-	peersPerHost int
+	hostCount int
 
 	mutex       sync.Mutex
 	hosts       []*hostClient
 	hostsByPeer map[string]*hostClient
 }
 
-// New returns a swarm without hosts. The caller must call Close.
-func New(peersPerHost int) (*Swarm, error) {
+// New returns a swarm that starts each host with its first peer. The caller must call Close.
+func New(peerCount, peersPerHost int) (*Swarm, error) {
 	if runtime.GOOS != "linux" {
 		return nil, errors.New("several peers in one process need Linux")
 	}
-	return &Swarm{peersPerHost: peersPerHost, hostsByPeer: map[string]*hostClient{}}, nil
+	return &Swarm{hostCount: (peerCount + peersPerHost - 1) / peersPerHost, hostsByPeer: map[string]*hostClient{}}, nil
 }
 
 // StartPeer implements localcluster.Options.StartPeer.
@@ -71,14 +71,14 @@ func (s *Swarm) assignHost(peerName, logDirectory string) (*hostClient, error) {
 	if host := s.hostsByPeer[peerName]; host != nil {
 		return host, nil
 	}
-	if len(s.hostsByPeer) == len(s.hosts)*s.peersPerHost {
+	if len(s.hosts) < s.hostCount {
 		host, err := startHost(len(s.hosts), logDirectory)
 		if err != nil {
 			return nil, fmt.Errorf("start swarm host %d: %w", len(s.hosts), err)
 		}
 		s.hosts = append(s.hosts, host)
 	}
-	s.hostsByPeer[peerName] = s.hosts[len(s.hosts)-1]
+	s.hostsByPeer[peerName] = s.hosts[len(s.hostsByPeer)%s.hostCount]
 	return s.hostsByPeer[peerName], nil
 }
 
