@@ -61,6 +61,8 @@ class Cluster:
 
     def start_coordinators(self):
         for index, address in enumerate(self.coordinators):
+            if f"coordinator-{index}" in self.processes:
+                continue
             self.start_process(f"coordinator-{index}", "coordinator", self.cluster_flag, f"--link-address={address}",
                                f"--debug-address=127.0.0.1:{self.options.base_port + 40 + index}", *self.options.coordinator_flag)
 
@@ -189,6 +191,35 @@ def run_recover(cluster):
     print_result(**{field: report.get(field) for field in ("volumes", "recovered_files", "dangling_names", "message")})
 
 
+def measure_load(cluster, step, *flags):
+    report = json.loads(cluster.measure_command(step, "catalog", "measure", cluster.cluster_flag, *cluster.size_flags, f"--gateway={','.join(cluster.gateway_urls)}",
+                                                *flags, executable=cluster.options.lab_executable))
+    for kind, result in report.items():
+        if result["count"] or result["errors"]:
+            print_result(kind=kind, **{field: round(result[field]) for field in ("per_s", "p99_ms", "max_ms", "max_gap_ms", "errors", "wrong_answers")})
+
+
+def run_uploads(cluster):
+    measure_load(cluster, "uploads", "--lookup-clients=0", "--upload-clients=256", f"--duration={cluster.options.seconds}s")
+
+
+def run_lookups(cluster):
+    measure_load(cluster, "lookups", "--batch-size=16", "--lookup-clients=64", "--duration=10s")
+
+
+def run_failover(cluster):
+    """Kills, and later pauses, the leader of shard 0 during uploads."""
+    for fault in (signal.SIGKILL, signal.SIGSTOP):
+        leader = json.loads(cluster.run_command("log-stores", "list", cluster.cluster_flag, "--json").stdout)["groups"][1]["leader"]
+        name = f"coordinator-{cluster.coordinators.index(leader)}"
+        threading.Timer(3, cluster.processes[name].send_signal, [fault]).start()
+        measure_load(cluster, f"failover-{fault.name}", "--lookup-clients=0", "--upload-clients=16", "--duration=8s")
+        cluster.stop_processes(name)
+        cluster.start_coordinators()
+        # The leadership returns to its preferred coordinator meanwhile.
+        time.sleep(10)
+
+
 def hold_cluster(cluster):
     print_result(token=cluster.environment["HOLDFAST_TOKEN"], gateway=cluster.gateway_urls[0], cluster=cluster.cluster_flag, pid=os.getpid())
     signal.pause()
@@ -196,7 +227,8 @@ def hold_cluster(cluster):
 
 STEPS = {
     "fsck": run_fsck, "queries": run_queries, "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
-    "restore-store": run_restore_from_store, "recover": run_recover, "hold": hold_cluster,
+    "restore-store": run_restore_from_store, "recover": run_recover, "uploads": run_uploads, "lookups": run_lookups, "failover": run_failover,
+    "hold": hold_cluster,
 }
 
 
@@ -205,7 +237,7 @@ def main():
     parser.add_argument("--directory", required=True, help="new directory, which is removed at the end")
     parser.add_argument("--executable", default="bin/holdfast")
     parser.add_argument("--lab-executable", default="bin/holdfast-lab")
-    for name, default in dict(records=2_000_000, shards=16, coordinators=3, gateways=3, base_port=7500).items():
+    for name, default in dict(records=2_000_000, shards=16, coordinators=3, gateways=3, seconds=30, base_port=7500).items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
     parser.add_argument("--coordinator-flag", action="append", default=[])
     parser.add_argument("--gateway-flag", action="append", default=[])

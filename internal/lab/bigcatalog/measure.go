@@ -31,7 +31,9 @@ var errWrongAnswer = errors.New("wrong answer")
 // MeasureOptions describes closed-loop clients of the shards' leaders.
 type MeasureOptions struct {
 	Size
-	LookupClientCount, CommitClientCount int
+	LookupClientCount, CommitClientCount, UploadClientCount int
+	// GatewayURLs receive the uploads.
+	GatewayURLs []string
 	// BatchSize is the number of lookups in a call of LookupBatch. Zero selects Lookup.
 	BatchSize int
 	Duration  time.Duration
@@ -39,13 +41,15 @@ type MeasureOptions struct {
 
 // ValidateLoad returns an error that names the first parameter, other than those of Size, that is out of range.
 func (o *MeasureOptions) ValidateLoad() error {
-	switch {
+	switch clientCounts := []int{o.LookupClientCount, o.CommitClientCount, o.UploadClientCount}; {
 	case o.Duration <= 0 || o.Duration > 24*time.Hour:
 		return fmt.Errorf("duration is %v; expected more than 0 and at most 24h", o.Duration)
 	case o.BatchSize < 0 || o.BatchSize > wire.MaxLookupBatchSize:
 		return fmt.Errorf("batch-size is %d; expected 0 to %d", o.BatchSize, wire.MaxLookupBatchSize)
-	case min(o.LookupClientCount, o.CommitClientCount) < 0 || max(o.LookupClientCount, o.CommitClientCount) == 0:
-		return fmt.Errorf("lookup-clients is %d and commit-clients is %d; expected at least 0 each, and at least 1 client", o.LookupClientCount, o.CommitClientCount)
+	case slices.Min(clientCounts) < 0 || slices.Max(clientCounts) == 0:
+		return fmt.Errorf("lookup-clients, commit-clients and upload-clients are %v; expected at least 0 each, and at least 1 client", clientCounts)
+	case o.UploadClientCount > 0 && len(o.GatewayURLs) == 0:
+		return errors.New("gateway is not set; upload-clients needs at least one URL")
 	}
 	return nil
 }
@@ -61,6 +65,8 @@ type OperationReport struct {
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 	MaxMilliseconds float64 `json:"max_ms"`
+	// MaxGapMilliseconds is the longest time between two successes.
+	MaxGapMilliseconds int64 `json:"max_gap_ms"`
 	// CountsBySecond counts the successes that ended in each second.
 	CountsBySecond []int64 `json:"counts_by_second"`
 }
@@ -69,11 +75,12 @@ type OperationReport struct {
 type MeasureReport struct {
 	Lookups OperationReport `json:"lookups"`
 	Commits OperationReport `json:"commits"`
+	Uploads OperationReport `json:"uploads"`
 }
 
 // Err returns nil when every answer was right.
 func (r *MeasureReport) Err() error {
-	if count := r.Lookups.WrongCount + r.Commits.WrongCount; count > 0 {
+	if count := r.Lookups.WrongCount + r.Commits.WrongCount + r.Uploads.WrongCount; count > 0 {
 		return fmt.Errorf("wrong answers is %d, expected 0", count)
 	}
 	return nil
@@ -84,6 +91,7 @@ func (r *MeasureReport) WriteSummary(writer io.Writer) error {
 	var table summary.Table
 	r.Lookups.addRow(&table, "Lookups")
 	r.Commits.addRow(&table, "Commits")
+	r.Uploads.addRow(&table, "Uploads")
 	return table.WriteRows(writer)
 }
 
@@ -103,9 +111,11 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 		return nil, err
 	}
 	var layouts []*shardLayout
-	files := generateFiles(servers.ClusterFile.Key, options.RecordCount, directory.Settings.ShardCount)
-	for shard := range directory.Settings.ShardCount {
-		layouts = append(layouts, newShardLayout(options.Size, files, directory, shard))
+	if options.LookupClientCount > 0 {
+		files := generateFiles(servers.ClusterFile.Key, options.RecordCount, directory.Settings.ShardCount)
+		for shard := range directory.Settings.ShardCount {
+			layouts = append(layouts, newShardLayout(options.Size, files, directory, shard))
+		}
 	}
 	report := &MeasureReport{}
 	var group sync.WaitGroup
@@ -117,6 +127,10 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 	})
 	group.Go(func() {
 		report.Commits = runClients(ctx, options.CommitClientCount, options.Duration, func(ctx context.Context) error { return commitRecord(ctx, servers) })
+	})
+	group.Go(func() {
+		uploader := newUploader(options, servers.Authority.DeriveToken(accessKey))
+		report.Uploads = runClients(ctx, options.UploadClientCount, options.Duration, uploader.uploadObject)
 	})
 	group.Wait()
 	return report, ctx.Err()
@@ -192,7 +206,7 @@ func runClients(ctx context.Context, clientCount int, duration time.Duration, ru
 	)
 	report := OperationReport{CountsBySecond: make([]int64, (duration+time.Second-1)/time.Second)}
 	latencies := stats.NewHistogram(3)
-	start := time.Now()
+	start, lastSuccess := time.Now(), time.Duration(0)
 	recordResult := func(latency time.Duration, err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -203,6 +217,7 @@ func runClients(ctx context.Context, clientCount int, duration time.Duration, ru
 		case err != nil:
 			report.ErrorCount++
 		case elapsed < duration:
+			report.MaxGapMilliseconds, lastSuccess = max(report.MaxGapMilliseconds, (elapsed - lastSuccess).Milliseconds()), elapsed
 			report.Count++
 			report.CountsBySecond[elapsed/time.Second]++
 		}

@@ -101,6 +101,8 @@ func newCatalogMeasureCommand() *cobra.Command {
 	flags.IntVar(&options.LookupClientCount, "lookup-clients", 256, "concurrent lookups")
 	flags.IntVar(&options.BatchSize, "batch-size", 0, "lookups in each call, as a gateway merges them; 0 sends single lookups")
 	flags.IntVar(&options.CommitClientCount, "commit-clients", 0, "concurrent uploads without bytes")
+	flags.IntVar(&options.UploadClientCount, "upload-clients", 0, "concurrent uploads of small files under new names, which need fill --names")
+	flags.StringSliceVar(&options.GatewayURLs, "gateway", nil, "URL of a gateway for the uploads; may be repeated")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
 	cliutil.RequireFlags(command, "cluster-file")
 	return command
