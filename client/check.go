@@ -6,12 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 const (
 	// DefaultFindingLimit is the default of CheckOptions.Limit, and MaxFindingLimit its highest value.
 	DefaultFindingLimit = 1000
 	MaxFindingLimit     = 50_000
+	maxWaitSeconds      = 365 * 24 * 60 * 60
+)
+
+// The values of CheckOptions.Job.
+const (
+	// JobStart starts a verification, unless one runs, and does not wait for it.
+	JobStart = "start"
+	// JobStatus reports on the latest verification, and JobCancel first ends it.
+	JobStatus = "status"
+	JobCancel = "cancel"
 )
 
 // CheckOptions select what fsck checks. They are the body of POST /v1/fsck.
@@ -20,8 +31,12 @@ type CheckOptions struct {
 	Limit int `json:"limit,omitempty"`
 	// After is the NextCursor of an earlier report.
 	After string `json:"after,omitempty"`
-	// Verify reads back every copy on an online peer.
+	// Verify reads back every copy on an online peer. For all files that is a job of the servers, which outlasts the call.
 	Verify bool `json:"verify,omitempty"`
+	// Job needs Verify. If it is empty, the check starts that job unless it runs, and waits for its end.
+	Job string `json:"job,omitempty"`
+	// WaitSeconds is the least time from its start for which a new job waits for offline holders.
+	WaitSeconds int64 `json:"wait_for_holders_s,omitempty"`
 	// SampleFraction, if positive, is the probability with which each file is checked.
 	SampleFraction float64 `json:"sample,omitempty"`
 	// Prefix, which is BUCKET or BUCKET/KEY_PREFIX, selects objects instead of files.
@@ -39,6 +54,9 @@ type CheckOptions struct {
 // IsByName reports whether the check covers objects, so that a file counts once for each of its names.
 func (o CheckOptions) IsByName() bool { return o.Prefix != "" || o.ReportsObjects }
 
+// IsJob reports whether the check is a verification of all files.
+func (o CheckOptions) IsJob() bool { return o.Verify && !o.IsByName() && o.SampleFraction == 0 }
+
 // Validate returns an error that starts with the JSON name of an invalid option.
 func (o CheckOptions) Validate() error {
 	switch isFractionValid := o.SampleFraction >= 0 && o.SampleFraction <= 1; {
@@ -52,6 +70,14 @@ func (o CheckOptions) Validate() error {
 		return errors.New("after cannot be combined with sample, prefix or report")
 	case o.ChecksNames && o.IsByName():
 		return errors.New("names cannot be combined with prefix or report, which name the files already")
+	case o.Job != "" && o.Job != JobStart && o.Job != JobStatus && o.Job != JobCancel:
+		return fmt.Errorf("job is %.200q; expected %s, %s or %s", o.Job, JobStart, JobStatus, JobCancel)
+	case o.Job != "" && !o.IsJob():
+		return errors.New("job needs verify, and cannot be combined with sample, prefix or report")
+	case o.Job == JobStart && (o.ChecksNames || o.After != ""):
+		return errors.New("job is start, which lists nothing, and cannot be combined with names or after")
+	case o.WaitSeconds < 0 || o.WaitSeconds > maxWaitSeconds || o.WaitSeconds > 0 && (!o.IsJob() || o.Job != "" && o.Job != JobStart):
+		return fmt.Errorf("wait-for-holders is %d s; expected at most %d, and only at the start of a verification of all files", o.WaitSeconds, maxWaitSeconds)
 	}
 	return nil
 }
@@ -101,6 +127,43 @@ type CheckReport struct {
 	// RecoveringShards may lack files since an accepted loss.
 	RecoveringShards int64 `json:"recovering_shards"`
 	NameReport
+	// Verification is set if CheckOptions.IsJob. With JobStart it is the only result.
+	Verification *VerificationReport `json:"verification,omitempty"`
+}
+
+// The values of VerificationReport.State.
+const (
+	VerificationRunning   = "running"
+	VerificationFinished  = "finished"
+	VerificationCancelled = "cancelled"
+)
+
+// VerificationReport counts the copies that were on record at the start of a job, of the files that still exist.
+type VerificationReport struct {
+	State     string    `json:"state"`
+	StartedAt time.Time `json:"started_at"`
+	EndedAt   time.Time `json:"ended_at,omitzero"`
+	// A bad copy is damaged or missing. An unread one has failed two reads, and a pending one is yet to be read.
+	VerifiedCopies int64 `json:"verified_copies"`
+	BadCopies      int64 `json:"bad_copies"`
+	UnreadCopies   int64 `json:"unread_copies"`
+	PendingCopies  int64 `json:"pending_copies"`
+	// The bytes are estimates for volumes that are partly read.
+	VerifiedBytes int64 `json:"verified_bytes"`
+	PendingBytes  int64 `json:"pending_bytes"`
+	// UnverifiedPeerCount peers have unread or pending copies. UnverifiedPeers are the 1,000 with the most.
+	UnverifiedPeerCount int64            `json:"unverified_peer_count"`
+	UnverifiedPeers     []UnverifiedPeer `json:"unverified_peers"`
+}
+
+// UnverifiedPeer is a holder with copies that a job has not verified.
+type UnverifiedPeer struct {
+	PeerID string `json:"peer_id"`
+	Name   string `json:"name"`
+	// State is online, departed or expired.
+	State         string `json:"state"`
+	UnreadCopies  int64  `json:"unread_copies"`
+	PendingCopies int64  `json:"pending_copies"`
 }
 
 // NameReport counts the names whose file or reference is missing. The shards of a backup are not from one instant,

@@ -106,7 +106,8 @@ class Cluster:
         first_usage = {name: read_usage(pid) for name, pid in servers.items()}
         peak_memory, start = {name: usage[1] for name, usage in first_usage.items()}, time.monotonic()
         with open(f"{self.directory}/{step}.log", "w") as log:
-            process = subprocess.Popen([executable or self.options.executable, *arguments, "--json"], stdout=subprocess.PIPE, stderr=log, env=self.environment)
+            command = [executable or self.options.executable, *arguments, *([] if executable == "curl" else ["--json"])]
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=self.environment)
         has_ended, command_memory = threading.Event(), [0]
 
         def sample_memory():
@@ -156,8 +157,15 @@ def run_queries(cluster):
     cluster.measure_command("ls-recursive", "ls", "-r", "archive/donor-00001/")
     cluster.measure_command("find-name", "find", "--name", "*_0000012345.jpeg")
     cluster.measure_command("find-hash", "find", "--sha256", compute_hash(7))
-    cluster.measure_command("changes", "changes", "archive", "--cursor-file", f"{cluster.directory}/cursor")
+    # Every file is at risk, because the generated holders are offline.
+    for page in ("overview", "risks"):
+        cluster.measure_command(f"dashboard-{page}", "--fail", "--noproxy", "*", "--header", f"Authorization: Bearer {cluster.environment['HOLDFAST_TOKEN']}",
+                                f"{cluster.gateway_urls[0]}/dashboard/api/{page}", executable="curl")
     cluster.measure_command("takedown", "takedown", compute_hash(8), "--reason=test")
+
+
+def run_changes(cluster):
+    cluster.measure_command("changes", "changes", "archive", "--cursor-file", f"{cluster.directory}/cursor")
 
 
 def run_backup(cluster):
@@ -226,7 +234,7 @@ def hold_cluster(cluster):
 
 
 STEPS = {
-    "fsck": run_fsck, "queries": run_queries, "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
+    "fsck": run_fsck, "queries": run_queries, "changes": run_changes, "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
     "restore-store": run_restore_from_store, "recover": run_recover, "uploads": run_uploads, "lookups": run_lookups, "failover": run_failover,
     "hold": hold_cluster,
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -29,6 +31,7 @@ func describeDanglingNames(report operator.NameReport) string {
 type fsckFlags struct {
 	client.CheckOptions
 	reportPath string
+	waitTime   time.Duration
 }
 
 // checkFunction runs a check in the operator's session or at a gateway.
@@ -41,11 +44,13 @@ func newFsckCommand() *cobra.Command {
 		Short: "List the files that are lost, unreachable, at risk or over the copy limit",
 		Long: `Classify every file, a sample or a prefix, and list one page of those with a problem. The counts and the exit code
 cover all checked files. The command needs the cluster file, or a token from 'holdfast credentials create --role audit'.
+--verify of all files is a job of the servers. It continues without this command, and a later one follows it again.
 
 Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a file or name is unreadable,
 3 no object has the prefix, 4 the check could not be completed.`,
 		Example: `  holdfast fsck --cluster-file cluster-file.json --verify --sample 0.01
-  holdfast fsck --cluster-file cluster-file.json --prefix photos/1970/ --report fixity.csv`,
+  holdfast fsck --cluster-file cluster-file.json --prefix photos/1970/ --report fixity.csv
+  holdfast fsck --cluster-file cluster-file.json --job start --wait-for-holders 168h`,
 	}, func(ctx context.Context, run *operatorRun) error {
 		return f.runCheck(ctx, run.command, run.RunCheck)
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, _ []string) error {
@@ -56,6 +61,8 @@ Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a 
 	flags.IntVar(&f.Limit, "limit", client.DefaultFindingLimit, "most files to list")
 	flags.StringVar(&f.After, "after", "", "list the files after an earlier run's next_cursor")
 	flags.BoolVar(&f.Verify, "verify", false, "read back every copy on an online peer; bad copies stop counting")
+	flags.StringVar(&f.Job, "job", "", "`ACTION` on the verification of all files, without waiting for its end: start, status or cancel")
+	flags.DurationVar(&f.waitTime, "wait-for-holders", 0, "least time from its start for which a new verification of all files waits for offline holders")
 	flags.BoolVar(&f.ChecksNames, "names", false, "also check that every S3 name has its file and reference, and name the listed files")
 	flags.Float64Var(&f.SampleFraction, "sample", 0, "check a random `FRACTION` of the files, such as 0.01")
 	flags.StringVar(&f.Prefix, "prefix", "", "check only the objects in `BUCKET[/PREFIX]`")
@@ -65,7 +72,7 @@ Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a 
 
 // validateFlags also refuses the zero values that CheckOptions takes for absent ones.
 func (f *fsckFlags) validateFlags(command *cobra.Command) error {
-	for _, name := range []string{"limit", "after", "sample", "prefix", "report"} {
+	for _, name := range []string{"limit", "after", "sample", "prefix", "report", "job"} {
 		if value := command.Flags().Lookup(name).Value.String(); command.Flags().Changed(name) && (value == "" || value == "0" && name != "report") {
 			return cliutil.UsageErrorf("--%s is %q; expected another value, or no such flag", name, value)
 		}
@@ -80,7 +87,7 @@ func (f *fsckFlags) validateFlags(command *cobra.Command) error {
 }
 
 func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, check checkFunction) (err error) {
-	f.ReportsObjects = f.reportPath != ""
+	f.ReportsObjects, f.Verify, f.WaitSeconds = f.reportPath != "", f.Verify || f.Job != "", int64(f.waitTime.Seconds())
 	if err := f.validateFlags(command); err != nil {
 		return err
 	}
@@ -93,7 +100,33 @@ func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, check 
 	if err != nil {
 		return err
 	}
+	if f.Job == client.JobStart {
+		return cliutil.PrintResult(command, report, describeVerification(report.Verification))
+	}
 	return cmp.Or(cliutil.PrintResult(command, report, describeCheck(report)), getCheckError(report))
+}
+
+// maxPrintedPeers bounds the text of a verification. The JSON has more.
+const maxPrintedPeers = 20
+
+// describeVerification returns "" for nil.
+func describeVerification(job *client.VerificationReport) string {
+	if job == nil {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "verification of %s, %s: %d copies verified (%s), %d bad, %d unread, %d pending (%s)\n", job.StartedAt.Format(time.RFC3339), job.State,
+		job.VerifiedCopies, humanize.Bytes(uint64(job.VerifiedBytes)), job.BadCopies, job.UnreadCopies, job.PendingCopies, humanize.Bytes(uint64(job.PendingBytes)))
+	if job.UnverifiedPeerCount > 0 {
+		fmt.Fprintf(&text, "%d peers have copies that are not verified:\n", job.UnverifiedPeerCount)
+	}
+	for _, peer := range job.UnverifiedPeers[:min(len(job.UnverifiedPeers), maxPrintedPeers)] {
+		fmt.Fprintf(&text, "  %q (%s): %d unread, %d pending\n", peer.Name, peer.State, peer.UnreadCopies, peer.PendingCopies)
+	}
+	if count := job.UnverifiedPeerCount - maxPrintedPeers; count > 0 {
+		fmt.Fprintf(&text, "  and %d more\n", count)
+	}
+	return text.String()
 }
 
 func describeCheck(report *operator.CheckReport) string {
@@ -119,9 +152,9 @@ func describeCheck(report *operator.CheckReport) string {
 		fmt.Fprintf(&text, ", %d %s", report.ProblemCounts[problem], problem)
 	}
 	text.WriteString("\n")
-	if count := report.ProblemCounts[wire.ProblemUnreadCopy]; count > 0 {
-		fmt.Fprintf(&text, "%d files have a copy whose read did not finish, and %d of them no verified copy; run the check again\n",
-			count, report.ProblemCounts[wire.ProblemUnverified])
+	text.WriteString(describeVerification(report.Verification))
+	if unread, unverified := report.ProblemCounts[wire.ProblemUnreadCopy], report.ProblemCounts[wire.ProblemUnverified]; unread+unverified > 0 {
+		fmt.Fprintf(&text, "%d files have a copy whose read did not finish, and %d files have no verified copy; run the check again\n", unread, unverified)
 	}
 	if report.RecoveringShards > 0 {
 		fmt.Fprintf(&text, "%d shards may lack files since an accepted loss; run holdfast recover, and at last with --finish\n", report.RecoveringShards)
@@ -142,6 +175,9 @@ func getCheckError(report *operator.CheckReport) error {
 	}
 	if count := report.ProblemCounts[wire.ProblemUnverified]; count > 0 {
 		return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("no copy of %d files could be verified", count))
+	}
+	if report.Verification != nil && report.Verification.State == client.VerificationRunning {
+		return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("the verification is running, with %d pending copies", report.Verification.PendingCopies))
 	}
 	problemCount := report.UnreferencedNames + report.UnrecordedCopies + report.RecoveringShards
 	for _, count := range report.ProblemCounts {

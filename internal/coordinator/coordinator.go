@@ -24,6 +24,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/upgrade"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/verifyjob"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/selection"
 	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
@@ -72,6 +73,8 @@ type coordinator struct {
 	indexBudget atomic.Int64
 	// exportBarriers has the shards whose views a backup is fixing.
 	exportBarriers exportBarrierTable
+	// verifications is nil unless this coordinator leads shard 0.
+	verifications atomic.Pointer[verifyjob.Controller]
 	// fillSemaphore limits the filling of indexes to one core, because it follows a failover.
 	fillSemaphore *semaphore.Weighted
 	// unreachedGatewayCount is the greatest recent number of lost gateways, for wire.CoordinatorStatus.

@@ -20,6 +20,7 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	wire.RenewExport.Handle(mux, c.renewExport)
 	wire.ReleaseExport.Handle(mux, c.releaseExport)
 	c.registerRestoreMethods(mux)
+	c.registerVerificationMethods(mux)
 	wire.GetCoordinatorStatus.Handle(mux, c.getCoordinatorStatus)
 	wire.FindPeers.Handle(mux, c.findPeers)
 	handleOnLeader(c, mux, wire.ClassifyCopies, (*shardleader.Leader).ClassifyCopies)

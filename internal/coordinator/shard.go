@@ -114,6 +114,9 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) }, AdvanceTakedown: c.requestTakedownStep,
 	})
+	if shard == 0 {
+		worker.Go(func() { c.runVerifications(ctx, leader) })
+	}
 	c.setLeader(shard, leader)
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
 	redirecting := make(chan struct{})

@@ -48,6 +48,8 @@ type CheckOptions struct {
 	Verify bool
 	// SampleFraction, if positive, is the probability with which each file is checked.
 	SampleFraction float64
+	// job, if not nil, has read the copies back already.
+	job *wire.VerificationJob
 }
 
 // The results of a check are those of the HTTP API.
@@ -131,7 +133,7 @@ func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, l
 		leader := getLeader(shard)
 		request := &wire.CheckShardRequest{
 			Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation,
-			Verify: options.Verify, SampleFraction: options.SampleFraction,
+			Verify: options.Verify, SampleFraction: options.SampleFraction, JobId: options.job.GetId(), AwaitsJob: options.job.IsRunning(),
 		}
 		for isLast := false; !isLast; {
 			request.MaxFindings = uint32(options.Limit + 1 - len(findings))

@@ -22,8 +22,22 @@ func (s *Session) RunCheck(ctx context.Context, options client.CheckOptions) (*C
 			return nil, link.Errorf(link.CodeInvalid, "%v", err)
 		}
 	}
-	report, err := s.CheckFiles(ctx, selection)
-	if err == nil && options.ChecksNames {
+	var verification *client.VerificationReport
+	if options.IsJob() {
+		response, err := s.runVerification(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		selection.Verify, selection.job, verification = false, response.Job, convertVerification(response)
+	}
+	report, err := newCheckReport(), error(nil)
+	if options.Job != client.JobStart {
+		report, err = s.CheckFiles(ctx, selection)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if report.Verification = verification; options.ChecksNames {
 		report.NameReport, err = s.CheckNames(ctx, false, report.Findings)
 	}
 	return report, err

@@ -158,6 +158,8 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		result = t.applyHistoryCommand(command.History)
 	case *catalogpb.ShardCommand_Name:
 		result = t.applyNameCommand(command.Name)
+	case *catalogpb.ShardCommand_Verification:
+		result = t.applyVerificationCommand(command.Verification)
 	case *catalogpb.ShardCommand_Batch:
 		result.Batch = make([]Result, len(command.Batch.Commands))
 		for index, inner := range command.Batch.Commands {

@@ -160,14 +160,19 @@ func (c *checkService) listVolumePage(firstVolumeID uint64, limit int) (volumeID
 }
 
 // checkVolume adds a volume's counts and findings to response.
-func (c *checkService) checkVolume(ctx context.Context, volume *catalog.Volume, request *wire.CheckShardRequest, response *wire.CheckShardResponse) error {
+func (c *checkService) checkVolume(ctx context.Context, volume *catalog.Volume, request *wire.CheckShardRequest, response *wire.CheckShardResponse) (err error) {
 	if request.SampleFraction > 0 {
 		volume = selectFiles(volume, c.drawFiles(volume.Live, request.SampleFraction))
 	}
 	if volume.Live.IsEmpty() {
 		return nil
 	}
-	check, err := c.inspectVolume(ctx, volume, request.Verify)
+	var check volumeCheck
+	if request.JobId != 0 {
+		check, err = c.inspectJobResults(volume, request)
+	} else {
+		check, err = c.inspectVolume(ctx, volume, request.Verify)
+	}
 	if err != nil {
 		return err
 	}
@@ -219,15 +224,22 @@ type holderCheck struct {
 	class holderClass
 	// unread copies are those of a holder that is still online, whose reads did not finish.
 	good, bad, unread seqset.Set
+	// pending copies are those that a job has not read.
+	pending seqset.Set
 }
 
-func (c *checkService) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
+func (c *checkService) classifyHolders(volume *catalog.Volume) []holderCheck {
 	holders := make([]holderCheck, len(volume.Holders))
 	c.Roster.Read(func(table *roster.Table) {
 		for index := range holders {
 			holders[index].class = newClassifier(table)(&volume.Holders[index])
 		}
 	})
+	return holders
+}
+
+func (c *checkService) inspectVolume(ctx context.Context, volume *catalog.Volume, shouldVerify bool) (volumeCheck, error) {
+	holders := c.classifyHolders(volume)
 	var jobs sync.WaitGroup
 	for index := range holders {
 		holder, check := &volume.Holders[index], &holders[index]
@@ -310,7 +322,7 @@ func (c *checkService) classifyFiles(volume *catalog.Volume, holders []holderChe
 			check := holders[index]
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(check.bad)
 			withGoodCopy, withBadCopy, withUnreadCopy = withGoodCopy.Union(check.good), withBadCopy.Union(check.bad), withUnreadCopy.Union(check.unread)
-			reachable.add(check.good.Union(check.unread))
+			reachable.add(check.good.Union(check.unread).Union(check.pending))
 			if !check.class.includes(classCounted) {
 				continue
 			}

@@ -71,6 +71,7 @@ type Leader struct {
 	*uploadService
 	*checkService
 	*takedownService
+	*verificationService
 	term        *leaderTerm
 	history     *historyMonitor
 	maintenance *maintenance
@@ -85,10 +86,12 @@ func New(config Config) *Leader {
 	term.termID = max(access.random.Uint64(), 1)
 	names := &nameService{shardAccess: access, term: term, names: newNameLeases(term.leaseID), retentionClock: newRetentionClock(config.Shard)}
 	deletes := &deleteService{shardAccess: access, term: term, leases: newLeaseTable(leaseDuration)}
+	checks := &checkService{shardAccess: access, peerClient: parts.peerClient, copier: parts.copier, history: parts.history}
+	maintenance := newMaintenance(access, parts)
 	return &Leader{
-		shardAccess: access, term: term, history: parts.history, maintenance: newMaintenance(access, parts), nameService: names,
+		shardAccess: access, term: term, history: parts.history, maintenance: maintenance, nameService: names,
+		checkService: checks, verificationService: &verificationService{checks, maintenance.listPeerVolumes},
 		deleteService: deletes, takedownService: newTakedownService(names, deletes),
-		checkService: &checkService{shardAccess: access, peerClient: parts.peerClient, copier: parts.copier, history: parts.history},
 		uploadService: &uploadService{
 			shardAccess: access, term: term, slots: parts.slots, placer: parts.placer, trimmer: parts.trimmer, nameService: names,
 			growSemaphore: make(chan struct{}, 1),

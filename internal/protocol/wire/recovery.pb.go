@@ -1061,8 +1061,11 @@ type CheckShardRequest struct {
 	Verify bool `protobuf:"varint,6,opt,name=verify,proto3" json:"verify,omitempty"`
 	// When positive, each file is checked with this probability. Release 1 checks them all.
 	SampleFraction float64 `protobuf:"fixed64,7,opt,name=sample_fraction,json=sampleFraction,proto3" json:"sample_fraction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not zero, the files are classified with the results of this job of fsck --verify. With awaits_job, no file is unverified yet.
+	JobId         int64 `protobuf:"varint,370,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	AwaitsJob     bool  `protobuf:"varint,371,opt,name=awaits_job,json=awaitsJob,proto3" json:"awaits_job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckShardRequest) Reset() {
@@ -1142,6 +1145,20 @@ func (x *CheckShardRequest) GetSampleFraction() float64 {
 		return x.SampleFraction
 	}
 	return 0
+}
+
+func (x *CheckShardRequest) GetJobId() int64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *CheckShardRequest) GetAwaitsJob() bool {
+	if x != nil {
+		return x.AwaitsJob
+	}
+	return false
 }
 
 type CheckShardResponse struct {
@@ -1938,7 +1955,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
-	"sealedSize\"\x88\x02\n" +
+	"sealedSize\"\xc0\x02\n" +
 	"\x11CheckShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x06R\rfirstVolumeId\x12&\n" +
@@ -1946,7 +1963,10 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x10after_generation\x18\x04 \x01(\x04R\x0fafterGeneration\x12!\n" +
 	"\fmax_findings\x18\x05 \x01(\rR\vmaxFindings\x12\x16\n" +
 	"\x06verify\x18\x06 \x01(\bR\x06verify\x12'\n" +
-	"\x0fsample_fraction\x18\a \x01(\x01R\x0esampleFraction\"\xac\x02\n" +
+	"\x0fsample_fraction\x18\a \x01(\x01R\x0esampleFraction\x12\x16\n" +
+	"\x06job_id\x18\xf2\x02 \x01(\x03R\x05jobId\x12\x1e\n" +
+	"\n" +
+	"awaits_job\x18\xf3\x02 \x01(\bR\tawaitsJob\"\xac\x02\n" +
 	"\x12CheckShardResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12[\n" +

@@ -191,7 +191,9 @@ type ShardMeta struct {
 	// In ascending order of both fields.
 	TargetPeriods []*TargetPeriod `protobuf:"bytes,210,rep,name=target_periods,json=targetPeriods,proto3" json:"target_periods,omitempty"`
 	// Absent until the first change of an object at catalog version 4.
-	Feed          *wire.FeedRange `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`
+	Feed *wire.FeedRange `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`
+	// Absent until the first job of fsck --verify.
+	Verification  *wire.VerificationJob `protobuf:"bytes,370,opt,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *ShardMeta) GetTargetPeriods() []*TargetPeriod {
 func (x *ShardMeta) GetFeed() *wire.FeedRange {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *ShardMeta) GetVerification() *wire.VerificationJob {
+	if x != nil {
+		return x.Verification
 	}
 	return nil
 }
@@ -905,6 +914,7 @@ type ShardCommand struct {
 	//	*ShardCommand_ClosePublicBuckets
 	//	*ShardCommand_AcceptLoss
 	//	*ShardCommand_RaiseTarget
+	//	*ShardCommand_Verification
 	Command       isShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1136,6 +1146,15 @@ func (x *ShardCommand) GetRaiseTarget() uint32 {
 	return 0
 }
 
+func (x *ShardCommand) GetVerification() *wire.VerificationCommand {
+	if x != nil {
+		if x, ok := x.Command.(*ShardCommand_Verification); ok {
+			return x.Verification
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Command interface {
 	isShardCommand_Command()
 }
@@ -1228,6 +1247,10 @@ type ShardCommand_RaiseTarget struct {
 	RaiseTarget uint32 `protobuf:"varint,210,opt,name=raise_target,json=raiseTarget,proto3,oneof"`
 }
 
+type ShardCommand_Verification struct {
+	Verification *wire.VerificationCommand `protobuf:"bytes,370,opt,name=verification,proto3,oneof"`
+}
+
 func (*ShardCommand_BeginUpload) isShardCommand_Command() {}
 
 func (*ShardCommand_CommitUpload) isShardCommand_Command() {}
@@ -1269,6 +1292,8 @@ func (*ShardCommand_ClosePublicBuckets) isShardCommand_Command() {}
 func (*ShardCommand_AcceptLoss) isShardCommand_Command() {}
 
 func (*ShardCommand_RaiseTarget) isShardCommand_Command() {}
+
+func (*ShardCommand_Verification) isShardCommand_Command() {}
 
 // AcceptLoss follows a cold start that only --trust-disk permitted. It applies once for each ballot.
 type AcceptLoss struct {
@@ -2559,7 +2584,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\xc3\a\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x17wire/verification.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\x88\b\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2584,7 +2609,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\bversions\x18\x96\x01 \x01(\v2\x1b.holdfast.wire.VersionStateR\bversions\x12J\n" +
 	"\x10upgrade_position\x18\xc8\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\x0fupgradePosition\x12F\n" +
 	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\x12-\n" +
-	"\x04feed\x18\xf0\x01 \x01(\v2\x18.holdfast.wire.FeedRangeR\x04feed\"X\n" +
+	"\x04feed\x18\xf0\x01 \x01(\v2\x18.holdfast.wire.FeedRangeR\x04feed\x12C\n" +
+	"\fverification\x18\xf2\x02 \x01(\v2\x1e.holdfast.wire.VerificationJobR\fverification\"X\n" +
 	"\fTargetPeriod\x120\n" +
 	"\x14first_volume_counter\x18\x01 \x01(\x04R\x12firstVolumeCounter\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\"~\n" +
@@ -2642,8 +2668,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12\x1a\n" +
 	"\bunmarked\x18\v \x01(\fR\bunmarked\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\fR\arefused\"\xf5\n" +
-	"\n" +
+	"\arefused\x18\x14 \x01(\fR\arefused\"\xc0\v\n" +
 	"\fShardCommand\x12B\n" +
 	"\fbegin_upload\x18\x01 \x01(\v2\x1d.holdfast.catalog.BeginUploadH\x00R\vbeginUpload\x12E\n" +
 	"\rcommit_upload\x18\x02 \x01(\v2\x1e.holdfast.catalog.CommitUploadH\x00R\fcommitUpload\x12B\n" +
@@ -2669,7 +2694,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x14close_public_buckets\x18\xaf\x01 \x01(\v2\x14.holdfast.wire.EmptyH\x00R\x12closePublicBuckets\x12@\n" +
 	"\vaccept_loss\x18\x84\x01 \x01(\v2\x1c.holdfast.catalog.AcceptLossH\x00R\n" +
 	"acceptLoss\x12$\n" +
-	"\fraise_target\x18\xd2\x01 \x01(\rH\x00R\vraiseTargetB\t\n" +
+	"\fraise_target\x18\xd2\x01 \x01(\rH\x00R\vraiseTarget\x12I\n" +
+	"\fverification\x18\xf2\x02 \x01(\v2\".holdfast.wire.VerificationCommandH\x00R\fverificationB\t\n" +
 	"\acommand\"=\n" +
 	"\n" +
 	"AcceptLoss\x12\x16\n" +
@@ -2840,20 +2866,22 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*wire.VersionState)(nil),             // 26: holdfast.wire.VersionState
 	(*wire.HistoryPosition)(nil),          // 27: holdfast.wire.HistoryPosition
 	(*wire.FeedRange)(nil),                // 28: holdfast.wire.FeedRange
-	(*wire.RecoverVolumeRequest)(nil),     // 29: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),           // 30: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),              // 31: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),        // 32: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),        // 33: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),       // 34: holdfast.wire.ForgetFilesRequest
-	(*wire.Empty)(nil),                    // 35: holdfast.wire.Empty
-	(*wire.FileVersion)(nil),              // 36: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil),   // 37: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),     // 38: holdfast.wire.ImportHistoryRequest
-	(*wire.RecordInvitationsRequest)(nil), // 39: holdfast.wire.RecordInvitationsRequest
-	(*wire.UseInvitationRequest)(nil),     // 40: holdfast.wire.UseInvitationRequest
-	(*wire.RecordRollout)(nil),            // 41: holdfast.wire.RecordRollout
-	(*wire.Observation)(nil),              // 42: holdfast.wire.Observation
+	(*wire.VerificationJob)(nil),          // 29: holdfast.wire.VerificationJob
+	(*wire.RecoverVolumeRequest)(nil),     // 30: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),           // 31: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),              // 32: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),        // 33: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),        // 34: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),       // 35: holdfast.wire.ForgetFilesRequest
+	(*wire.Empty)(nil),                    // 36: holdfast.wire.Empty
+	(*wire.VerificationCommand)(nil),      // 37: holdfast.wire.VerificationCommand
+	(*wire.FileVersion)(nil),              // 38: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil),   // 39: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),     // 40: holdfast.wire.ImportHistoryRequest
+	(*wire.RecordInvitationsRequest)(nil), // 41: holdfast.wire.RecordInvitationsRequest
+	(*wire.UseInvitationRequest)(nil),     // 42: holdfast.wire.UseInvitationRequest
+	(*wire.RecordRollout)(nil),            // 43: holdfast.wire.RecordRollout
+	(*wire.Observation)(nil),              // 44: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
 	25, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
@@ -2861,46 +2889,48 @@ var file_catalog_catalog_proto_depIdxs = []int32{
 	27, // 2: holdfast.catalog.ShardMeta.upgrade_position:type_name -> holdfast.wire.HistoryPosition
 	3,  // 3: holdfast.catalog.ShardMeta.target_periods:type_name -> holdfast.catalog.TargetPeriod
 	28, // 4: holdfast.catalog.ShardMeta.feed:type_name -> holdfast.wire.FeedRange
-	0,  // 5: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	5,  // 6: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
-	7,  // 7: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	11, // 8: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	12, // 9: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	13, // 10: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	14, // 11: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	15, // 12: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	16, // 13: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	19, // 14: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	29, // 15: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	30, // 16: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	31, // 17: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	10, // 18: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	17, // 19: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	18, // 20: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	32, // 21: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	33, // 22: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
-	34, // 23: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	35, // 24: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
-	9,  // 25: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	8,  // 26: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	36, // 27: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	36, // 28: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 29: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	20, // 30: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	24, // 31: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	37, // 32: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	38, // 33: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	23, // 34: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	9,  // 35: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	39, // 36: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
-	40, // 37: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
-	41, // 38: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
-	42, // 39: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 5: holdfast.catalog.ShardMeta.verification:type_name -> holdfast.wire.VerificationJob
+	0,  // 6: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
+	5,  // 7: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
+	7,  // 8: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	11, // 9: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	12, // 10: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	13, // 11: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	14, // 12: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	15, // 13: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	16, // 14: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	19, // 15: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	30, // 16: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	31, // 17: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	32, // 18: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	10, // 19: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	17, // 20: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	18, // 21: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	33, // 22: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	34, // 23: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	35, // 24: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	36, // 25: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
+	9,  // 26: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	37, // 27: holdfast.catalog.ShardCommand.verification:type_name -> holdfast.wire.VerificationCommand
+	8,  // 28: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	38, // 29: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	38, // 30: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 31: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	20, // 32: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	24, // 33: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	39, // 34: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	40, // 35: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	23, // 36: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	9,  // 37: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	41, // 38: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
+	42, // 39: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
+	43, // 40: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
+	44, // 41: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2930,6 +2960,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_ClosePublicBuckets)(nil),
 		(*ShardCommand_AcceptLoss)(nil),
 		(*ShardCommand_RaiseTarget)(nil),
+		(*ShardCommand_Verification)(nil),
 	}
 	file_catalog_catalog_proto_msgTypes[20].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
