@@ -49,7 +49,9 @@ type Config struct {
 	TrustDisk bool
 	// IndexedFiles bounds the files that the coordinator keeps in memory for lookups. Zero reads each from disk.
 	IndexedFiles int64
-	Logger       *slog.Logger
+	// CacheBytes is consensus.Config.CacheBytes.
+	CacheBytes int64
+	Logger     *slog.Logger
 }
 
 type coordinator struct {
@@ -133,7 +135,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	wire.ForwardToLeader.HandleWithPayload(mux, c.forwardToLeader)
 	c.host, err = consensus.Open(consensus.Config{
 		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
-		Logger: config.Logger, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
+		Logger: config.Logger, CacheBytes: config.CacheBytes, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
 		ListPossibleStores: c.listPossibleStores,
 		ListFilledStores:   c.listFilledStores,
 		MayLackStores:      c.mayLackStores,

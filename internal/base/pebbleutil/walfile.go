@@ -59,3 +59,6 @@ func (f *zeroFillingFile) Write(data []byte) (int, error) {
 	f.offset += int64(count)
 	return count, err
 }
+
+// Preallocate does nothing, because Write allocates the blocks. Pebble would reserve a whole memory table for an idle replica.
+func (f *zeroFillingFile) Preallocate(int64, int64) error { return nil }

@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -41,7 +43,6 @@ const (
 )
 
 const (
-	memTableBytes     = 16 << 20
 	bloomBitsPerKey   = 10
 	indexBlockBytes   = 32 << 10
 	maxCompactionJobs = 3
@@ -57,12 +58,17 @@ func makeLogKey(index uint64) []byte {
 }
 
 func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
+	options := newDatabaseOptions(h.config.filesystem, h.cache.memTableBytes, h.config.Logger.With("group", groupID))
+	options.Cache = h.cache.Cache
+	return options
+}
+
+func newDatabaseOptions(filesystem vfs.FS, memTableBytes int64, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          pebbleutil.WrapFilesystem(h.config.filesystem),
-		Cache:                       h.cache,
-		Logger:                      pebbleLogger{libraryLogger{h.config.Logger.With("group", groupID, "library", "pebble")}},
+		FS:                          pebbleutil.WrapFilesystem(filesystem),
+		Logger:                      pebbleLogger{libraryLogger{logger.With("library", "pebble")}},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		MemTableSize:                memTableBytes,
+		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionJobs },
@@ -91,6 +97,7 @@ func (h *Host) openDatabase(groupID uint32) (*database, error) {
 	}
 	options, monitor := h.newDatabaseOptions(groupID), &storageMonitor{ctx: h.ctx, logger: h.config.Logger.With("group", groupID)}
 	monitor.observe(options)
+	h.cache.extend(groupID)
 	db, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, fmt.Errorf("opening database %s: %w", path, err)

@@ -31,12 +31,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-const (
-	// blockCacheBytes is the size of the block cache that all replicas share.
-	blockCacheBytes = 512 << 20
-	// bootstrapTimeout bounds Bootstrap's wait for a leader to fill a replica that already exists.
-	bootstrapTimeout = 10 * time.Second
-)
+// bootstrapTimeout bounds Bootstrap's wait for a leader to fill a replica that already exists.
+const bootstrapTimeout = 10 * time.Second
 
 // StateMachine is a group's replicated state. Its methods are never called concurrently with each other.
 type StateMachine interface {
@@ -56,6 +52,8 @@ type Config struct {
 	Directory, Address string
 	Pool               *link.Pool
 	Logger             *slog.Logger
+	// CacheBytes is the size of the block cache that all replicas share, without their memory tables. The default is the result of ChooseCacheBytes.
+	CacheBytes int64
 	// TrustDisk lets the replicas found on disk cold-start without the log stores. If the disks are old, commands are lost.
 	TrustDisk bool
 	// NewStateMachine is called each time that a replica is opened or created.
@@ -77,7 +75,7 @@ type Config struct {
 // Host owns one process's replicas.
 type Host struct {
 	config    Config
-	cache     *pebble.Cache
+	cache     *blockCache
 	transport *transport
 
 	ctx        context.Context
@@ -89,9 +87,8 @@ type Host struct {
 	lifecycleMutex sync.Mutex
 	isCreating     atomic.Bool
 
-	// importMutex guards imports. It is taken before lifecycleMutex.
-	importMutex sync.Mutex
-	imports     map[uint32]*stagedImport
+	// imports has an *importSlot for each group ID that has had an import.
+	imports sync.Map
 
 	mutex      sync.RWMutex
 	groups     map[uint32]*Group
@@ -107,6 +104,12 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	if config.Pool == nil || config.NewStateMachine == nil {
 		return nil, errors.New("consensus: Pool and NewStateMachine are required")
 	}
+	if config.CacheBytes == 0 {
+		config.CacheBytes = ChooseCacheBytes()
+	}
+	if config.CacheBytes < MinCacheBytes {
+		return nil, fmt.Errorf("cache-bytes is %d; expected at least %d", config.CacheBytes, MinCacheBytes)
+	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.retention = cmp.Or(config.retention, defaultRetention)
 	if config.filesystem == nil {
@@ -114,9 +117,8 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	}
 	h := &Host{
 		config:     config,
-		cache:      pebble.NewCache(blockCacheBytes),
+		cache:      newBlockCache(config.CacheBytes),
 		groups:     map[uint32]*Group{},
-		imports:    map[uint32]*stagedImport{},
 		tombstones: map[uint32]*logstorepb.Configuration{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,17 +19,33 @@ type stagedImport struct {
 	isComplete bool
 }
 
+// importSlot has a group's import, so that different groups are staged in parallel.
+type importSlot struct {
+	// mutex is taken before lifecycleMutex.
+	mutex sync.Mutex
+	// staged is nil without an import.
+	staged *stagedImport
+}
+
+// lockImport returns a group's slot, whose mutex the caller must unlock.
+func (h *Host) lockImport(groupID uint32) *importSlot {
+	value, _ := h.imports.LoadOrStore(groupID, &importSlot{})
+	slot := value.(*importSlot)
+	slot.mutex.Lock()
+	return slot
+}
+
 // ImportChunk stages a chunk of ReadExport for Restore. Chunk 0 replaces any earlier import.
 // A restart discards the import.
 func (h *Host) ImportChunk(groupID uint32, importID uint64, chunk Chunk) error {
-	h.importMutex.Lock()
-	defer h.importMutex.Unlock()
+	slot := h.lockImport(groupID)
+	defer slot.mutex.Unlock()
 	if chunk.Sequence == 0 {
-		if err := h.beginImport(groupID, importID); err != nil {
+		if err := slot.beginImport(h.newStagedSnapshot(groupID, importSuffix, importID)); err != nil {
 			return err
 		}
 	}
-	staged := h.imports[groupID]
+	staged := slot.staged
 	if staged == nil || staged.isComplete || staged.transferID != importID || staged.nextSequence != chunk.Sequence {
 		return link.Errorf(link.CodeAborted, "chunk %d of import %x of group %d is not the expected chunk", chunk.Sequence, importID, groupID)
 	}
@@ -37,7 +54,7 @@ func (h *Host) ImportChunk(groupID uint32, importID uint64, chunk Chunk) error {
 		err = staged.finishTable()
 	}
 	if err != nil {
-		return errors.Join(err, h.discardImport(groupID))
+		return errors.Join(err, slot.discardImport())
 	}
 	staged.nextSequence, staged.isComplete = chunk.Sequence+1, chunk.IsLast
 	return nil
@@ -64,23 +81,20 @@ func (h *Host) ImportRecords(groupID uint32, importID uint64, produce func(write
 	return h.ImportChunk(groupID, importID, chunk)
 }
 
-// beginImport requires importMutex.
-func (h *Host) beginImport(groupID uint32, importID uint64) error {
-	if err := h.discardImport(groupID); err != nil {
+func (s *importSlot) beginImport(snapshot *stagedSnapshot) error {
+	if err := s.discardImport(); err != nil {
 		return err
 	}
-	staged := &stagedImport{stagedSnapshot: h.newStagedSnapshot(groupID, importSuffix, importID)}
-	h.imports[groupID] = staged
-	return staged.filesystem.MkdirAll(staged.directory, 0o700)
+	s.staged = &stagedImport{stagedSnapshot: snapshot}
+	return snapshot.filesystem.MkdirAll(snapshot.directory, 0o700)
 }
 
-// discardImport requires importMutex.
-func (h *Host) discardImport(groupID uint32) error {
-	staged := h.imports[groupID]
+func (s *importSlot) discardImport() error {
+	staged := s.staged
 	if staged == nil {
 		return nil
 	}
-	delete(h.imports, groupID)
+	s.staged = nil
 	return staged.removeDirectory()
 }
 
@@ -104,11 +118,11 @@ type RestoreOptions struct {
 // The group's first ballot and index grow with options.Time faster than a running group's. So a disk of the lost group
 // is an ordinary old disk: it wins no election, and a snapshot replaces it.
 func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
-	h.importMutex.Lock()
-	defer h.importMutex.Unlock()
+	slot := h.lockImport(groupID)
+	defer slot.mutex.Unlock()
 	var ingest func(*pebble.DB) error
 	if options.ImportID != 0 {
-		staged := h.imports[groupID]
+		staged := slot.staged
 		if staged == nil || !staged.isComplete || staged.transferID != options.ImportID {
 			return link.Errorf(link.CodeAborted, "%s has no complete import %x of group %d", h.config.Address, options.ImportID, groupID)
 		}
@@ -120,5 +134,5 @@ func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
 		Index: max(uint64(options.Time.UnixMicro()), options.After.Index+lostIndexMargin),
 	}
 	_, err := h.seedGroup(groupID, entry, options.Voters, options.Learners, ingest, options.Seed)
-	return errors.Join(err, h.discardImport(groupID))
+	return errors.Join(err, slot.discardImport())
 }

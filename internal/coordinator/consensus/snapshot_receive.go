@@ -50,9 +50,12 @@ type stagedSnapshot struct {
 
 // newStagedSnapshot returns an empty snapshot whose tables go to the group's directory with the given suffix.
 func (h *Host) newStagedSnapshot(groupID uint32, suffix string, transferID uint64) *stagedSnapshot {
-	options := h.newDatabaseOptions(groupID)
+	return newStagedSnapshot(h.newDatabaseOptions(groupID), h.getPath(groupID, suffix), transferID)
+}
+
+func newStagedSnapshot(options *pebble.Options, directory string, transferID uint64) *stagedSnapshot {
 	return &stagedSnapshot{
-		filesystem: options.FS, directory: h.getPath(groupID, suffix), transferID: transferID,
+		filesystem: options.FS, directory: directory, transferID: transferID,
 		options: options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat()),
 	}
 }
