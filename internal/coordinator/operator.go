@@ -29,6 +29,8 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.CheckShard, (*shardleader.Leader).CheckShard)
 	handleOnLeader(c, mux, wire.CheckFiles, (*shardleader.Leader).CheckFiles)
 	handleOnLeader(c, mux, wire.CheckReferences, (*shardleader.Leader).CheckReferences)
+	handleOnLeader(c, mux, wire.ScanReferences, (*shardleader.Leader).ScanReferences)
+	handleOnLeader(c, mux, wire.CompareInventory, (*shardleader.Leader).CompareInventory)
 	handleOnLeader(c, mux, wire.GetRecoveryStatus, (*shardleader.Leader).GetRecoveryStatus)
 	handleOnLeader(c, mux, wire.FinishRecovery, (*shardleader.Leader).FinishRecovery)
 	handleOnLeader(c, mux, wire.ListRecoveredFiles, (*shardleader.Leader).ListRecoveredFiles)

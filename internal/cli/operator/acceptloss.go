@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -13,6 +15,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// maxReplayedGroups bounds the groups that are read from the servers at once, and so the temporary files.
+	maxReplayedGroups = 8
+	// queuedChunkCount chunks of each group wait between the reader of a backup and the coordinators.
+	queuedChunkCount = 4
 )
 
 // LossOptions configure AcceptLoss.
@@ -49,7 +58,7 @@ func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*Restore
 		return nil, fmt.Errorf("%w; nothing was changed", err)
 	}
 	if a.IsDryRun {
-		return &a.report, a.stageGroups(ctx, nil)
+		return &a.report, a.stageGroups(ctx)
 	}
 	if err := s.checkCoordinators(ctx, a.report.Directory, a.WaitTimeout, true); err != nil {
 		return nil, err
@@ -114,7 +123,7 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	if err := a.freezeHistories(ctx); err != nil {
 		return err
 	}
-	if err := a.stageGroups(ctx, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) }); err != nil {
+	if err := a.stageGroups(ctx); err != nil {
 		return err
 	}
 	directory := a.report.Directory
@@ -156,33 +165,71 @@ func (v *survey) findHighestPosition() (term, index uint64) {
 	return term, index
 }
 
-// stageGroups adds each group's source to the report, and passes its records to write, unless that is nil.
-func (a *lossAcceptance) stageGroups(ctx context.Context, write func(*wire.StateChunk) error) error {
-	for groupID := range uint32(len(a.report.Directory.Groups)) {
-		found, err := a.openHistory(ctx, groupID)
-		if err != nil {
-			return err
-		}
-		a.report.Groups = append(a.report.Groups, found.GroupSource)
-		if longest := a.survey.findLongestSource(groupID); longest.Source != SourceNothing && a.OnlySource != "" && longest.Address != found.Address {
-			a.logger.Warn("--only-from discards a history", "group", groupID, "address", longest.Address, "last_known_time", longest.LastKnownTime)
-		}
-		if write != nil {
-			err = a.exportHistory(ctx, found, write)
-		}
-		if err := errors.Join(err, found.Close()); err != nil {
-			return err
-		}
+// stageGroups adds each group's source to the report and, unless the run is dry, sends its records to the coordinators.
+func (a *lossAcceptance) stageGroups(ctx context.Context) error {
+	a.report.Groups = make([]GroupSource, len(a.report.Directory.Groups))
+	// The choice of the root group's history precedes that of the others.
+	err := a.stageGroup(ctx, wire.RootGroup)
+	if err == nil {
+		err = visitConcurrently(ctx, a.report.Directory.Settings.ShardCount, min(runtime.GOMAXPROCS(0), maxReplayedGroups), func(ctx context.Context, shard uint32) error {
+			return a.stageGroup(ctx, wire.GetShardGroup(shard))
+		})
 	}
-	if a.BackupFile == nil || write == nil {
-		return nil
+	if err != nil || a.IsDryRun || !slices.ContainsFunc(a.report.Groups, func(group GroupSource) bool { return group.Source == SourceBackup }) {
+		return err
 	}
-	return a.BackupFile.ReadChunks(func(chunk *wire.StateChunk) error {
-		if a.report.Groups[chunk.GroupId].Source != SourceBackup {
+	return a.stageBackup(ctx)
+}
+
+func (a *lossAcceptance) stageGroup(ctx context.Context, groupID uint32) error {
+	found, err := a.openHistory(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	a.report.Groups[groupID] = found.GroupSource
+	if longest := a.survey.findLongestSource(groupID); longest.Source != SourceNothing && a.OnlySource != "" && longest.Address != found.Address {
+		a.logger.Warn("--only-from discards a history", "group", groupID, "address", longest.Address, "last_known_time", longest.LastKnownTime)
+	}
+	if !a.IsDryRun {
+		err = a.exportHistory(ctx, found, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) })
+	}
+	return errors.Join(err, found.Close())
+}
+
+// stageBackup reads the backup once, and sends the groups that it is the source of in parallel.
+func (a *lossAcceptance) stageBackup(ctx context.Context) error {
+	senders, ctx := errgroup.WithContext(ctx)
+	queues := map[uint32]chan *wire.StateChunk{}
+	for _, group := range a.report.Groups {
+		if group.Source != SourceBackup {
+			continue
+		}
+		queue := make(chan *wire.StateChunk, queuedChunkCount)
+		queues[group.GroupID] = queue
+		senders.Go(func() error {
+			for chunk := range queue {
+				if err := a.stageChunk(ctx, chunk); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	readErr := a.BackupFile.ReadChunks(func(chunk *wire.StateChunk) error {
+		if queues[chunk.GroupId] == nil {
 			return nil
 		}
-		return write(chunk)
+		select {
+		case queues[chunk.GroupId] <- chunk:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	})
+	for _, queue := range queues {
+		close(queue)
+	}
+	return cmp.Or(senders.Wait(), readErr)
 }
 
 // exportHistory omits the backup, which is read once for all its groups.
@@ -206,7 +253,9 @@ func (a *lossAcceptance) stageChunk(ctx context.Context, chunk *wire.StateChunk)
 	if err != nil {
 		return err
 	}
-	a.report.ClosedBuckets = append(a.report.ClosedBuckets, buckets...)
+	if len(buckets) > 0 { // Only shard 0 has any, so the calls for other groups do not race.
+		a.report.ClosedBuckets = append(a.report.ClosedBuckets, buckets...)
+	}
 	directory := a.report.Directory
 	request := &wire.StageRestoreRequest{Epoch: directory.Epoch, Chunk: &wire.StateChunk{GroupId: chunk.GroupId, Sequence: chunk.Sequence, Last: chunk.Last}}
 	var calls errgroup.Group

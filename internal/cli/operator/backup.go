@@ -13,8 +13,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// exportRenewInterval is how often the exports that wait for their turn are kept open.
-const exportRenewInterval = 30 * time.Second
+const (
+	// exportRenewInterval is how often the exports that wait for their turn are kept open.
+	exportRenewInterval = 30 * time.Second
+	// exportConcurrency is the number of groups whose chunks a backup interleaves, and so the number that a restore stages in parallel.
+	exportConcurrency = 16
+)
 
 // SaveBackup replaces the file at path only with the complete output of write, which is the WriteBackup of a session or a client.
 func SaveBackup(ctx context.Context, path string, write func(context.Context, io.Writer) (BackupSummary, error)) (summary BackupSummary, err error) {
@@ -25,7 +29,7 @@ func SaveBackup(ctx context.Context, path string, write func(context.Context, io
 	return summary, err
 }
 
-// WriteBackup writes every key of every group to output, encrypted. It holds one chunk in memory at a time.
+// WriteBackup writes every key of every group to output, encrypted. It holds one chunk of each group that it is reading.
 func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSummary, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
@@ -37,7 +41,7 @@ func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSumm
 	})
 }
 
-// exportGroups fixes all groups' views, and then reads one after another.
+// exportGroups fixes all groups' views, and then reads several at a time. It calls write concurrently.
 func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*wire.StateChunk) error) error {
 	exports, err := s.fixViews(ctx, groupCount)
 	if err != nil {
@@ -48,13 +52,13 @@ func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*
 	defer renewals.Wait()
 	defer cancel()
 	renewals.Go(func() { s.renewExports(ctx, exports) })
-	for index, export := range exports {
-		if err := readExport(ctx, s.getExporter(uint32(index), export), uint32(index), export, write); err != nil {
+	return visitConcurrently(ctx, uint32(groupCount), exportConcurrency, func(ctx context.Context, groupID uint32) error {
+		if err := readExport(ctx, s.getExporter(groupID, exports[groupID]), groupID, exports[groupID], write); err != nil {
 			return fmt.Errorf("%w; run backup again", err)
 		}
-		s.logger.Info("group saved", "group", index, "groups", groupCount)
-	}
-	return nil
+		s.logger.Info("group saved", "group", groupID, "groups", groupCount)
+		return nil
+	})
 }
 
 func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportResponse) {

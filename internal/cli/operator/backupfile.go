@@ -1,7 +1,8 @@
 package operator
 
 // A backup file starts with backupMagic, a 4-byte big-endian version and the key's fingerprint. Its messages are a
-// wire.BackupHeader, and every group's wire.StateChunk values in order. docs/formats.md has the layout of each version.
+// wire.BackupHeader, and every group's wire.StateChunk values in order, mixed with those of other groups.
+// docs/formats.md has the layout of each version.
 
 import (
 	"bufio"
@@ -19,6 +20,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -89,7 +92,7 @@ func (c *messageCipher) takeNonce() []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 4), c.messageCount-1)
 }
 
-// writeBackup writes a backup file with the chunks that produce passes to its argument.
+// writeBackup writes a backup file with the chunks that produce passes to its argument, which is safe for concurrent use.
 func writeBackup(output io.Writer, key crypt.Key, header *wire.BackupHeader, produce func(write func(*wire.StateChunk) error) error) (BackupSummary, error) {
 	digest, salt, summary := sha256.New(), make([]byte, saltSize), summarizeBackup(header, 0)
 	writer := io.MultiWriter(output, digest)
@@ -101,23 +104,26 @@ func writeBackup(output io.Writer, key crypt.Key, header *wire.BackupHeader, pro
 		}
 		return err
 	}
-	writeMessage := func(message proto.Message) error {
+	var mutex sync.Mutex
+	var sealed []byte
+	writeMessage := func(message proto.Message, recordBytes int) error {
 		plain, err := proto.Marshal(message)
 		if err != nil {
 			return err
 		}
-		return writeBytes(sealer.aead.Seal(binary.AppendUvarint(nil, uint64(len(plain)+sealer.aead.Overhead())), sealer.takeNonce(), plain, nil))
+		mutex.Lock()
+		defer mutex.Unlock()
+		summary.RecordBytes += int64(recordBytes)
+		sealed = sealer.aead.Seal(binary.AppendUvarint(sealed[:0], uint64(len(plain)+sealer.aead.Overhead())), sealer.takeNonce(), plain, nil)
+		return writeBytes(sealed)
 	}
 	if err := writeBytes(append(makePreamble(key, backupVersion), salt...)); err != nil {
 		return summary, err
 	}
-	if err := writeMessage(header); err != nil {
+	if err := writeMessage(header, 0); err != nil {
 		return summary, err
 	}
-	if err := produce(func(chunk *wire.StateChunk) error {
-		summary.RecordBytes += int64(len(chunk.Records))
-		return writeMessage(chunk)
-	}); err != nil {
+	if err := produce(func(chunk *wire.StateChunk) error { return writeMessage(chunk, len(chunk.Records)) }); err != nil {
 		return summary, err
 	}
 	return summary, cmp.Or(writeBytes(summary.Encode()), writeBytes(digest.Sum(nil)))
@@ -129,6 +135,8 @@ type backupReader struct {
 	checksum hash.Hash
 	// cipher is nil for plainBackupVersion.
 	cipher *messageCipher
+	// buffer is reused, because proto.Unmarshal copies from it.
+	buffer []byte
 }
 
 // openBackupReader returns a reader that is at the first message.
@@ -172,7 +180,8 @@ func (r *backupReader) readMessage(message proto.Message) error {
 	}
 	var data []byte
 	if err == nil {
-		data = make([]byte, size)
+		r.buffer = slices.Grow(r.buffer[:0], int(size))
+		data = r.buffer[:size]
 		_, err = io.ReadFull(r, data)
 	}
 	if err == nil && r.cipher != nil {
@@ -195,17 +204,22 @@ func readBackup(input *io.SectionReader, key crypt.Key, visit func(*wire.StateCh
 	if err := reader.readMessage(header); err != nil {
 		return nil, err
 	}
-	for groupID, sequence := uint32(0), uint64(0); int(groupID) < len(header.Directory.GetGroups()); {
+	// nextSequences has the groups that are not complete.
+	nextSequences := map[uint32]uint64{}
+	for groupID := range uint32(len(header.Directory.GetGroups())) {
+		nextSequences[groupID] = 0
+	}
+	for len(nextSequences) > 0 {
 		chunk := &wire.StateChunk{}
 		if err := reader.readMessage(chunk); err != nil {
 			return nil, err
 		}
-		if chunk.GroupId != groupID || chunk.Sequence != sequence {
-			return nil, link.Errorf(link.CodeCorrupt, "the backup is damaged: chunk %d of group %d is missing", sequence, groupID)
+		if sequence, isExpected := nextSequences[chunk.GroupId]; !isExpected || chunk.Sequence != sequence {
+			return nil, link.Errorf(link.CodeCorrupt, "the backup is damaged: chunk %d of group %d is out of order", chunk.Sequence, chunk.GroupId)
 		}
 		recordBytes += int64(len(chunk.Records))
-		if sequence++; chunk.Last {
-			groupID, sequence = groupID+1, 0
+		if nextSequences[chunk.GroupId]++; chunk.Last {
+			delete(nextSequences, chunk.GroupId)
 		}
 		if err := visit(chunk); err != nil {
 			return nil, err

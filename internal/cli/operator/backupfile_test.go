@@ -88,6 +88,16 @@ func TestBackupRejectsEveryDamage(t *testing.T) {
 	}
 }
 
+func TestBackupMixesChunksOfGroups(t *testing.T) {
+	mixed := []*wire.StateChunk{testChunks[0], testChunks[2], testChunks[1]}
+	if chunks, err := decodeTestBackup(encodeTestBackup(t, mixed), testKey); err != nil || len(chunks) != len(mixed) {
+		t.Errorf("chunks are %v with error %v, expected %v", chunks, err, mixed)
+	}
+	if _, err := decodeTestBackup(encodeTestBackup(t, slices.Insert(mixed, 1, testChunks[2])), testKey); link.GetCode(err) != link.CodeCorrupt {
+		t.Errorf("a repeated group gave %v; expected CodeCorrupt", err)
+	}
+}
+
 func TestBackupsShareNoCiphertext(t *testing.T) {
 	records := []byte("family/1998/a private letter.pdf")
 	chunks := []*wire.StateChunk{{Last: true, Records: records}, {GroupId: 1, Last: true, Records: records}}

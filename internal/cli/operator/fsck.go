@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -14,8 +16,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// MaxFindings is the largest page of findings.
-const MaxFindings = client.MaxFindingLimit
+const (
+	// MaxFindings is the largest page of findings.
+	MaxFindings = client.MaxFindingLimit
+	// verifiedShardsPerGateway bounds the verification of a sample, in which each shard reads from the holders of one volume.
+	verifiedShardsPerGateway = 2
+)
 
 // Cursor is a position in the order of findings. The zero value precedes all.
 type Cursor struct{ volumeID, generation uint64 }
@@ -88,7 +94,11 @@ func (s *Session) CheckFiles(ctx context.Context, options CheckOptions) (*CheckR
 	if err != nil {
 		return nil, err
 	}
-	report, err := checkShards(ctx, directory.Settings.ShardCount, options, s.logger, func(shard uint32) link.Caller {
+	concurrency := chooseScanConcurrency(directory)
+	if options.Verify {
+		concurrency = max(concurrency, verifiedShardsPerGateway*len(directory.GatewayAddresses))
+	}
+	report, err := checkShards(ctx, directory.Settings.ShardCount, concurrency, options, s.logger, func(shard uint32) link.Caller {
 		return s.getCheckCaller(shard, options.Verify)
 	})
 	if err == nil {
@@ -120,34 +130,48 @@ func (s *Session) getCheckCaller(shard uint32, shouldVerify bool) link.Caller {
 	})
 }
 
-func checkShards(ctx context.Context, shardCount uint32, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
+// checkShards checks at most concurrency shards at a time.
+func checkShards(ctx context.Context, shardCount uint32, concurrency int, options CheckOptions, logger *slog.Logger, getLeader func(shard uint32) link.Caller) (*CheckReport, error) {
 	// One verified page can take minutes, so progress is logged by time instead of after each page.
 	var finishedShardCount, checkedFileCount atomic.Int64
 	defer syncutil.StartPeriodic(progressInterval, func() {
 		logger.Info("checking", "checked_files", checkedFileCount.Load(), "finished_shards", finishedShardCount.Load(), "shards", shardCount)
 	})()
 	report := newCheckReport()
-	// One finding beyond the limit shows that there is another page.
+	// findings has the first in order of volume and generation. One beyond the limit shows that there is another page.
 	var findings []*wire.Finding
-	for shard := range shardCount {
+	var mutex sync.Mutex
+	// addPage returns the number of findings that can still follow those of the shard.
+	addPage := func(shard uint32, page *wire.CheckShardResponse) uint32 {
+		mutex.Lock()
+		defer mutex.Unlock()
+		report.FileCount = checkedFileCount.Add(page.FileCount)
+		for problem, count := range page.ProblemCounts {
+			report.ProblemCounts[problem] += count
+		}
+		end := sort.Search(len(findings), func(index int) bool { return wire.GetVolumeShard(findings[index].VolumeId) > shard })
+		findings = slices.Insert(findings, end, page.Findings...)
+		findings = slices.Delete(findings, min(len(findings), options.Limit+1), len(findings))
+		return uint32(max(options.Limit+1-end-len(page.Findings), 0))
+	}
+	err := visitConcurrently(ctx, shardCount, concurrency, func(ctx context.Context, shard uint32) error {
 		leader := getLeader(shard)
 		request := &wire.CheckShardRequest{
-			Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation,
+			Shard: shard, AfterVolumeId: options.After.volumeID, AfterGeneration: options.After.generation, MaxFindings: addPage(shard, &wire.CheckShardResponse{}),
 			Verify: options.Verify, SampleFraction: options.SampleFraction, JobId: options.job.GetId(), AwaitsJob: options.job.IsRunning(),
 		}
 		for isLast := false; !isLast; {
-			request.MaxFindings = uint32(options.Limit + 1 - len(findings))
 			page, err := wire.CheckShard.Call(ctx, leader, request)
 			if err != nil {
-				return nil, fmt.Errorf("check shard %d: %w", shard, err)
+				return fmt.Errorf("check shard %d: %w", shard, err)
 			}
-			report.FileCount = checkedFileCount.Add(page.FileCount)
-			for problem, count := range page.ProblemCounts {
-				report.ProblemCounts[problem] += count
-			}
-			findings, request.FirstVolumeId, isLast = append(findings, page.Findings...), page.NextVolumeId, page.NextVolumeId == 0
+			request.MaxFindings, request.FirstVolumeId, isLast = addPage(shard, page), page.NextVolumeId, page.NextVolumeId == 0
 		}
 		finishedShardCount.Add(1)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	if len(findings) > options.Limit {
 		findings = findings[:options.Limit]

@@ -89,7 +89,7 @@ func (a *lossAcceptance) openHistory(ctx context.Context, groupID uint32) (*hist
 		return found, nil
 	}
 	saved := &history{GroupSource: GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, length: a.BackupFile.lengths[groupID], directory: a.BackupFile.Directory}
-	if found.directory.GetRestoredBackupMs() == saved.LastKnownTime.UnixMilli() {
+	if groupID == wire.RootGroup && found.directory.GetRestoredBackupMs() == saved.LastKnownTime.UnixMilli() {
 		a.restoredEpoch = found.directory.GetEpoch()
 	}
 	switch {

@@ -3,18 +3,25 @@ package operator
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
-	namePageSize = 1000
 	// maxListedNames bounds NameReport.FirstDanglingNames.
 	maxListedNames = 1000
 	// maxFindingNames bounds Finding.Names.
@@ -24,81 +31,110 @@ const (
 // nameCheck is one run of CheckNames.
 type nameCheck struct {
 	*Session
-	shardCount   uint32
+	directory    *wire.Directory
 	shouldRepair bool
-	report       NameReport
-	// findings is keyed by hexadecimal file ID.
-	findings map[string]*Finding
+	// scannedCount counts the names of the current scan.
+	scannedCount atomic.Int64
+
+	mutex  sync.Mutex
+	report NameReport
 }
 
-// CheckNames looks up the reference of every object, retained version and uploaded part. With shouldRepair, it adds the missing ones.
-// It sets the Names of findings.
+// CheckNames finds the objects, retained versions and uploaded parts whose reference is missing. With shouldRepair, it adds
+// those references. It sets the Names of findings.
 func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []Finding) (NameReport, error) {
 	directory, err := s.GetDirectory(ctx)
 	if err != nil {
 		return NameReport{}, err
 	}
-	check := &nameCheck{Session: s, shardCount: directory.Settings.ShardCount, shouldRepair: shouldRepair, findings: map[string]*Finding{}}
-	for index := range findings {
-		check.findings[findings[index].FileID] = &findings[index]
+	c := &nameCheck{Session: s, directory: directory, shouldRepair: shouldRepair}
+	classes, err := c.findDifferingClasses(ctx, findings)
+	if err == nil && !classes.IsEmpty() {
+		err = c.scanReferences(ctx, "looking up references", &wire.ScanReferencesRequest{SelectedClasses: []byte(classes)}, c.checkPage)
 	}
-	for shard := range check.shardCount {
-		for _, table := range []wire.NameTable{wire.NameTable_NAME_TABLE_OBJECTS, wire.NameTable_NAME_TABLE_VERSIONS, wire.NameTable_NAME_TABLE_PARTS} {
-			err := s.scanNames(ctx, shard, wire.MakeNameKey(table), func(page *wire.ScanNamesResponse) error { return check.checkPage(ctx, shard, page) })
-			if err != nil {
-				return NameReport{}, err
+	slices.Sort(c.report.FirstDanglingNames)
+	return c.report, err
+}
+
+// findDifferingClasses returns the classes in which the names and the files do not have the same references. Changes during
+// the scan can only add classes. It also sets the Names of findings.
+func (c *nameCheck) findDifferingClasses(ctx context.Context, findings []Finding) (seqset.Set, error) {
+	request, findingsByFile, sums := &wire.ScanReferencesRequest{Seed: rand.Uint64() | 1}, map[string]*Finding{}, map[uint32]uint64{}
+	for index := range findings {
+		fileID, err := hex.DecodeString(findings[index].FileID)
+		if err != nil {
+			return "", err
+		}
+		findingsByFile[string(fileID)], request.SelectedFilePrefixes = &findings[index], append(request.SelectedFilePrefixes, binary.BigEndian.Uint64(fileID))
+	}
+	err := c.scanReferences(ctx, "comparing names with files", request, func(_ context.Context, _ uint32, page *wire.ScanReferencesResponse) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for index, class := range page.Classes {
+			sums[class] += page.Sums[index]
+		}
+		for index, entry := range page.References {
+			if finding := findingsByFile[string(entry.FileId)]; finding != nil && len(finding.Names) < maxFindingNames {
+				finding.Names = append(finding.Names, describeName(page.Keys[index]))
 			}
 		}
+		return nil
+	})
+	for _, finding := range findings {
+		slices.Sort(finding.Names)
 	}
-	return check.report, nil
-}
-
-// scanNames visits each page of a shard's keys that start with prefix.
-func (s *Session) scanNames(ctx context.Context, shard uint32, prefix []byte, visit func(*wire.ScanNamesResponse) error) error {
-	for request := (&wire.ScanNamesRequest{Shard: shard, Prefix: prefix, Limit: namePageSize}); ; {
-		page, err := wire.ScanNames.Call(ctx, s.getShardLeader(shard), request)
-		if err == nil {
-			err = visit(page)
+	var classes []uint64
+	for class, sum := range sums {
+		if sum != 0 {
+			classes = append(classes, uint64(class))
 		}
-		if err != nil {
-			return fmt.Errorf("check the names of shard %d: %w", shard, err)
-		}
-		if !page.IsTruncated {
-			return nil
-		}
-		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
 	}
+	return seqset.Of(classes...), err
 }
 
-// hasNameChanged reports whether a client has replaced or deleted a name since it was listed with value.
-func (s *Session) hasNameChanged(ctx context.Context, shard uint32, key, value []byte) (bool, error) {
-	current, err := wire.GetNames.Call(ctx, s.getShardLeader(shard), &wire.GetNamesRequest{Shard: shard, Keys: [][]byte{key}})
-	return err == nil && !bytes.Equal(current.Values[0], value), err
+// scanReferences passes every page of every shard to visit, concurrently. It logs its progress with message.
+func (c *nameCheck) scanReferences(ctx context.Context, message string, template *wire.ScanReferencesRequest,
+	visit func(ctx context.Context, shard uint32, page *wire.ScanReferencesResponse) error,
+) error {
+	c.scannedCount.Store(0)
+	defer syncutil.StartPeriodic(progressInterval, func() { c.logger.Info(message, "scanned_names", c.scannedCount.Load()) })()
+	return visitConcurrently(ctx, c.directory.Settings.ShardCount, chooseScanConcurrency(c.directory), func(ctx context.Context, shard uint32) error {
+		request := proto.CloneOf(template)
+		for request.Shard = shard; ; {
+			page, err := wire.ScanReferences.Call(ctx, link.WithBackground(c.getShardLeader(shard)), request)
+			if err == nil {
+				err = visit(ctx, shard, page)
+			}
+			if err != nil {
+				return fmt.Errorf("check the names of shard %d: %w", shard, err)
+			}
+			if c.scannedCount.Add(page.NameCount); len(page.NextStart) == 0 {
+				return nil
+			}
+			request.Start = page.NextStart
+		}
+	})
 }
 
-func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.ScanNamesResponse) error {
+// hasNameChanged reports whether a client has replaced or deleted a name since it was listed with reference.
+func (s *Session) hasNameChanged(ctx context.Context, shard uint32, key, reference []byte) (bool, error) {
+	response, err := wire.GetNames.Call(ctx, s.getShardLeader(shard), &wire.GetNamesRequest{Shard: shard, Keys: [][]byte{key}})
+	current := &wire.ObjectRecord{}
+	if err == nil {
+		err = proto.Unmarshal(response.Values[0], current)
+	}
+	return err == nil && !bytes.Equal(current.Reference, reference), err
+}
+
+// checkPage looks up the references of a page's names.
+func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.ScanReferencesResponse) error {
 	requests, nameIndexes := map[uint32]*wire.CheckReferencesRequest{}, map[uint32][]int{}
-	for index, value := range page.Values {
-		object := &wire.ObjectRecord{}
-		if err := proto.Unmarshal(value, object); err != nil {
-			return err
-		}
-		if len(object.FileId) == 0 {
-			continue
-		}
-		fileID, err := crypt.ParseFileID(object.FileId)
-		if err != nil {
-			return err
-		}
-		if finding := c.findings[fileID.String()]; finding != nil && len(finding.Names) < maxFindingNames {
-			finding.Names = append(finding.Names, describeName(page.Keys[index]))
-		}
-		shard := wire.GetFileShard(fileID, c.shardCount)
+	for index, entry := range page.References {
+		shard := wire.GetFileShard(crypt.FileID(entry.FileId), c.directory.Settings.ShardCount)
 		if requests[shard] == nil {
 			requests[shard] = &wire.CheckReferencesRequest{Shard: shard}
 		}
-		requests[shard].References = append(requests[shard].References, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
-		nameIndexes[shard] = append(nameIndexes[shard], index)
+		requests[shard].References, nameIndexes[shard] = append(requests[shard].References, entry), append(nameIndexes[shard], index)
 	}
 	for shard, request := range requests {
 		response, err := wire.CheckReferences.Call(ctx, c.getShardLeader(shard), request)
@@ -106,17 +142,19 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 			return err
 		}
 		for _, missing := range response.Missing {
-			index := nameIndexes[shard][missing.Index]
-			hasChanged, err := c.hasNameChanged(ctx, nameShard, page.Keys[index], page.Values[index])
+			key, entry := page.Keys[nameIndexes[shard][missing.Index]], request.References[missing.Index]
+			hasChanged, err := c.hasNameChanged(ctx, nameShard, key, entry.Reference)
 			switch {
 			case err != nil || hasChanged:
-			case !missing.HasFile && page.Keys[index][0] == byte(wire.NameTable_NAME_TABLE_PARTS):
+			case !missing.HasFile && key[0] == byte(wire.NameTable_NAME_TABLE_PARTS):
 				// A completion after the backup deleted it. No object lacks it, and the sweep aborts its upload.
-				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(page.Keys[index]))
+				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(key))
 			case !missing.HasFile:
-				addDanglingName(&c.report, page.Keys[index])
+				c.mutex.Lock()
+				addDanglingName(&c.report, key)
+				c.mutex.Unlock()
 			default:
-				err = c.addUnreferencedName(ctx, shard, request.References[missing.Index])
+				err = c.addUnreferencedName(ctx, shard, entry)
 			}
 			if err != nil {
 				return err
@@ -146,7 +184,9 @@ func describeName(key []byte) string {
 }
 
 func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, reference *wire.FileReference) error {
+	c.mutex.Lock()
 	c.report.UnreferencedNames++
+	c.mutex.Unlock()
 	if !c.shouldRepair {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// ProblemDanglingName is the problem of an object whose file is not in the catalog.
-const ProblemDanglingName = "dangling_name"
+const (
+	// ProblemDanglingName is the problem of an object whose file is not in the catalog.
+	ProblemDanglingName = "dangling_name"
+	namePageSize        = 1000
+)
 
 // ObjectCheckOptions configures CheckObjects, which ignores After.
 type ObjectCheckOptions struct {
@@ -35,8 +39,10 @@ type objectCheck struct {
 	*Session
 	ObjectCheckOptions
 	shardCount  uint32
-	report      *CheckReport
 	listedCount atomic.Int64
+	// mutex guards report, and serializes OnObject.
+	mutex  sync.Mutex
+	report *CheckReport
 }
 
 // CheckObjects classifies the files of the objects with a prefix. A file counts once for each of its names. A prefix
@@ -53,10 +59,9 @@ func (s *Session) CheckObjects(ctx context.Context, options ObjectCheckOptions) 
 	}
 	c := &objectCheck{Session: s, ObjectCheckOptions: options, shardCount: directory.Settings.ShardCount, report: newCheckReport()}
 	defer syncutil.StartPeriodic(progressInterval, func() { s.logger.Info("checking", "listed_names", c.listedCount.Load()) })()
-	for shard := range c.shardCount {
-		if err := s.scanNames(ctx, shard, prefix, func(page *wire.ScanNamesResponse) error { return c.checkPage(ctx, shard, page) }); err != nil {
-			return nil, err
-		}
+	err = visitConcurrently(ctx, c.shardCount, chooseScanConcurrency(directory), func(ctx context.Context, shard uint32) error { return c.checkShard(ctx, shard, prefix) })
+	if err != nil {
+		return nil, err
 	}
 	if err := s.checkRecovery(ctx, directory, c.report); err != nil {
 		return nil, err
@@ -65,6 +70,23 @@ func (s *Session) CheckObjects(ctx context.Context, options ObjectCheckOptions) 
 		return nil, link.Errorf(link.CodeNotFound, "no object has the prefix %q", options.Prefix)
 	}
 	return c.report, nil
+}
+
+// checkShard checks each page of a shard's keys that start with prefix.
+func (c *objectCheck) checkShard(ctx context.Context, shard uint32, prefix []byte) error {
+	for request := (&wire.ScanNamesRequest{Shard: shard, Prefix: prefix, Limit: namePageSize}); ; {
+		page, err := wire.ScanNames.Call(ctx, c.getShardLeader(shard), request)
+		if err == nil {
+			err = c.checkPage(ctx, shard, page)
+		}
+		if err != nil {
+			return fmt.Errorf("check the names of shard %d: %w", shard, err)
+		}
+		if !page.IsTruncated {
+			return nil
+		}
+		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+	}
 }
 
 func (c *objectCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.ScanNamesResponse) error {
@@ -96,7 +118,7 @@ func (c *objectCheck) checkPage(ctx context.Context, nameShard uint32, page *wir
 		}
 		finding, hasChanged := findings[string(object.FileId)], false
 		if finding == nil && len(object.FileId) > 0 {
-			hasChanged, err = c.hasNameChanged(ctx, nameShard, page.Keys[index], page.Values[index])
+			hasChanged, err = c.hasNameChanged(ctx, nameShard, page.Keys[index], object.Reference)
 		}
 		if err == nil && !hasChanged {
 			err = c.addObject(page.Keys[index], object, finding)
@@ -133,6 +155,8 @@ func (c *objectCheck) addObject(key []byte, object *wire.ObjectRecord, finding *
 		Name: describeName(key), SHA256: hex.EncodeToString(object.Sha256), Size: object.Size, Problems: finding.GetProblems(),
 		GoodCopies: int(finding.GetGoodCopyCount()), BadCopies: int(finding.GetBadCopyCount()), AbsentCopies: len(finding.GetAbsentCopies()),
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.report.FileCount++
 	for _, problem := range result.Problems {
 		c.report.ProblemCounts[problem]++

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -18,8 +16,7 @@ import (
 )
 
 const (
-	peerConcurrency   = 64
-	volumeConcurrency = 32
+	volumeConcurrency = 128
 	// maxCommandFiles keeps a request far below the size limit of commands.
 	maxCommandFiles  = 4096
 	progressInterval = 5 * time.Second
@@ -93,7 +90,7 @@ type recovery struct {
 	shardCount uint32
 	floor      int
 	view       *presence.View
-	// peersByVolume is complete before the first volume is listed.
+	// peersByVolume has the peers whose inventories differ from the catalog. It is complete before the first volume is listed.
 	peersByVolume map[uint64][]uint64
 
 	mutex    sync.Mutex
@@ -151,11 +148,14 @@ func (s *Session) listRecoveryStatuses(ctx context.Context, shardCount uint32) (
 // recoverFiles first adopts the files that many peers agree on. A copy does not authenticate its volume or generation,
 // so a few peers must not decide them by being listed first.
 func (r *recovery) recoverFiles(ctx context.Context, peerIDs []uint64) error {
-	r.listVolumes(ctx, peerIDs)
-	r.report.PeersListed, r.report.Volumes = int64(len(peerIDs)), int64(len(r.peersByVolume))
-	r.logger.Info("peers listed", "peers", len(peerIDs), "volumes", len(r.peersByVolume))
+	volumeCount, err := r.findDifferingVolumes(ctx, peerIDs)
+	if err != nil {
+		return err
+	}
+	r.report.PeersListed, r.report.Volumes = int64(len(peerIDs)), int64(volumeCount)
+	r.logger.Info("peers listed", "peers", len(peerIDs), "volumes", volumeCount, "differing_volumes", len(r.peersByVolume))
 	var remainingIDs []uint64
-	err := r.visitVolumes(ctx, slices.Sorted(maps.Keys(r.peersByVolume)), func(ctx context.Context, volumeID uint64) error {
+	err = r.visitVolumes(ctx, slices.Sorted(maps.Keys(r.peersByVolume)), func(ctx context.Context, volumeID uint64) error {
 		isComplete, err := r.adoptCommonFiles(ctx, volumeID)
 		if !isComplete {
 			r.updateState(func() { remainingIDs = append(remainingIDs, volumeID) })
@@ -173,21 +173,13 @@ func (r *recovery) visitVolumes(ctx context.Context, volumeIDs []uint64, visit f
 	defer syncutil.StartPeriodic(progressInterval, func() {
 		r.logger.Info("recovering", "finished_volumes", finishedCount.Load(), "volumes", len(volumeIDs))
 	})()
-	volumes, ctx := errgroup.WithContext(ctx)
-	volumes.SetLimit(volumeConcurrency)
-	for _, volumeID := range volumeIDs {
-		volumes.Go(func() error {
-			defer finishedCount.Add(1)
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := visit(ctx, volumeID); err != nil {
-				return fmt.Errorf("volume %016x: %w; run recover again to continue", volumeID, err)
-			}
-			return nil
-		})
-	}
-	return volumes.Wait()
+	return visitConcurrently(ctx, uint32(len(volumeIDs)), volumeConcurrency, func(ctx context.Context, index uint32) error {
+		defer finishedCount.Add(1)
+		if err := visit(ctx, volumeIDs[index]); err != nil {
+			return fmt.Errorf("volume %016x: %w; run recover again to continue", volumeIDs[index], err)
+		}
+		return nil
+	})
 }
 
 func (r *recovery) updateState(update func()) {
@@ -217,28 +209,6 @@ func (r *recovery) recordPeerFailure(peerID uint64, err error) {
 	if r.raiseOutcome(peerID, peerFailed) < peerFailed {
 		r.logger.Warn("a peer failed", "peer", fmt.Sprintf("%016x", peerID), "error", err)
 	}
-}
-
-func (r *recovery) listVolumes(ctx context.Context, peerIDs []uint64) {
-	var calls errgroup.Group
-	calls.SetLimit(peerConcurrency)
-	for _, peerID := range peerIDs {
-		calls.Go(func() error {
-			response, err := wire.ListVolumes.Call(ctx, r.getPeer(peerID), &wire.Empty{})
-			if err != nil {
-				r.recordPeerFailure(peerID, fmt.Errorf("list the volumes: %w", err))
-				return nil
-			}
-			slices.Sort(response.VolumeIds)
-			r.updateState(func() {
-				for _, volumeID := range slices.Compact(response.VolumeIds) {
-					r.peersByVolume[volumeID] = append(r.peersByVolume[volumeID], peerID)
-				}
-			})
-			return nil
-		})
-	}
-	_ = calls.Wait() // Failures are in outcomes.
 }
 
 // listFiles returns what the peers claim to have in a volume, in the order of sortClaims.

@@ -33,7 +33,10 @@ func replayLog(ctx context.Context, store link.Caller, groupID uint32, state *lo
 	if err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+	start := logstore.GetNewestSnapshot(state).Position
+	db, err := consensus.CreateScratchDatabase(directory, func(write func(records []byte) error) error {
+		return logstore.ReadSnapshot(ctx, store, groupID, start, func(records []byte, _ bool) error { return write(records) })
+	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
@@ -41,15 +44,7 @@ func replayLog(ctx context.Context, store link.Caller, groupID uint32, state *lo
 	if groupID == wire.RootGroup {
 		replayed.machine = catalog.NewRoot()
 	}
-	start := logstore.GetNewestSnapshot(state).Position
-	err = logstore.ReadSnapshot(ctx, store, groupID, start, func(records []byte, _ bool) error {
-		return replayed.writeBatch(func(batch *pebble.Batch) error {
-			return consensus.DecodeRecords(records, func(key, value []byte) error { return batch.Set(key, value, nil) })
-		})
-	})
-	if err == nil {
-		err = replayed.machine.Load(db)
-	}
+	err = replayed.machine.Load(db)
 	if err == nil {
 		err = logstore.ReadEntries(ctx, store, groupID, start, state.Last, replayed.applyEntries)
 	}
@@ -59,34 +54,20 @@ func replayLog(ctx context.Context, store link.Caller, groupID uint32, state *lo
 	return replayed, nil
 }
 
-// quietLogger omits Pebble's informational messages.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-func (r *replayedLog) writeBatch(fill func(*pebble.Batch) error) error {
+func (r *replayedLog) applyEntries(entries []logstore.StoredEntry) error {
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
-	if err := fill(batch); err != nil {
-		return err
+	defer r.machine.Publish()
+	for _, stored := range entries {
+		err := consensus.DecodeCommands(stored.Entry, func(command []byte) error {
+			_, err := r.machine.Apply(batch, command)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("apply entry %d: %w", stored.Entry.Index, err)
+		}
 	}
 	return batch.Commit(pebble.NoSync)
-}
-
-func (r *replayedLog) applyEntries(entries []logstore.StoredEntry) error {
-	defer r.machine.Publish()
-	return r.writeBatch(func(batch *pebble.Batch) error {
-		for _, stored := range entries {
-			err := consensus.DecodeCommands(stored.Entry, func(command []byte) error {
-				_, err := r.machine.Apply(batch, command)
-				return err
-			})
-			if err != nil {
-				return fmt.Errorf("apply entry %d: %w", stored.Entry.Index, err)
-			}
-		}
-		return nil
-	})
 }
 
 // exportChunks passes every record to write, in key order.
@@ -98,7 +79,7 @@ func (r *replayedLog) exportChunks(groupID uint32, write func(*wire.StateChunk) 
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	iterator.First()
 	for chunk := (&wire.StateChunk{GroupId: groupID}); !chunk.Last; chunk.Sequence++ {
-		for chunk.Records = nil; iterator.Valid() && len(chunk.Records) < replayChunkBytes; iterator.Next() {
+		for chunk.Records = make([]byte, 0, replayChunkBytes+replayChunkBytes/16); iterator.Valid() && len(chunk.Records) < replayChunkBytes; iterator.Next() {
 			chunk.Records = protowire.AppendBytes(protowire.AppendBytes(chunk.Records, iterator.Key()), iterator.Value())
 		}
 		if err := iterator.Error(); err != nil {

@@ -115,6 +115,34 @@ func (c *checkService) CheckReferences(ctx context.Context, request *wire.CheckR
 	})
 }
 
+// ScanReferences reads a page of the shard's current references.
+func (c *checkService) ScanReferences(ctx context.Context, request *wire.ScanReferencesRequest) (page *wire.ScanReferencesResponse, err error) {
+	if err := c.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	err = c.Group.View(func(reader pebble.Reader) (err error) {
+		page, err = catalog.ScanReferences(reader, request)
+		return err
+	})
+	return page, err
+}
+
+// CompareInventory returns the volumes in which a peer lists copies that are not on record for it.
+func (c *checkService) CompareInventory(ctx context.Context, request *wire.CompareInventoryRequest) (*wire.CompareInventoryResponse, error) {
+	if err := c.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	response := &wire.CompareInventoryResponse{}
+	for _, inventory := range request.Volumes {
+		volume := c.getVolume(inventory.VolumeId)
+		listed, err := seqset.Parse(inventory.Generations)
+		if holder := volume.FindPeer(request.PeerId); err != nil || holder == nil || !listed.Subtract(volume.ListCopies(holder)).IsEmpty() {
+			response.DifferingVolumeIds = append(response.DifferingVolumeIds, inventory.VolumeId)
+		}
+	}
+	return response, nil
+}
+
 // CountDependentFiles counts the files that could not be read without the request's peers.
 func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.DependentFilesRequest) (*wire.DependentFilesResponse, error) {
 	if err := c.Group.ConfirmLeadership(ctx); err != nil {

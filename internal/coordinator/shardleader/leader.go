@@ -80,7 +80,7 @@ type Leader struct {
 // New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
 func New(config Config) *Leader {
 	config.Settings = adoptCopyLimit(config.Settings, config.Shard.GetMeta().CopyLimit)
-	access := &shardAccess{config, newRandom(config.Seed)}
+	access := &shardAccess{Config: config, random: newRandom(config.Seed)}
 	term := &leaderTerm{shardAccess: access, leaseID: rand.Uint64() | 1, hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64)}
 	parts := newSharedParts(access, term)
 	term.termID = max(access.random.Uint64(), 1)
