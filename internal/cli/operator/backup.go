@@ -41,7 +41,7 @@ func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSumm
 	})
 }
 
-// exportGroups fixes all groups' views, and then reads several at a time. It calls write concurrently.
+// exportGroups fixes all groups' views, and then reads the root group, and several shards at a time. It calls write concurrently.
 func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*wire.StateChunk) error) error {
 	exports, err := s.fixViews(ctx, groupCount)
 	if err != nil {
@@ -52,13 +52,20 @@ func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*
 	defer renewals.Wait()
 	defer cancel()
 	renewals.Go(func() { s.renewExports(ctx, exports) })
-	return visitConcurrently(ctx, uint32(groupCount), exportConcurrency, func(ctx context.Context, groupID uint32) error {
-		if err := readExport(ctx, s.getExporter(groupID, exports[groupID]), groupID, exports[groupID], write); err != nil {
-			return fmt.Errorf("%w; run backup again", err)
+	saveGroup := func(ctx context.Context, groupID uint32) error {
+		err := readExport(ctx, s.getExporter(groupID, exports[groupID]), groupID, exports[groupID], write)
+		if err == nil {
+			s.logger.Info("group saved", "group", groupID, "groups", groupCount)
 		}
-		s.logger.Info("group saved", "group", groupID, "groups", groupCount)
-		return nil
-	})
+		return err
+	}
+	if err = saveGroup(ctx, wire.RootGroup); err == nil {
+		err = visitConcurrently(ctx, uint32(groupCount-1), exportConcurrency, func(ctx context.Context, shard uint32) error { return saveGroup(ctx, wire.GetShardGroup(shard)) })
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run backup again", err)
+	}
+	return nil
 }
 
 func (s *Session) renewExports(ctx context.Context, exports []*wire.BeginExportResponse) {

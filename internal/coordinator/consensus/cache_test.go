@@ -33,7 +33,8 @@ func TestMemoryTablesLeaveCacheToBlocks(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer iterator.Close()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value = iterator.Value()
+		_, err := iterator.ValueAndErr()
+		testutil.RequireNoError(t, err)
 	}
 	if size := host.cache.Size(); size < minMemTableBytes {
 		t.Errorf("the cache has %d bytes of blocks after a scan of %d bytes; expected at least half of them", size, 2*minMemTableBytes)

@@ -217,7 +217,7 @@ func runClients(ctx context.Context, clientCount int, duration time.Duration, ru
 		case err != nil:
 			report.ErrorCount++
 		case elapsed < duration:
-			report.MaxGapMilliseconds, lastSuccess = max(report.MaxGapMilliseconds, (elapsed - lastSuccess).Milliseconds()), elapsed
+			report.MaxGapMilliseconds, lastSuccess = max(report.MaxGapMilliseconds, (elapsed-lastSuccess).Milliseconds()), elapsed
 			report.Count++
 			report.CountsBySecond[elapsed/time.Second]++
 		}
