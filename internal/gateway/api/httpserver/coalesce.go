@@ -11,10 +11,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
-const heldBufferBytes = 128 << 10
+// heldBufferBytes takes the records of half a segment.
+const heldBufferBytes = 144 << 10
 
 // coalescingConn goes below crypto/tls, which makes one write for each record of at most 16 KiB. It merges the records
-// of one call to writeRecords.
+// between holdWrites and releaseWrites.
 type coalescingConn struct {
 	net.Conn
 	entry *connectionEntry
@@ -39,24 +40,40 @@ func (c *coalescingConn) Read(buffer []byte) (int, error) {
 // writeRecords writes buffers to secure, which a limitingListener accepted.
 func writeRecords(secure *tls.Conn, buffers *net.Buffers) error {
 	conn := secure.NetConn().(*coalescingConn)
-	conn.mutex.Lock()
-	conn.held = bufferpool.Get(heldBufferBytes)[:0]
-	conn.mutex.Unlock()
+	conn.holdWrites()
 	_, err := buffers.WriteTo(secure)
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	err = cmp.Or(err, conn.flushHeld())
-	bufferpool.Put(conn.held)
-	conn.held = nil
+	return cmp.Or(err, conn.releaseWrites())
+}
+
+func (c *coalescingConn) holdWrites() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.held == nil {
+		c.held = bufferpool.Get(heldBufferBytes)[:0]
+	}
+}
+
+func (c *coalescingConn) releaseWrites() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.flushHeld()
+	bufferpool.Put(c.held)
+	c.held = nil
 	return err
 }
 
 func (c *coalescingConn) flushHeld() (err error) {
 	if len(c.held) > 0 {
-		_, err = c.Conn.Write(c.held)
+		_, err = c.writeSocket(c.held)
 		c.held = c.held[:0]
 	}
 	return err
+}
+
+func (c *coalescingConn) writeSocket(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.progress.AddSentBytes(count)
+	return count, err
 }
 
 func (c *coalescingConn) Write(data []byte) (int, error) {
@@ -68,9 +85,7 @@ func (c *coalescingConn) Write(data []byte) (int, error) {
 		}
 	}
 	if len(data) > cap(c.held) {
-		count, err := c.Conn.Write(data)
-		c.progress.AddSentBytes(count)
-		return count, err
+		return c.writeSocket(data)
 	}
 	c.held = append(c.held, data...)
 	return len(data), nil

@@ -81,13 +81,16 @@ func (e *connectionEntry) removeEntry() {
 
 // getEntry takes a connection of a limitingListener.
 func getEntry(conn net.Conn) *connectionEntry {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn().(*coalescingConn).entry
+	switch conn := conn.(type) {
+	case *http2Conn:
+		return conn.socket.entry
+	case *tls.Conn:
+		return conn.NetConn().(*coalescingConn).entry
 	}
 	return getReplayConn(conn).entry
 }
 
-// limitingListener applies a Server's limits. It gives net/http a replayConn for HTTP/1, and a tls.Conn for HTTP/2.
+// limitingListener applies a Server's limits. It gives net/http a replayConn for HTTP/1, and an http2Conn for HTTP/2.
 type limitingListener struct {
 	net.Listener
 	server *Server
@@ -117,7 +120,11 @@ func (s *Server) acceptSecureConn(entry *connectionEntry) {
 	secure := tls.Server(&coalescingConn{Conn: entry.socket, entry: entry}, s.tlsConfig)
 	// net/http also gets a failed connection, to log the error and to answer a client that sent plain HTTP.
 	conn := net.Conn(secure)
-	if secure.HandshakeContext(ctx) == nil && secure.ConnectionState().NegotiatedProtocol != "h2" {
+	switch {
+	case secure.HandshakeContext(ctx) != nil:
+	case secure.ConnectionState().NegotiatedProtocol == "h2":
+		conn = newHTTP2Conn(secure)
+	default:
 		conn = secureReplayConn{s.newReplayConn(secure, entry)}
 	}
 	if !s.returned.deliverConn(conn) {

@@ -32,8 +32,6 @@ const (
 	defaultHeaderTimeout  = 15 * time.Second
 	defaultIdleTimeout    = 2 * time.Minute
 	defaultMaxConnections = 16384
-	// maxFrameBytes bounds the buffer that the first bytes of an HTTP/2 frame allocate.
-	maxFrameBytes = 16 << 10
 )
 
 // Config configures a Server.
@@ -78,7 +76,6 @@ func New(config Config) *Server {
 	s.connections.maxCount, s.connections.entries = cmp.Or(config.MaxConnections, getConnectionLimit()), map[*connectionEntry]struct{}{}
 	s.standard = &http.Server{
 		Handler:           http.HandlerFunc(s.dispatchRequest),
-		TLSConfig:         config.TLS.Clone(),
 		ReadHeaderTimeout: cmp.Or(config.HeaderTimeout, defaultHeaderTimeout),
 		IdleTimeout:       cmp.Or(config.IdleTimeout, defaultIdleTimeout),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -86,9 +83,9 @@ func New(config Config) *Server {
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			connection := changeguard.Connection{Socket: getEntry(conn).socket}
-			secure, isHTTP2 := conn.(*tls.Conn)
+			multiplexed, isHTTP2 := conn.(*http2Conn)
 			if isHTTP2 {
-				shared := secure.NetConn().(*coalescingConn)
+				shared := multiplexed.socket
 				connection.ProcessedBytes, ctx = &shared.processedBytes, httpbody.WithSharedConnection(ctx, &shared.progress)
 			}
 			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr(), isHTTP2), connection)
@@ -97,8 +94,12 @@ func New(config Config) *Server {
 		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
 	}
 	if config.TLS != nil {
-		s.standard.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
-		s.tlsConfig = s.standard.TLSConfig.Clone()
+		s.tlsConfig = config.TLS.Clone()
+		s.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		// Only an http2Conn looks unencrypted.
+		s.standard.Protocols = new(http.Protocols)
+		s.standard.Protocols.SetHTTP1(true)
+		s.standard.Protocols.SetUnencryptedHTTP2(true)
 	}
 	return s
 }
@@ -139,6 +140,9 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 	accepted := request.Context().Value(connKey{}).(net.Conn)
 	// net/http reports this state only if a read was needed for the header.
 	trackState(accepted, http.StateActive)
+	if multiplexed, ok := accepted.(*http2Conn); ok {
+		request.TLS = &multiplexed.state
+	}
 	if !isPlainRead(request) {
 		entry := getEntry(accepted)
 		entry.beginRequest()
