@@ -217,3 +217,28 @@ func TestRefusedDuplicateDialsNoFurtherGateway(t *testing.T) {
 	}
 	c.waitForLinks(ranked[:homeLinkCount]...)
 }
+
+func TestConfirmationAnswersChallenge(t *testing.T) {
+	c := newFakeCluster(t, 1)
+	invitation, _ := c.invite()
+	startPeer(t, t.TempDir(), invitation)
+	g, checksum := c.gateways[c.addresses[0]], crc32.Checksum(copyData, crc32.MakeTable(crc32.Castagnoli))
+	valid := &wire.Challenge{Offset: 1003, Length: 64, Nonce: wire.NewProofNonce()}
+	for index, test := range []struct {
+		challenge *wire.Challenge
+		expected  []byte
+	}{{valid, wire.ComputeProof(valid.Nonce, copyData[1003:][:64])}, {&wire.Challenge{Offset: -1, Length: 64}, nil}} {
+		volumeID := uint64(2*index + 1)
+		single, _, err := wire.Append.CallWithPayload(t.Context(), g, &wire.AppendRequest{
+			VolumeId: volumeID, Placement: 1, File: copyFile, PayloadCrc32C: checksum, Challenge: test.challenge,
+		}, copyData)
+		testutil.RequireNoError(t, err)
+		shared, _, err := wire.AppendFiles.CallWithPayload(t.Context(), g, &wire.AppendFilesRequest{
+			VolumeId: volumeID + 1, Placement: 1, Files: []*wire.FileEntry{copyFile}, PayloadCrc32C: checksum, Challenges: []*wire.Challenge{test.challenge},
+		}, copyData)
+		testutil.RequireNoError(t, err)
+		if !bytes.Equal(single.Digest, test.expected) || len(shared.Digests) != 1 || !bytes.Equal(shared.Digests[0], test.expected) {
+			t.Errorf("challenge %v got the digests %x and %x; expected %x", test.challenge, single.Digest, shared.Digests, test.expected)
+		}
+	}
+}

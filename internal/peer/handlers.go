@@ -130,7 +130,17 @@ func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, pa
 	}
 	isComplete, err := d.store.Append(request, payload)
 	bufferpool.Put(payload)
-	return &wire.AppendResponse{Complete: isComplete}, nil, err
+	response := &wire.AppendResponse{Complete: isComplete}
+	if isComplete && request.Challenge != nil {
+		response.Digest = d.answerChallenge(request.VolumeId, request.File, request.Challenge)
+	}
+	return response, nil, err
+}
+
+// answerChallenge returns nil after an error. The gateway then asks with wire.Prove, which reports the cause.
+func (d *daemon) answerChallenge(volumeID uint64, file *wire.FileEntry, challenge *wire.Challenge) []byte {
+	digest, _ := d.store.Prove(&wire.ProveRequest{VolumeId: volumeID, File: file, Offset: challenge.Offset, Length: challenge.Length, Nonce: challenge.Nonce})
+	return digest
 }
 
 func (d *daemon) handleAppendFiles(_ context.Context, request *wire.AppendFilesRequest, payload []byte) (*wire.AppendFilesResponse, []byte, error) {
@@ -142,6 +152,9 @@ func (d *daemon) handleAppendFiles(_ context.Context, request *wire.AppendFilesR
 	response := &wire.AppendFilesResponse{Statuses: make([]*wire.ItemStatus, len(fileErrors))}
 	for index, fileErr := range fileErrors {
 		response.Statuses[index] = wire.EncodeStatus(fileErr)
+		if index < len(request.Challenges) {
+			response.Digests = append(response.Digests, d.answerChallenge(request.VolumeId, request.Files[index], request.Challenges[index]))
+		}
 	}
 	return response, nil, err
 }

@@ -92,8 +92,11 @@ type Writer struct {
 	placement              uint32
 	file                   *wire.FileEntry
 	IsStaged, IsBackground bool
-	isSynced               atomic.Bool
-	progress               health.FileWrite
+	// Challenge, if set, goes with the parts that can complete the file, so that its proof takes no further round trip.
+	Challenge *wire.Challenge
+	// confirmation is the response that completed the file.
+	confirmation atomic.Pointer[wire.AppendResponse]
+	progress     health.FileWrite
 }
 
 // NewWriter returns a writer with a random ID, under which the peer collects the parts.
@@ -137,6 +140,9 @@ func (w *Writer) sendPart(ctx context.Context, index int64, part Part) error {
 		VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID,
 		Offset: index * wire.PartSize, PayloadCrc32C: part.CRC32C, Staged: w.IsStaged,
 	}
+	if request.Offset+PartWindow*wire.PartSize >= w.file.SealedSize {
+		request.Challenge = w.Challenge
+	}
 	timeout := AppendTimeout
 	if w.IsBackground {
 		timeout = BackgroundPartTimeout
@@ -147,7 +153,7 @@ func (w *Writer) sendPart(ctx context.Context, index int64, part Part) error {
 		}
 		answer, _, err := wire.Append.CallWithPayload(ctx, caller, request, part.Data)
 		if err == nil && answer.Complete {
-			w.isSynced.Store(true)
+			w.confirmation.Store(answer)
 		}
 		return err
 	})
@@ -155,8 +161,11 @@ func (w *Writer) sendPart(ctx context.Context, index int64, part Part) error {
 
 // CheckSynced is called after every part was appended.
 func (w *Writer) CheckSynced() error {
-	if !w.isSynced.Load() {
+	if w.confirmation.Load() == nil {
 		return fmt.Errorf("peer %016x accepted every part but did not confirm the file", w.peer.ID)
 	}
 	return nil
 }
+
+// GetDigest returns the peer's answer to Challenge, or nil if it gave none.
+func (w *Writer) GetDigest() []byte { return w.confirmation.Load().GetDigest() }

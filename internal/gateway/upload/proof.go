@@ -106,21 +106,30 @@ func (s *uploadSession) verifyCopy(ctx context.Context, target *uploadTarget) er
 	})
 }
 
-const newCopySampleBytes = 64
+const (
+	newCopySampleBytes = 64
+	partSealedBytes    = peerwrite.PartChunks * crypt.SealedChunkSize
+)
 
-// verifyNewCopy has a target prove a random range of the copy that it has just confirmed, because its word alone is no copy.
-func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget) error {
-	const partSealedBytes = peerwrite.PartChunks * crypt.SealedChunkSize
-	prover, nonce := s.newProver(target.peer), wire.NewProofNonce()
+// drawChallenge selects a random range within one part of the file.
+func (s *uploadSession) drawChallenge() *wire.Challenge {
 	offset := rand.Int64N(max(s.file.SealedSize-newCopySampleBytes, 0) + 1)
 	length := min(newCopySampleBytes, s.file.SealedSize-offset, partSealedBytes-offset%partSealedBytes)
-	target.expectProgress(prover.getStallTimeout())
-	digest, err := prover.fetchRangeProof(ctx, offset, length, nonce)
-	if err != nil {
-		return fmt.Errorf("peer %016x did not prove the copy that it confirmed: %w", target.peer.ID, err)
+	return &wire.Challenge{Offset: offset, Length: length, Nonce: wire.NewProofNonce()}
+}
+
+// verifyNewCopy checks a target's proof of the copy that it has just confirmed, because its word alone is no copy.
+// It requests the proof if the confirmation had no digest.
+func (s *uploadSession) verifyNewCopy(ctx context.Context, target *uploadTarget, challenge *wire.Challenge, digest []byte) (err error) {
+	if len(digest) == 0 {
+		prover := s.newProver(target.peer)
+		target.expectProgress(prover.getStallTimeout())
+		if digest, err = prover.fetchRangeProof(ctx, challenge.Offset, challenge.Length, challenge.Nonce); err != nil {
+			return fmt.Errorf("peer %016x did not prove the copy that it confirmed: %w", target.peer.ID, err)
+		}
 	}
-	return s.sealer.usePart(ctx, offset/partSealedBytes, func(part peerwrite.Part) error {
-		if !bytes.Equal(digest, wire.ComputeProof(nonce, part.Data[offset%partSealedBytes:][:length])) {
+	return s.sealer.usePart(ctx, challenge.Offset/partSealedBytes, func(part peerwrite.Part) error {
+		if !bytes.Equal(digest, wire.ComputeProof(challenge.Nonce, part.Data[challenge.Offset%partSealedBytes:][:challenge.Length])) {
 			return fmt.Errorf("peer %016x gave a wrong proof of the copy that it confirmed: %w", target.peer.ID, fetch.ErrCorruptCopy)
 		}
 		return nil

@@ -115,6 +115,9 @@ func (a *sharedAppend) sendFiles(ctx context.Context, u *Uploader) {
 // callPeer sends the files to the peer that targets have in common, and finishes the targets.
 func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, request *wire.AppendFilesRequest, payload []byte) {
 	peer := targets[0].peer
+	for _, session := range a.sessions {
+		request.Challenges = append(request.Challenges, session.drawChallenge())
+	}
 	var response *wire.AppendFilesResponse
 	callErr := peer.CallWrite(ctx, int64(len(payload)), peerwrite.AppendTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		response, _, err = wire.AppendFiles.CallWithPayload(ctx, caller, request, payload)
@@ -139,8 +142,12 @@ func (a *sharedAppend) callPeer(ctx context.Context, targets []*uploadTarget, re
 			session.finishTarget(targets[index], err)
 			continue
 		}
+		if index < len(response.Digests) && len(response.Digests[index]) > 0 {
+			session.finishTarget(targets[index], session.verifyNewCopy(ctx, targets[index], request.Challenges[index], response.Digests[index]))
+			continue
+		}
 		proofs.Go(func() error {
-			session.finishTarget(targets[index], session.verifyNewCopy(ctx, targets[index]))
+			session.finishTarget(targets[index], session.verifyNewCopy(ctx, targets[index], request.Challenges[index], nil))
 			return nil
 		})
 	}

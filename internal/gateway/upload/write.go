@@ -60,11 +60,12 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(peerwrite.Pa
 	return use(part)
 }
 
-// writeCopy sends the upload to a target and returns once the target has synced it.
-func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) error {
+// writeCopy sends the upload to a target and returns once the target has synced it. challenge and its digest may be nil.
+func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget, challenge *wire.Challenge) (digest []byte, err error) {
 	writer := peerwrite.NewWriter(target.peer, s.volumeID, target.placement, s.file)
+	writer.Challenge = challenge
 	target.expectProgress(writeStallTimeout)
-	err := peerwrite.TransferParts(ctx, s.size, &target.isYielding, func(ctx context.Context, index int64) error {
+	err = peerwrite.TransferParts(ctx, s.size, &target.isYielding, func(ctx context.Context, index int64) error {
 		// The peer's window comes first, so that the parts which wait for a slow peer hold none of the shared buffers.
 		length := peerwrite.GetPartChunks(index, s.size).GetSealedLength(s.size)
 		if err := writer.AppendLazily(ctx, index, length, func(send func(peerwrite.Part) error) error {
@@ -78,9 +79,9 @@ func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget) err
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return writer.CheckSynced()
+	return writer.GetDigest(), writer.CheckSynced()
 }
 
 // establishCopy returns nil once the target has a synced, correct copy.
@@ -89,10 +90,12 @@ func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget)
 	case s.sealer == nil:
 		return s.compareCopy(ctx, target)
 	case !target.hasCopy && !s.isKnown:
-		if err := s.writeCopy(ctx, target); err != nil {
+		challenge := s.drawChallenge()
+		digest, err := s.writeCopy(ctx, target, challenge)
+		if err != nil {
 			return err
 		}
-		return s.verifyNewCopy(ctx, target)
+		return s.verifyNewCopy(ctx, target, challenge, digest)
 	case !target.hasCopy:
 		return s.rewriteCopy(ctx, target)
 	}
@@ -115,7 +118,7 @@ func (s *uploadSession) verifyOrRewriteCopy(ctx context.Context, target *uploadT
 // rewriteCopy writes known content. A peer with a damaged copy, even one that the catalog no longer lists, may confirm
 // the append without replacing it, so a proof follows.
 func (s *uploadSession) rewriteCopy(ctx context.Context, target *uploadTarget) error {
-	if err := s.writeCopy(ctx, target); err != nil {
+	if _, err := s.writeCopy(ctx, target, nil); err != nil {
 		return err
 	}
 	return s.verifyCopy(ctx, target)

@@ -860,7 +860,9 @@ type AppendRequest struct {
 	Offset        int64  `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	PayloadCrc32C uint32 `protobuf:"fixed32,6,opt,name=payload_crc32c,json=payloadCrc32c,proto3" json:"payload_crc32c,omitempty"`
 	// A staged file is no copy: it is not served or listed before ActivateRequest.
-	Staged        bool `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged bool `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
+	// If set, the response that completes the file has its proof.
+	Challenge     *Challenge `protobuf:"bytes,400,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,17 +946,87 @@ func (x *AppendRequest) GetStaged() bool {
 	return false
 }
 
+func (x *AppendRequest) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+// Challenge asks for the proof of a range of a file's sealed bytes, read from the synced copy, as ProveRequest does.
+type Challenge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Nonce         []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Challenge) Reset() {
+	*x = Challenge{}
+	mi := &file_wire_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Challenge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Challenge) ProtoMessage() {}
+
+func (x *Challenge) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
+func (*Challenge) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Challenge) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Challenge) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Challenge) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True in the response to the last part to arrive, once the whole file is synced.
-	Complete      bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Answers the challenge. It is empty if the peer could not.
+	Digest        []byte `protobuf:"bytes,400,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1038,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1051,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppendResponse) GetComplete() bool {
@@ -987,6 +1059,13 @@ func (x *AppendResponse) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *AppendResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // RemoveRequest durably removes each file's generations up to the given one, and refuses later appends of them.
@@ -1008,7 +1087,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1099,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1112,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveRequest) GetVolumeId() uint64 {
@@ -1091,7 +1170,7 @@ type PlacementRequest struct {
 
 func (x *PlacementRequest) Reset() {
 	*x = PlacementRequest{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1182,7 @@ func (x *PlacementRequest) String() string {
 func (*PlacementRequest) ProtoMessage() {}
 
 func (x *PlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1195,7 @@ func (x *PlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementRequest.ProtoReflect.Descriptor instead.
 func (*PlacementRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlacementRequest) GetVolumeId() uint64 {
@@ -1155,7 +1234,7 @@ type DropVolumeRequest struct {
 
 func (x *DropVolumeRequest) Reset() {
 	*x = DropVolumeRequest{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1246,7 @@ func (x *DropVolumeRequest) String() string {
 func (*DropVolumeRequest) ProtoMessage() {}
 
 func (x *DropVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1259,7 @@ func (x *DropVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DropVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropVolumeRequest) GetVolumeId() uint64 {
@@ -1221,7 +1300,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1312,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1325,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InventoryRequest) GetShard() uint32 {
@@ -1269,7 +1348,7 @@ type InventoryResponse struct {
 
 func (x *InventoryResponse) Reset() {
 	*x = InventoryResponse{}
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1360,7 @@ func (x *InventoryResponse) String() string {
 func (*InventoryResponse) ProtoMessage() {}
 
 func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1373,7 @@ func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryResponse.ProtoReflect.Descriptor instead.
 func (*InventoryResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InventoryResponse) GetVolumes() []*VolumeInventory {
@@ -1330,7 +1409,7 @@ type VolumeInventory struct {
 
 func (x *VolumeInventory) Reset() {
 	*x = VolumeInventory{}
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1421,7 @@ func (x *VolumeInventory) String() string {
 func (*VolumeInventory) ProtoMessage() {}
 
 func (x *VolumeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1434,7 @@ func (x *VolumeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeInventory.ProtoReflect.Descriptor instead.
 func (*VolumeInventory) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VolumeInventory) GetVolumeId() uint64 {
@@ -1392,7 +1471,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_wire_peer_proto_msgTypes[19]
+	mi := &file_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1483,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[19]
+	mi := &file_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1496,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListFilesRequest) GetVolumeId() uint64 {
@@ -1454,7 +1533,7 @@ type ListFilesResponse struct {
 
 func (x *ListFilesResponse) Reset() {
 	*x = ListFilesResponse{}
-	mi := &file_wire_peer_proto_msgTypes[20]
+	mi := &file_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1545,7 @@ func (x *ListFilesResponse) String() string {
 func (*ListFilesResponse) ProtoMessage() {}
 
 func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[20]
+	mi := &file_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1558,7 @@ func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListFilesResponse) GetFiles() []*FileEntry {
@@ -1520,7 +1599,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_wire_peer_proto_msgTypes[21]
+	mi := &file_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1611,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[21]
+	mi := &file_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1624,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateRequest) GetFileIds() [][]byte {
@@ -1564,7 +1643,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_wire_peer_proto_msgTypes[22]
+	mi := &file_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1655,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[22]
+	mi := &file_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1668,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateResponse) GetFiles() []*LocatedFile {
@@ -1609,7 +1688,7 @@ type LocatedFile struct {
 
 func (x *LocatedFile) Reset() {
 	*x = LocatedFile{}
-	mi := &file_wire_peer_proto_msgTypes[23]
+	mi := &file_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1700,7 @@ func (x *LocatedFile) String() string {
 func (*LocatedFile) ProtoMessage() {}
 
 func (x *LocatedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[23]
+	mi := &file_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1713,7 @@ func (x *LocatedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedFile.ProtoReflect.Descriptor instead.
 func (*LocatedFile) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocatedFile) GetVolumeId() uint64 {
@@ -1666,7 +1745,7 @@ type PollReleasesRequest struct {
 
 func (x *PollReleasesRequest) Reset() {
 	*x = PollReleasesRequest{}
-	mi := &file_wire_peer_proto_msgTypes[24]
+	mi := &file_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1757,7 @@ func (x *PollReleasesRequest) String() string {
 func (*PollReleasesRequest) ProtoMessage() {}
 
 func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[24]
+	mi := &file_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1770,7 @@ func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReleasesRequest.ProtoReflect.Descriptor instead.
 func (*PollReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PollReleasesRequest) GetShard() uint32 {
@@ -1733,7 +1812,7 @@ type PollReleasesResponse struct {
 
 func (x *PollReleasesResponse) Reset() {
 	*x = PollReleasesResponse{}
-	mi := &file_wire_peer_proto_msgTypes[25]
+	mi := &file_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1824,7 @@ func (x *PollReleasesResponse) String() string {
 func (*PollReleasesResponse) ProtoMessage() {}
 
 func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[25]
+	mi := &file_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1837,7 @@ func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReleasesResponse.ProtoReflect.Descriptor instead.
 func (*PollReleasesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PollReleasesResponse) GetAllVolumes() bool {
@@ -1855,7 +1934,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"deadlineMs\"X\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
-	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xec\x01\n" +
+	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xa5\x02\n" +
 	"\rAppendRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12,\n" +
@@ -1863,9 +1942,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\twriter_id\x18\x04 \x01(\x06R\bwriterId\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x03R\x06offset\x12%\n" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
-	"\x06staged\x18\a \x01(\bR\x06staged\",\n" +
+	"\x06staged\x18\a \x01(\bR\x06staged\x127\n" +
+	"\tchallenge\x18\x90\x03 \x01(\v2\x18.holdfast.wire.ChallengeR\tchallenge\"Q\n" +
+	"\tChallenge\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"E\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\"\xf6\x01\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x17\n" +
+	"\x06digest\x18\x90\x03 \x01(\fR\x06digest\"\xf6\x01\n" +
 	"\rRemoveRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12\x18\n" +
@@ -1933,7 +2018,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_peer_proto_goTypes = []any{
 	(*Empty)(nil),                // 0: holdfast.wire.Empty
 	(*PeerSpec)(nil),             // 1: holdfast.wire.PeerSpec
@@ -1947,38 +2032,40 @@ var file_wire_peer_proto_goTypes = []any{
 	(*ReadRequest)(nil),          // 9: holdfast.wire.ReadRequest
 	(*ReadResponse)(nil),         // 10: holdfast.wire.ReadResponse
 	(*AppendRequest)(nil),        // 11: holdfast.wire.AppendRequest
-	(*AppendResponse)(nil),       // 12: holdfast.wire.AppendResponse
-	(*RemoveRequest)(nil),        // 13: holdfast.wire.RemoveRequest
-	(*PlacementRequest)(nil),     // 14: holdfast.wire.PlacementRequest
-	(*DropVolumeRequest)(nil),    // 15: holdfast.wire.DropVolumeRequest
-	(*InventoryRequest)(nil),     // 16: holdfast.wire.InventoryRequest
-	(*InventoryResponse)(nil),    // 17: holdfast.wire.InventoryResponse
-	(*VolumeInventory)(nil),      // 18: holdfast.wire.VolumeInventory
-	(*ListFilesRequest)(nil),     // 19: holdfast.wire.ListFilesRequest
-	(*ListFilesResponse)(nil),    // 20: holdfast.wire.ListFilesResponse
-	(*LocateRequest)(nil),        // 21: holdfast.wire.LocateRequest
-	(*LocateResponse)(nil),       // 22: holdfast.wire.LocateResponse
-	(*LocatedFile)(nil),          // 23: holdfast.wire.LocatedFile
-	(*PollReleasesRequest)(nil),  // 24: holdfast.wire.PollReleasesRequest
-	(*PollReleasesResponse)(nil), // 25: holdfast.wire.PollReleasesResponse
+	(*Challenge)(nil),            // 12: holdfast.wire.Challenge
+	(*AppendResponse)(nil),       // 13: holdfast.wire.AppendResponse
+	(*RemoveRequest)(nil),        // 14: holdfast.wire.RemoveRequest
+	(*PlacementRequest)(nil),     // 15: holdfast.wire.PlacementRequest
+	(*DropVolumeRequest)(nil),    // 16: holdfast.wire.DropVolumeRequest
+	(*InventoryRequest)(nil),     // 17: holdfast.wire.InventoryRequest
+	(*InventoryResponse)(nil),    // 18: holdfast.wire.InventoryResponse
+	(*VolumeInventory)(nil),      // 19: holdfast.wire.VolumeInventory
+	(*ListFilesRequest)(nil),     // 20: holdfast.wire.ListFilesRequest
+	(*ListFilesResponse)(nil),    // 21: holdfast.wire.ListFilesResponse
+	(*LocateRequest)(nil),        // 22: holdfast.wire.LocateRequest
+	(*LocateResponse)(nil),       // 23: holdfast.wire.LocateResponse
+	(*LocatedFile)(nil),          // 24: holdfast.wire.LocatedFile
+	(*PollReleasesRequest)(nil),  // 25: holdfast.wire.PollReleasesRequest
+	(*PollReleasesResponse)(nil), // 26: holdfast.wire.PollReleasesResponse
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.HelloRequest.spec:type_name -> holdfast.wire.PeerSpec
 	6,  // 1: holdfast.wire.HelloRequest.health:type_name -> holdfast.wire.PeerHealth
 	8,  // 2: holdfast.wire.AppendRequest.file:type_name -> holdfast.wire.FileEntry
-	8,  // 3: holdfast.wire.RemoveRequest.files:type_name -> holdfast.wire.FileEntry
-	8,  // 4: holdfast.wire.RemoveRequest.fenced_files:type_name -> holdfast.wire.FileEntry
-	18, // 5: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
-	18, // 6: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
-	8,  // 7: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
-	8,  // 8: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
-	23, // 9: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
-	8,  // 10: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 3: holdfast.wire.AppendRequest.challenge:type_name -> holdfast.wire.Challenge
+	8,  // 4: holdfast.wire.RemoveRequest.files:type_name -> holdfast.wire.FileEntry
+	8,  // 5: holdfast.wire.RemoveRequest.fenced_files:type_name -> holdfast.wire.FileEntry
+	19, // 6: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
+	19, // 7: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
+	8,  // 8: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
+	8,  // 9: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
+	24, // 10: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
+	8,  // 11: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1993,7 +2080,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,6 +85,8 @@ type AppendFilesRequest struct {
 	Placement     uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	Files         []*FileEntry           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	PayloadCrc32C uint32                 `protobuf:"fixed32,4,opt,name=payload_crc32c,json=payloadCrc32c,proto3" json:"payload_crc32c,omitempty"`
+	// One for each file.
+	Challenges    []*Challenge `protobuf:"bytes,400,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,10 +149,19 @@ func (x *AppendFilesRequest) GetPayloadCrc32C() uint32 {
 	return 0
 }
 
+func (x *AppendFilesRequest) GetChallenges() []*Challenge {
+	if x != nil {
+		return x.Challenges
+	}
+	return nil
+}
+
 // AppendFilesResponse has one status per file. Success means that the file is synced.
 type AppendFilesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statuses      []*ItemStatus          `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Statuses []*ItemStatus          `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// One for each challenge, as in AppendResponse.
+	Digests       [][]byte `protobuf:"bytes,400,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +199,13 @@ func (*AppendFilesResponse) Descriptor() ([]byte, []int) {
 func (x *AppendFilesResponse) GetStatuses() []*ItemStatus {
 	if x != nil {
 		return x.Statuses
+	}
+	return nil
+}
+
+func (x *AppendFilesResponse) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -590,14 +608,18 @@ const file_wire_upload_proto_rawDesc = "" +
 	"\n" +
 	"ItemStatus\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa6\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xe1\x01\n" +
 	"\x12AppendFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12.\n" +
 	"\x05files\x18\x03 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c\"L\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c\x129\n" +
+	"\n" +
+	"challenges\x18\x90\x03 \x03(\v2\x18.holdfast.wire.ChallengeR\n" +
+	"challenges\"g\n" +
 	"\x13AppendFilesResponse\x125\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x19.holdfast.wire.ItemStatusR\bstatuses\"\\\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x19.holdfast.wire.ItemStatusR\bstatuses\x12\x19\n" +
+	"\adigests\x18\x90\x03 \x03(\fR\adigests\"\\\n" +
 	"\x11WriteBatchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.holdfast.wire.ShardWriteR\x06writes\"\xe6\x01\n" +
@@ -649,31 +671,33 @@ var file_wire_upload_proto_goTypes = []any{
 	(*ProveRequest)(nil),         // 7: holdfast.wire.ProveRequest
 	(*ProveResponse)(nil),        // 8: holdfast.wire.ProveResponse
 	(*FileEntry)(nil),            // 9: holdfast.wire.FileEntry
-	(*BeginUploadRequest)(nil),   // 10: holdfast.wire.BeginUploadRequest
-	(*CommitUploadRequest)(nil),  // 11: holdfast.wire.CommitUploadRequest
-	(*ChangeName)(nil),           // 12: holdfast.wire.ChangeName
-	(*BeginUploadResponse)(nil),  // 13: holdfast.wire.BeginUploadResponse
-	(*CommitUploadResponse)(nil), // 14: holdfast.wire.CommitUploadResponse
-	(*NameResult)(nil),           // 15: holdfast.wire.NameResult
+	(*Challenge)(nil),            // 10: holdfast.wire.Challenge
+	(*BeginUploadRequest)(nil),   // 11: holdfast.wire.BeginUploadRequest
+	(*CommitUploadRequest)(nil),  // 12: holdfast.wire.CommitUploadRequest
+	(*ChangeName)(nil),           // 13: holdfast.wire.ChangeName
+	(*BeginUploadResponse)(nil),  // 14: holdfast.wire.BeginUploadResponse
+	(*CommitUploadResponse)(nil), // 15: holdfast.wire.CommitUploadResponse
+	(*NameResult)(nil),           // 16: holdfast.wire.NameResult
 }
 var file_wire_upload_proto_depIdxs = []int32{
 	9,  // 0: holdfast.wire.AppendFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	0,  // 1: holdfast.wire.AppendFilesResponse.statuses:type_name -> holdfast.wire.ItemStatus
-	4,  // 2: holdfast.wire.WriteBatchRequest.writes:type_name -> holdfast.wire.ShardWrite
-	10, // 3: holdfast.wire.ShardWrite.begin_upload:type_name -> holdfast.wire.BeginUploadRequest
-	11, // 4: holdfast.wire.ShardWrite.commit_upload:type_name -> holdfast.wire.CommitUploadRequest
-	12, // 5: holdfast.wire.ShardWrite.change_name:type_name -> holdfast.wire.ChangeName
-	6,  // 6: holdfast.wire.WriteBatchResponse.results:type_name -> holdfast.wire.ShardWriteResult
-	0,  // 7: holdfast.wire.ShardWriteResult.status:type_name -> holdfast.wire.ItemStatus
-	13, // 8: holdfast.wire.ShardWriteResult.begin_upload:type_name -> holdfast.wire.BeginUploadResponse
-	14, // 9: holdfast.wire.ShardWriteResult.commit_upload:type_name -> holdfast.wire.CommitUploadResponse
-	15, // 10: holdfast.wire.ShardWriteResult.change_name:type_name -> holdfast.wire.NameResult
-	9,  // 11: holdfast.wire.ProveRequest.file:type_name -> holdfast.wire.FileEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 1: holdfast.wire.AppendFilesRequest.challenges:type_name -> holdfast.wire.Challenge
+	0,  // 2: holdfast.wire.AppendFilesResponse.statuses:type_name -> holdfast.wire.ItemStatus
+	4,  // 3: holdfast.wire.WriteBatchRequest.writes:type_name -> holdfast.wire.ShardWrite
+	11, // 4: holdfast.wire.ShardWrite.begin_upload:type_name -> holdfast.wire.BeginUploadRequest
+	12, // 5: holdfast.wire.ShardWrite.commit_upload:type_name -> holdfast.wire.CommitUploadRequest
+	13, // 6: holdfast.wire.ShardWrite.change_name:type_name -> holdfast.wire.ChangeName
+	6,  // 7: holdfast.wire.WriteBatchResponse.results:type_name -> holdfast.wire.ShardWriteResult
+	0,  // 8: holdfast.wire.ShardWriteResult.status:type_name -> holdfast.wire.ItemStatus
+	14, // 9: holdfast.wire.ShardWriteResult.begin_upload:type_name -> holdfast.wire.BeginUploadResponse
+	15, // 10: holdfast.wire.ShardWriteResult.commit_upload:type_name -> holdfast.wire.CommitUploadResponse
+	16, // 11: holdfast.wire.ShardWriteResult.change_name:type_name -> holdfast.wire.NameResult
+	9,  // 12: holdfast.wire.ProveRequest.file:type_name -> holdfast.wire.FileEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_upload_proto_init() }
