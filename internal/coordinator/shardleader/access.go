@@ -20,7 +20,8 @@ import (
 type shardAccess struct {
 	Config
 
-	random *rand.Rand
+	random        *rand.Rand
+	deferredParts deferredParts
 }
 
 // getVolume returns the current version of a volume. One whose records were purged has no files and no holders.

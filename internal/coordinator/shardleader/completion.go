@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -22,6 +23,7 @@ const (
 // until it is delivered: to its holder, or to another peer if that holder has no slot and cannot take it.
 func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeState, undelivered seqset.Set) {
 	volume, work := state.volume, state.work
+	undelivered = undelivered.Subtract(r.listDeferredFiles(state))
 	// A file without a source must not keep later files waiting.
 	if undelivered = undelivered.Intersect(r.index.listReadableFiles(volume)); work.undelivered.Intersect(undelivered).IsEmpty() {
 		work.undelivered, work.undeliveredTime = undelivered, time.Now()
@@ -81,4 +83,13 @@ func (r *repairScheduler) deliverUndelivered(ctx context.Context, state *volumeS
 		r.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress(), cancellation}, CompletionBytes: job.transferredBytes})
 		return err
 	}, nil)
+}
+
+// listDeferredFiles returns the parts whose remaining copies can wait: they are not at risk, and delay no holder's release.
+func (r *repairScheduler) listDeferredFiles(state *volumeState) seqset.Set {
+	deferred := r.deferredParts.listFiles(state.volume.ID)
+	if deferred.IsEmpty() || slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool { return r.index.peers[holder.PeerID].Releasing }) {
+		return ""
+	}
+	return deferred.Subtract(state.reachable.listBelow(r.Settings.GetUrgentFloor()))
 }

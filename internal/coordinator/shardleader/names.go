@@ -32,6 +32,9 @@ func (n *nameService) ApplyName(ctx context.Context, request *wire.ApplyNameRequ
 	if beforeMs, now := request.Command.GetAbortReferences().GetBeforeMs(), time.Now(); beforeMs > now.UnixMilli() {
 		return nil, link.Errorf(link.CodeInvalid, "before_ms is %v, but the coordinator's clock reads %v", time.UnixMilli(beforeMs), now)
 	}
+	if added := request.Command.GetAddReference(); added != nil {
+		n.deferredParts.removeFile(added.FileId)
+	}
 	change := request.Command.GetChangeName()
 	if change.IsObjectChange() {
 		return n.changeObject(ctx, request.Command)

@@ -178,6 +178,7 @@ func (s *simulation) startLeader() {
 
 // simulatedFile is an upload, and the placements that have synced it.
 type simulatedFile struct {
+	isPart               bool
 	id                   []byte
 	volumeID, generation uint64
 	placements           []uint32
@@ -208,7 +209,7 @@ func (s *simulation) storeFile(fileID []byte, size int64, writeCount int) (*simu
 }
 
 func (s *simulation) commitFile(file *simulatedFile) error {
-	commit := &wire.CommitUploadRequest{FileId: file.id, VolumeId: file.volumeID, Generation: file.generation, Placements: file.placements}
+	commit := &wire.CommitUploadRequest{FileId: file.id, VolumeId: file.volumeID, Generation: file.generation, Placements: file.placements, IsPart: file.isPart}
 	response, err := s.leader.Load().WriteBatch(s.t.Context(), &wire.WriteBatchRequest{
 		Writes: []*wire.ShardWrite{{Write: &wire.ShardWrite_CommitUpload{CommitUpload: commit}}},
 	})

@@ -167,8 +167,14 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 	for _, synced := range factors {
 		commit.SyncedGroups = append(commit.SyncedGroups, synced.Group)
 	}
+	if request.IsPart && volume.Pending.Contains(request.Generation) {
+		u.deferredParts.addFile(request.FileId, uploadKey{volume.ID, request.Generation})
+	}
 	command := &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_CommitUpload{CommitUpload: commit}}
 	return preparedWrite{command, func(result catalog.Result) (*wire.ShardWriteResult, error) {
+		if !request.IsPart {
+			u.deferredParts.removeFile(request.FileId)
+		}
 		if result.Err != nil {
 			return nil, result.Err
 		}

@@ -32,6 +32,7 @@ func newDeadGenerationError(volumeID, generation uint64) error {
 // abortStaleUploads aborts the pending generations that were not renewed in time. An abandoned upload of known content
 // may have left copies, so its targets are inventoried.
 func (m *maintenance) abortStaleUploads(ctx context.Context) error {
+	m.deferredParts.removeExpiredFiles()
 	var stale []uploadKey
 	var targetPeerIDs []uint64
 	m.placer.mutex.Lock()

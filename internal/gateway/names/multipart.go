@@ -19,6 +19,9 @@ import (
 // MaxPartNumber is the largest part number; the smallest is 1.
 const MaxPartNumber = 10000
 
+// MinPartBytes is the least size of each part but the last.
+const MinPartBytes = 5 << 20
+
 // A stream of parts is read in ranges of streamRangeBytes, streamWindow of them ahead.
 const (
 	streamRangeBytes = 8 << 20
@@ -84,6 +87,8 @@ func (s *Store) PutPart(ctx context.Context, name Name, uploadID string, partNum
 	if err != nil {
 		return nil, err
 	}
+	// A first part that is too small to have a successor is the whole object.
+	body.IsPart = partNumber > 1 || body.Size >= MinPartBytes
 	part, _, err := s.writeObject(ctx, objectWrite{change: change, upload: body})
 	if err == nil {
 		body.RetainAsPart()

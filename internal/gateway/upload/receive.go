@@ -36,6 +36,8 @@ type Upload struct {
 	isStored bool
 	// FoundGeneration is that of wire.CommitUploadRequest.
 	FoundGeneration uint64
+	// IsPart is that of wire.CommitUploadRequest.
+	IsPart bool
 	// The bytes are in data or in spooled.
 	data          []byte
 	spooled       *spoolFile

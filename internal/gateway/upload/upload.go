@@ -203,7 +203,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	request.RequestKey, request.FoundGeneration = s.requestKey, s.sealer.upload.FoundGeneration
+	request.RequestKey, request.FoundGeneration, request.IsPart = s.requestKey, s.sealer.upload.FoundGeneration, s.sealer.upload.IsPart
 	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) { return s.submitCommit(ctx, request) })
 	if result.GetCommitUpload().GetIsRepeated() {
 		return false, ErrStoredByEarlierAttempt
@@ -292,13 +292,14 @@ func (s *uploadSession) requestTargets(ctx context.Context) error {
 	return s.startNewTargets(answer)
 }
 
-// startNewTargets adds the targets that are new. New content is written to all of them at once.
+// startNewTargets adds the targets that are new. New content is written to all of them at once, except a part, for
+// which awaitRule starts those that it needs.
 func (s *uploadSession) startNewTargets(answer *wire.BeginUploadResponse) error {
 	if err := s.addTargets(answer); err != nil {
 		return err
 	}
 	for _, target := range s.targets {
-		if !answer.Known && !target.hasCopy && target.state.Load() == targetIdle {
+		if !answer.Known && !s.sealer.upload.IsPart && !target.hasCopy && target.state.Load() == targetIdle {
 			s.startTarget(target)
 		}
 	}

@@ -739,8 +739,10 @@ type CommitUploadRequest struct {
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	// If not zero, the content is from an unrecorded copy of this generation. The commit fails if a delete by hash covers that.
 	FoundGeneration uint64 `protobuf:"varint,130,opt,name=found_generation,json=foundGeneration,proto3" json:"found_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The content is a part of a multipart upload, so the gateway writes only the copies that the acknowledgement needs.
+	IsPart        bool `protobuf:"varint,400,opt,name=is_part,json=isPart,proto3" json:"is_part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitUploadRequest) Reset() {
@@ -834,6 +836,13 @@ func (x *CommitUploadRequest) GetFoundGeneration() uint64 {
 		return x.FoundGeneration
 	}
 	return 0
+}
+
+func (x *CommitUploadRequest) GetIsPart() bool {
+	if x != nil {
+		return x.IsPart
+	}
+	return false
 }
 
 type CommitUploadResponse struct {
@@ -1907,7 +1916,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\anetwork\x18\x05 \x01(\x05R\anetwork\x12\x19\n" +
 	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
 	"\vverify_only\x18\a \x01(\bR\n" +
-	"verifyOnly\"\xb4\x02\n" +
+	"verifyOnly\"\xce\x02\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -1922,7 +1931,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12&\n" +
 	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12*\n" +
-	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\"\x84\x01\n" +
+	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\x12\x18\n" +
+	"\ais_part\x18\x90\x03 \x01(\bR\x06isPart\"\x84\x01\n" +
 	"\x14CommitUploadResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +

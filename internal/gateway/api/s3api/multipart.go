@@ -18,9 +18,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// minPartBytes applies to every part but the last.
-const minPartBytes = 5 << 20
-
 // uploadName identifies a multipart upload in a response.
 type uploadName struct {
 	Bucket   string
@@ -333,8 +330,8 @@ func selectParts(listed []completedPart, stored []names.Part) (parts []*names.Ob
 		parts = append(parts, part)
 	}
 	for index, part := range parts[:len(parts)-1] {
-		if part.Size < minPartBytes {
-			return nil, newError(codeEntityTooSmall, "part %d has %d bytes; each part but the last needs %d", listed[index].PartNumber, part.Size, minPartBytes)
+		if part.Size < names.MinPartBytes {
+			return nil, newError(codeEntityTooSmall, "part %d has %d bytes; each part but the last needs %d", listed[index].PartNumber, part.Size, names.MinPartBytes)
 		}
 	}
 	return parts, nil
