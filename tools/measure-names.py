@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times changes of many names on a local cluster: the recursive commands, and deletes through rclone against MinIO.
+"""Times changes of many names on a local cluster: the recursive commands, and uploads and deletes through rclone against MinIO.
 
 Needs Linux. The rclone case needs rclone and minio on PATH (conda-forge: minio-server). Every result is checked by a listing.
 """
@@ -74,7 +74,7 @@ def measure_commands(holdfast, files, name_count, pids_by_role):
 
 def measure_rclone(system, endpoint, access_key, secret_key, files, pids_by_role):
     rclone = ["rclone", "--config=", "-q", "--s3-provider=Other", f"--s3-endpoint={endpoint}", f"--s3-access-key-id={access_key}", f"--s3-secret-access-key={secret_key}"]
-    subprocess.run([*rclone, "copy", "--transfers=32", files, ":s3:small/files"], check=True)
+    measure_command(f"rclone copy, {system}", FILE_COUNT, [*rclone, "copy", files, ":s3:small/files"], pids_by_role)
     check_line_count([*rclone, "lsf", "-R", "--files-only", ":s3:small"], FILE_COUNT)
     measure_command(f"rclone delete, {system}", FILE_COUNT, [*rclone, "delete", ":s3:small/files"], pids_by_role)
     check_line_count([*rclone, "lsf", "-R", "--files-only", ":s3:small"], 0)
