@@ -20,6 +20,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
 	"github.com/selwyn-commons/holdfast/internal/gateway/gatewayd"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
@@ -168,6 +169,11 @@ func newGatewayCommand() *cobra.Command {
 					return cliutil.UsageErrorf("--s3-domain: %w", err)
 				}
 			}
+			if config.PublicURL != "" {
+				if config.PublicURL, err = redirect.ParsePublicURL(config.PublicURL, config.TLSCertificateFile != ""); err != nil {
+					return cliutil.UsageErrorf("--public-url: %w", err)
+				}
+			}
 			if config.CacheBytes == 0 && !command.Flags().Changed("disk-cache-bytes") {
 				config.DiskCacheBytes = 0
 			}
@@ -180,6 +186,7 @@ func newGatewayCommand() *cobra.Command {
 	server.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:7400", "host:port of the HTTP API")
+	flags.StringVar(&config.PublicURL, "public-url", "", "URL at which browsers reach this gateway's HTTP API and no other's; enables redirects between gateways")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false,
 		"serve reads without waiting for a quorum of the catalog; can serve deleted files and accept revoked credentials")
 	flags.StringVar(&config.S3Address, "s3-address", "", "host:port of the S3 endpoint; without it, there is none")

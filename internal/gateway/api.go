@@ -84,6 +84,8 @@ type Config struct {
 	// GetCacheOwner, if not nil, partitions the gateways' caches. It returns the gateway that owns the block with a
 	// key, or nil for this one.
 	GetCacheOwner func(key uint64) link.Caller
+	// OfferRedirect is read.Config.OfferRedirect.
+	OfferRedirect func(profile string) string
 	// MaxFileBytes is the size of the largest upload. Zero means DefaultMaxFileBytes.
 	MaxFileBytes int64
 	// Metrics and Logger may be nil.

@@ -87,7 +87,7 @@ func New(config Config) (*Gateway, error) {
 	g.metrics = newMetrics(g)
 	g.health = health.NewTable(health.Config{Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc})
 	g.reader = read.NewReader(read.Config{
-		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner,
+		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner, OfferRedirect: config.OfferRedirect,
 		Fetcher: &fetch.Fetcher{
 			Peers: g.peers, Health: g.health, StartGoroutine: g.startGoroutine, ReportDamage: g.reportDamage, Metrics: g.metrics.fetches,
 		},

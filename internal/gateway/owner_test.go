@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -37,6 +40,49 @@ func TestStoppedOwnerIsBypassed(t *testing.T) {
 		c.getGateway(owner.address).(*mockNode).isStopped.Store(true)
 		for seed, size := range []int{0, 1000, maxBufferedBytes + 1} {
 			expectRead(t, g, c.addFile(uint64(seed), size, 1), nil)
+		}
+	})
+}
+
+func TestOwnerDeclinesWhatItWouldNotCache(t *testing.T) {
+	const size = 1 << 20
+	runSimulation(t, 1, Config{DiskCacheBytes: size + size/8}, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		cached, other := c.addFile(1, size, 1), c.addFile(2, size, 1)
+		// Each read arrives at a gateway of its own, and reports the bytes that its owner has sent.
+		countForwardedBytes := func(file testFile) float64 {
+			g := c.startForwardingGateway(t, owner)
+			expectRead(t, g, file, nil)
+			time.Sleep(time.Second)
+			registry := prometheus.NewRegistry()
+			registry.MustRegister(g.metrics.forwardedBytes)
+			families, err := registry.Gather()
+			testutil.RequireNoError(t, err)
+			return families[0].Metric[0].Counter.GetValue()
+		}
+		for range 2 {
+			if count := countForwardedBytes(cached); count != size {
+				t.Errorf("an owner with free space sent %v bytes; expected %d", count, size)
+			}
+		}
+		for index, expected := range []float64{0, 0, size} {
+			if count := countForwardedBytes(other); count != expected {
+				t.Errorf("in read %d of a file that competes with one of two reads, its owner sent %v bytes; expected %v", index+1, count, expected)
+			}
+		}
+	})
+}
+
+func TestFileThatManyGatewaysRequestIsCachedBesideItsOwner(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		file, gateways := c.addFile(1, 600_000, 1), make([]*Gateway, 17)
+		for index := range gateways {
+			gateways[index] = c.startForwardingGateway(t, owner)
+		}
+		for _, g := range gateways {
+			expectRead(t, g, file, nil)
+		}
+		if expectRead(t, gateways[0], file, nil) || !expectRead(t, gateways[16], file, nil) {
+			t.Error("expected that only the last of 17 gateways in one second keeps the file")
 		}
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/gateway/read"
 	"github.com/selwyn-commons/holdfast/internal/gateway/readmeter"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -36,8 +38,11 @@ func (g *Gateway) Read(ctx context.Context, sha256 [32]byte, offset, length int6
 // ReadRange is Read, except that for a media player it may return a non-empty prefix, and reads ahead.
 func (g *Gateway) ReadRange(ctx context.Context, sha256 [32]byte, offset, length int64, isPlayer bool) (*Content, error) {
 	observation, request := readmeter.GetObservation(ctx), read.Request{Offset: offset, Length: length, IsPlayer: isPlayer}
+	request.RedirectProfile = redirect.GetProfile(ctx)
 	content, err := g.readContent(ctx, sha256, &request)
-	if err != nil {
+	if _, isRedirected := errors.AsType[*redirect.Error](err); isRedirected {
+		return nil, err
+	} else if err != nil {
 		if isPlayer {
 			request.Length = min(request.Length, cache.SegmentBytes)
 		}
@@ -77,16 +82,36 @@ func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentReq
 	if len(request.Sha256) != 32 {
 		return nil, nil, link.Errorf(link.CodeInvalid, "sha256 has %d bytes; expected 32", len(request.Sha256))
 	}
+	var verdict *wire.ReadSegmentResponse
+	if request.FileSize > 0 {
+		if err := checkSegment(request, request.FileSize); err != nil {
+			return nil, nil, err
+		}
+		if verdict = g.reader.TriageRequest(request); verdict.IsDeclined || request.Kind == wire.ReadSegmentRequest_KIND_CACHE_QUERY {
+			return verdict, nil, nil
+		}
+	}
 	file, err := g.resolveFile(ctx, [32]byte(request.Sha256))
 	if err != nil {
 		return nil, nil, link.Errorf(link.CodeAborted, "%w", err)
 	}
-	if size := file.Size; request.Offset < 0 || request.Length < 0 || request.Length > min(size-request.Offset, owner.BlockBytes) {
-		return nil, nil, link.Errorf(link.CodeInvalid, "offset is %d and length %d; expected at most %d bytes within the file's %d",
-			request.Offset, request.Length, owner.BlockBytes, size)
+	if err := checkSegment(request, file.Size); err != nil {
+		return nil, nil, err
 	}
 	file.RefreshIfOld(time.Now())
-	return g.reader.ServeSegment(ctx, describeFile(file, [32]byte(request.Sha256)), request)
+	response, payload, err := g.reader.ServeSegment(ctx, describeFile(file, [32]byte(request.Sha256)), request)
+	if response != nil {
+		response.IsPopular = verdict.GetIsPopular()
+	}
+	return response, payload, err
+}
+
+func checkSegment(request *wire.ReadSegmentRequest, fileSize int64) error {
+	if request.Offset < 0 || request.Length < 0 || request.Length > min(fileSize-request.Offset, owner.BlockBytes) {
+		return link.Errorf(link.CodeInvalid, "offset is %d and length %d; expected at most %d bytes within the file's %d",
+			request.Offset, request.Length, owner.BlockBytes, fileSize)
+	}
+	return nil
 }
 
 // reportDamage tells the leader of a copy that a read found missing or corrupt.

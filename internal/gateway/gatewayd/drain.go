@@ -74,6 +74,7 @@ func waitWhile(ctx context.Context, isPending func() bool) {
 func (d *daemon) stopServing(ctx context.Context, endpoints []endpoint) {
 	d.config.Logger.Info("gateway stopping; a second signal ends it at once")
 	d.drain.leavePool(ctx)
+	d.redirects.WaitForArrivals(ctx)
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	closeTime := time.Now().Add(requestTimeout - minShutdownTime)

@@ -35,6 +35,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/gateway/reachability"
 	"github.com/selwyn-commons/holdfast/internal/gateway/readproxy"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
 	"github.com/selwyn-commons/holdfast/internal/protocol/compat"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
@@ -65,6 +66,9 @@ type Config struct {
 	// AdvertiseAddress is the host:port that they dial, and the gateway's identity. The default is LinkAddress.
 	AdvertiseAddress string
 	HTTPAddress      string
+	// PublicURL is redirect.Config.PublicURL. It saves most of the bytes between gateways, but is empty by default because only the
+	// operator knows it. Set it if browsers can reach each gateway; see journal/redirects.md.
+	PublicURL string
 	// S3Address, if not empty, is the listen address of the S3 endpoint.
 	S3Address string
 	// S3Domains is s3api.Config.Domains.
@@ -112,6 +116,7 @@ type daemon struct {
 	registrar    *registrar
 	proxy        *readproxy.Proxy
 	proxiedReads *readproxy.Server
+	redirects    *redirect.Router
 	reachability *reachability.Monitor
 	drain        drainState
 	instanceID   uint64
@@ -196,6 +201,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(logStore, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	d.redirects = d.newRedirectRouter(metrics)
 	files, err := d.startGateway(metrics)
 	if err != nil {
 		return err
@@ -226,8 +232,9 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	api := d.newHTTPHandler(files, metrics)
 	acceptAll := func(*http.Request) bool { return true }
 	apiHandler := d.wrapReads(readproxy.EndpointAPI, api, httpapi.IsArchivePath, httpapi.IsFileRead)
+	apiHandler = d.redirects.ServeTickets(d.addRedirects(readproxy.EndpointAPI, d.addFileBrowser(apiHandler), httpapi.IsFileRead))
 	endpoints := []endpoint{
-		d.newEndpoint(d.routeHealthChecks(d.addFileBrowser(apiHandler), api, acceptAll, false), tlsConfig, httpListener),
+		d.newEndpoint(d.routeHealthChecks(apiHandler, api, acceptAll, false), tlsConfig, httpListener),
 		{serve: d.proxiedReads.Serve, shutdown: d.proxiedReads.Shutdown},
 	}
 	if config.S3Address != "" {
@@ -237,7 +244,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		}
 		defer s3Listener.Close()
 		handler := d.newS3Handler(files, metrics)
-		s3Handler := d.wrapReads(readproxy.EndpointS3, handler, acceptAll, handler.IsFileRead)
+		s3Handler := d.addRedirects(readproxy.EndpointS3, d.wrapReads(readproxy.EndpointS3, handler, acceptAll, handler.IsFileRead), handler.IsFileRead)
 		endpoints = append(endpoints, d.newEndpoint(d.routeHealthChecks(s3Handler, api, handler.IsAnonymousListing, true), tlsConfig, s3Listener))
 	}
 	config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "s3_address", config.S3Address, "link_address", config.AdvertiseAddress)
@@ -247,7 +254,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, error) {
 	config := gateway.Config{
 		Key: d.config.Cluster.Key, Peers: d.peers, Cluster: d.cluster, SpoolDirectory: filepath.Join(d.config.DataDirectory, spoolDirectoryName),
-		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway,
+		Address: d.config.AdvertiseAddress, GetGateway: d.getGateway, OfferRedirect: d.redirects.Offer,
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes, DiskCacheBytes: d.config.DiskCacheBytes,
 		LocationIndexBytes: d.config.LocationIndexBytes, MaxFileBytes: d.config.MaxFileBytes, SizeScale: d.config.SizeScale, Metrics: metrics, Logger: d.config.Logger,
 	}

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -14,15 +12,15 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// cacheQueryTimeout bounds the wait for an owner to say whether it has a range.
-const cacheQueryTimeout = 200 * time.Millisecond
-
 // TryLocations calls read with each location of a file, until that succeeds or no other location can be found.
 type TryLocations func(ctx context.Context, read func(File) error) error
 
 // Read admits a client's request for a range that lies within the file, and returns the verified bytes. This is the only
 // admission of a read: the owners of its blocks only drop it if this gateway permits that.
 func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocations TryLocations) (content *Content, err error) {
+	if err := r.findRedirect(ctx, &file, &request); err != nil {
+		return nil, err
+	}
 	request.IsBulk = !request.IsPlayer && file.Size > MaxBufferedBytes && request.Length >= minBulkBytes
 	request.IsContinuation = (request.IsBulk || request.IsPlayer) && request.Offset > 0
 	needed := request
@@ -95,8 +93,8 @@ func (r *Reader) isCached(ctx context.Context, file *File, request *Request, cla
 		if block.First != chunks.First && block.End != chunks.End || r.containsChunks(file, block) {
 			continue
 		}
-		query := Request{Offset: block.GetPlainOffset(), Length: block.GetPlainLength(file.Size)}
-		if r.GetOwner == nil || !r.Admission.IsFull(class) || !r.queryOwnerCache(ctx, file, &query) {
+		query := &wire.ReadSegmentRequest{Offset: block.GetPlainOffset(), Length: block.GetPlainLength(file.Size)}
+		if r.GetOwner == nil || !r.Admission.IsFull(class) || !r.queryOwner(ctx, file, query).GetIsCached() {
 			return false
 		}
 	}
@@ -111,18 +109,4 @@ func (r *Reader) containsChunks(file *File, chunks crypt.ChunkRange) bool {
 		}
 	}
 	return true
-}
-
-// queryOwnerCache reports whether another gateway owns a range within one block, and has it.
-func (r *Reader) queryOwnerCache(ctx context.Context, file *File, request *Request) bool {
-	caller := r.GetOwner(owner.ComputeKey(file.SHA256, request.Offset))
-	if caller == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, cacheQueryTimeout)
-	defer cancel()
-	response, err := wire.ReadSegment.Call(ctx, caller, &wire.ReadSegmentRequest{
-		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, Kind: wire.ReadSegmentRequest_KIND_CACHE_QUERY,
-	})
-	return err == nil && response.IsCached
 }

@@ -3,10 +3,8 @@ package read
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
@@ -24,26 +22,7 @@ const (
 	maxOwnerAttempts = 2
 	// maxForwardedDeadline keeps a deadline within its field.
 	maxForwardedDeadline = time.Hour
-	// A range that a gateway is asked for popularRequestCount times within a second is kept in its memory.
-	popularRequestCount = 4
-	// One player sends several requests for a block within a second.
-	popularPlayerRequestCount = 48
 )
-
-// popularityTable counts the requests of the current second. A slot has a range's tag, the second and the count.
-type popularityTable [1 << 12]atomic.Uint64
-
-// addRequest reports whether the range that starts at offset is popular. It may lose a concurrent request.
-func (t *popularityTable) addRequest(file *File, offset int64, threshold uint64) bool {
-	key := (binary.BigEndian.Uint64(file.ID[8:]) + uint64(offset)) * 0x9e3779b97f4a7c15
-	slot, tag := &t[key>>52], (key+uint64(time.Now().Unix()))<<8
-	count := slot.Load() - tag
-	if count > threshold {
-		count = 0
-	}
-	slot.Store(tag + min(count+1, threshold))
-	return count+1 >= threshold
-}
 
 // findOwner returns the gateway to ask for a request within one block, or nil if this one must load it.
 func (r *Reader) findOwner(file *File, request *Request) link.Caller {
@@ -74,15 +53,26 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 		if caller == nil {
 			break
 		}
-		response, data, err := wire.ReadSegment.CallWithPayload(ctx, caller, encodeRequest(file, request), nil)
+		message := encodeRequest(file, request)
+		// A player's read-ahead needs one gateway that keeps what it has fetched.
+		if !request.IsPlayer {
+			r.permitTriage(file, message)
+		}
+		response, data, err := wire.ReadSegment.CallWithPayload(ctx, caller, message, nil)
 		length := int64(len(data))
 		switch {
+		case err == nil && response.IsDeclined:
+			return nil, nil
 		case err == nil && (length == request.Length || request.IsPlayer && length > 0 && length < request.Length):
 			r.ForwardedBytes.Add(float64(length))
 			if response.IsHashed {
 				file.IsHashed.Store(true)
 			}
-			return cache.NewBuffer(crypt.CoverBytes(request.Offset, length), data), nil
+			buffer := cache.NewBuffer(crypt.CoverBytes(request.Offset, length), data)
+			if response.IsPopular {
+				r.keepInMemory(file, buffer)
+			}
+			return buffer, nil
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
 		case link.GetCode(err) == link.CodeFull:

@@ -48,7 +48,9 @@ type Request struct {
 	IsPlayer bool
 	// IsForwarded marks another gateway's request, which is not passed on, so gateways cannot form a cycle.
 	IsForwarded bool
-	// skipsOwner is set once the owner has failed. Unlike a forwarded request, this one has no other gateway to turn to.
+	// RedirectProfile, if not empty, lets Read end with a *redirect.Error.
+	RedirectProfile string
+	// skipsOwner is set once the owner has failed or declined. Unlike a forwarded request, this one has no other gateway to turn to.
 	skipsOwner bool
 	// Read derives Terms from the range.
 	fetch.Terms
@@ -61,8 +63,10 @@ type Config struct {
 	Disk    *cache.Disk
 	Fetcher *fetch.Fetcher
 	// GetOwner, if not nil, returns the gateway that owns the block with a key, or nil for this one.
-	GetOwner  func(key uint64) link.Caller
-	Admission *admission.Controller
+	GetOwner func(key uint64) link.Caller
+	// OfferRedirect, if not nil, is redirect.Router.Offer.
+	OfferRedirect func(profile string) string
+	Admission     *admission.Controller
 	// Context ends the work that runs through StartGoroutine.
 	Context        context.Context
 	StartGoroutine func(func())
@@ -80,7 +84,8 @@ type Reader struct {
 	// WindowMemory bounds the bytes on their way to the disk.
 	WindowMemory, photoWindowMemory *semaphore.Weighted
 	flights                         flightTable
-	popularity                      popularityTable
+	// popularity counts this gateway's requests, and forwardedPopularity those that it receives as an owner.
+	popularity, forwardedPopularity popularityTable
 }
 
 // NewReader returns a Reader.

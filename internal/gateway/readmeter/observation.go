@@ -101,12 +101,12 @@ func (o *Observation) recordStatus(status int) {
 	}
 }
 
-// countRead ignores correct refusals, and clients that left before the deadline.
+// countRead ignores correct refusals, redirects, which count where they lead, and clients that left before the deadline.
 func (o *Observation) countRead() {
 	o.recordStatus(http.StatusInternalServerError)
 	isLate := o.duration > o.meter.computeDeadline(cmp.Or(o.firstPartLength, o.length))
 	switch {
-	case o.isAbandoned && !isLate, o.status/100 == 4, o.status == http.StatusNotImplemented:
+	case o.isAbandoned && !isLate, o.status/100 == 4, o.status == http.StatusNotImplemented, o.status == http.StatusTemporaryRedirect:
 	case o.isAbandoned, o.status >= http.StatusInternalServerError, o.isAborted():
 		o.meter.failedCount.Add(1)
 	default:

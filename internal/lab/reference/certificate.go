@@ -2,19 +2,15 @@ package reference
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/hostgroup"
+	"github.com/selwyn-commons/holdfast/internal/lab/selfsigned"
 )
 
 // certificate is the gateways' self-signed HTTPS certificate.
@@ -42,24 +38,9 @@ func (h *host) shareCertificate(ctx context.Context) (*certificate, error) {
 }
 
 func generateCertificate(options *Options) ([]byte, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
+	hosts := make([]string, options.GatewayCount)
+	for index := range hosts {
+		hosts[index], _, _ = net.SplitHostPort(options.getGatewayAddress(index, httpPort)) // Options builds valid addresses.
 	}
-	template := &x509.Certificate{NotBefore: time.Now().Add(-day), NotAfter: time.Now().Add(30 * day)}
-	for index := range options.GatewayCount {
-		name, _, _ := net.SplitHostPort(options.getGatewayAddress(index, httpPort)) // Options builds valid addresses.
-		if address := net.ParseIP(name); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
-			template.DNSNames = append(template.DNSNames, name)
-		}
-	}
-	certificateBytes, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, err
-	}
-	keyBytes, err := x509.MarshalPKCS8PrivateKey(key)
-	encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateBytes})
-	return append(encoded, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes})...), err
+	return selfsigned.GeneratePEM(hosts...)
 }

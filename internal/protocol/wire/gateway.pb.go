@@ -837,9 +837,14 @@ type ReadSegmentRequest struct {
 	// True if earlier parts of the read were fetched, so that it waits for a holder that is reconnecting.
 	IsContinuation bool `protobuf:"varint,6,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
 	// True if the owner answers CodeFull when the holders fall behind the pace of read_deadline_ms.
-	MayDrop       bool `protobuf:"varint,220,opt,name=may_drop,json=mayDrop,proto3" json:"may_drop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayDrop bool `protobuf:"varint,220,opt,name=may_drop,json=mayDrop,proto3" json:"may_drop,omitempty"`
+	// With file_size, the owner may answer without bytes, and then needs no location. fetch_cost is the file's weight in the disk cache.
+	FileSize  int64   `protobuf:"varint,330,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
+	FetchCost float32 `protobuf:"fixed32,331,opt,name=fetch_cost,json=fetchCost,proto3" json:"fetch_cost,omitempty"`
+	// With KIND_CACHE_QUERY, it asks whether a browser may be sent to the owner. See redirect.GetProfile.
+	RedirectProfile string `protobuf:"bytes,332,opt,name=redirect_profile,json=redirectProfile,proto3" json:"redirect_profile,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadSegmentRequest) Reset() {
@@ -921,12 +926,39 @@ func (x *ReadSegmentRequest) GetMayDrop() bool {
 	return false
 }
 
+func (x *ReadSegmentRequest) GetFileSize() int64 {
+	if x != nil {
+		return x.FileSize
+	}
+	return 0
+}
+
+func (x *ReadSegmentRequest) GetFetchCost() float32 {
+	if x != nil {
+		return x.FetchCost
+	}
+	return 0
+}
+
+func (x *ReadSegmentRequest) GetRedirectProfile() string {
+	if x != nil {
+		return x.RedirectProfile
+	}
+	return ""
+}
+
 type ReadSegmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if the payload is the whole file, and its SHA-256 was checked.
 	IsHashed bool `protobuf:"varint,1,opt,name=is_hashed,json=isHashed,proto3" json:"is_hashed,omitempty"`
 	// The answer to KIND_CACHE_QUERY.
-	IsCached      bool `protobuf:"varint,220,opt,name=is_cached,json=isCached,proto3" json:"is_cached,omitempty"`
+	IsCached bool `protobuf:"varint,220,opt,name=is_cached,json=isCached,proto3" json:"is_cached,omitempty"`
+	// True if the owner neither has the range nor would cache it, so that the caller should ask the holders. There is no payload.
+	IsDeclined bool `protobuf:"varint,330,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	// True if so many gateways ask for the range that they should keep it in their memory.
+	IsPopular bool `protobuf:"varint,331,opt,name=is_popular,json=isPopular,proto3" json:"is_popular,omitempty"`
+	// The owner's public URL, if it has the range and accepts redirect_profile.
+	RedirectUrl   string `protobuf:"bytes,332,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +1005,131 @@ func (x *ReadSegmentResponse) GetIsCached() bool {
 		return x.IsCached
 	}
 	return false
+}
+
+func (x *ReadSegmentResponse) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
+func (x *ReadSegmentResponse) GetIsPopular() bool {
+	if x != nil {
+		return x.IsPopular
+	}
+	return false
+}
+
+func (x *ReadSegmentResponse) GetRedirectUrl() string {
+	if x != nil {
+		return x.RedirectUrl
+	}
+	return ""
+}
+
+// RedirectTicket is a browser's read that another gateway serves. It is sent only in encrypted form.
+type RedirectTicket struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Profile string                 `protobuf:"bytes,1,opt,name=profile,proto3" json:"profile,omitempty"`
+	Host    []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// The path and the query.
+	Target []byte `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	// The headers Authorization, Origin and X-Holdfast-Name.
+	Authorization []byte `protobuf:"bytes,4,opt,name=authorization,proto3" json:"authorization,omitempty"`
+	Origin        []byte `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	Name          []byte `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	IsCors        bool   `protobuf:"varint,7,opt,name=is_cors,json=isCors,proto3" json:"is_cors,omitempty"`
+	// Unix time, or 0 for none.
+	ExpiryS       int64 `protobuf:"varint,8,opt,name=expiry_s,json=expiryS,proto3" json:"expiry_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedirectTicket) Reset() {
+	*x = RedirectTicket{}
+	mi := &file_wire_gateway_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedirectTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedirectTicket) ProtoMessage() {}
+
+func (x *RedirectTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedirectTicket.ProtoReflect.Descriptor instead.
+func (*RedirectTicket) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RedirectTicket) GetProfile() string {
+	if x != nil {
+		return x.Profile
+	}
+	return ""
+}
+
+func (x *RedirectTicket) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *RedirectTicket) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RedirectTicket) GetAuthorization() []byte {
+	if x != nil {
+		return x.Authorization
+	}
+	return nil
+}
+
+func (x *RedirectTicket) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *RedirectTicket) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *RedirectTicket) GetIsCors() bool {
+	if x != nil {
+		return x.IsCors
+	}
+	return false
+}
+
+func (x *RedirectTicket) GetExpiryS() int64 {
+	if x != nil {
+		return x.ExpiryS
+	}
+	return 0
 }
 
 var File_wire_gateway_proto protoreflect.FileDescriptor
@@ -1041,7 +1198,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x10LastSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
 	"\n" +
-	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\xf7\x02\n" +
+	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\xe1\x03\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1049,16 +1206,34 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x10read_deadline_ms\x18\x04 \x01(\x11R\x0ereadDeadlineMs\x12:\n" +
 	"\x04kind\x18\x05 \x01(\x0e2&.holdfast.wire.ReadSegmentRequest.KindR\x04kind\x12'\n" +
 	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\x12\x1a\n" +
-	"\bmay_drop\x18\xdc\x01 \x01(\bR\amayDrop\"h\n" +
+	"\bmay_drop\x18\xdc\x01 \x01(\bR\amayDrop\x12\x1c\n" +
+	"\tfile_size\x18\xca\x02 \x01(\x03R\bfileSize\x12\x1e\n" +
+	"\n" +
+	"fetch_cost\x18\xcb\x02 \x01(\x02R\tfetchCost\x12*\n" +
+	"\x10redirect_profile\x18\xcc\x02 \x01(\tR\x0fredirectProfile\"h\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_BULK\x10\x01\x12\x0f\n" +
 	"\vKIND_PLAYER\x10\x02\x12\x13\n" +
 	"\x0fKIND_READ_AHEAD\x10\x03\x12\x15\n" +
-	"\x10KIND_CACHE_QUERY\x10\xdc\x01J\x04\b\a\x10\b\"P\n" +
+	"\x10KIND_CACHE_QUERY\x10\xdc\x01J\x04\b\a\x10\b\"\xb6\x01\n" +
 	"\x13ReadSegmentResponse\x12\x1b\n" +
 	"\tis_hashed\x18\x01 \x01(\bR\bisHashed\x12\x1c\n" +
-	"\tis_cached\x18\xdc\x01 \x01(\bR\bisCachedB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\tis_cached\x18\xdc\x01 \x01(\bR\bisCached\x12 \n" +
+	"\vis_declined\x18\xca\x02 \x01(\bR\n" +
+	"isDeclined\x12\x1e\n" +
+	"\n" +
+	"is_popular\x18\xcb\x02 \x01(\bR\tisPopular\x12\"\n" +
+	"\fredirect_url\x18\xcc\x02 \x01(\tR\vredirectUrl\"\xdc\x01\n" +
+	"\x0eRedirectTicket\x12\x18\n" +
+	"\aprofile\x18\x01 \x01(\tR\aprofile\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\fR\x06target\x12$\n" +
+	"\rauthorization\x18\x04 \x01(\fR\rauthorization\x12\x16\n" +
+	"\x06origin\x18\x05 \x01(\fR\x06origin\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\fR\x04name\x12\x17\n" +
+	"\ais_cors\x18\a \x01(\bR\x06isCors\x12\x19\n" +
+	"\bexpiry_s\x18\b \x01(\x03R\aexpirySB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_gateway_proto_rawDescOnce sync.Once
@@ -1073,7 +1248,7 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_gateway_proto_goTypes = []any{
 	(ReadSegmentRequest_Kind)(0),  // 0: holdfast.wire.ReadSegmentRequest.Kind
 	(*WatchPresenceRequest)(nil),  // 1: holdfast.wire.WatchPresenceRequest
@@ -1087,18 +1262,19 @@ var file_wire_gateway_proto_goTypes = []any{
 	(*LastSeenResponse)(nil),      // 9: holdfast.wire.LastSeenResponse
 	(*ReadSegmentRequest)(nil),    // 10: holdfast.wire.ReadSegmentRequest
 	(*ReadSegmentResponse)(nil),   // 11: holdfast.wire.ReadSegmentResponse
-	nil,                           // 12: holdfast.wire.CopyFilesResponse.Sha256Entry
-	(*PeerSpec)(nil),              // 13: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 14: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 15: holdfast.wire.FileEntry
+	(*RedirectTicket)(nil),        // 12: holdfast.wire.RedirectTicket
+	nil,                           // 13: holdfast.wire.CopyFilesResponse.Sha256Entry
+	(*PeerSpec)(nil),              // 14: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 15: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 16: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.WatchPresenceRequest.coordinator:type_name -> holdfast.wire.WatchingCoordinator
 	4,  // 1: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	13, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	14, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	15, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	12, // 5: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
+	14, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	15, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	16, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	13, // 5: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
 	0,  // 6: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
@@ -1119,7 +1295,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

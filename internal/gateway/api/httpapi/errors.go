@@ -14,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 )
 
 const (
@@ -91,6 +92,9 @@ func (h *Handler) classifyError(current exchange, err error) *client.Error {
 
 // writeError answers with err and returns the status to record.
 func (h *Handler) writeError(current exchange, err error) int {
+	if redirect.TryWrite(current.ctx, current.writer, err) {
+		return http.StatusTemporaryRedirect
+	}
 	response := h.classifyError(current, err)
 	header := current.writer.Header()
 	header.Set(client.ErrorCodeHeader, response.Code)

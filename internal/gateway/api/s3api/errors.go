@@ -12,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 )
 
 type errorCode struct {
@@ -125,6 +126,9 @@ func (h *Handler) classifyError(e *exchange, err error) *apiError {
 
 // writeError answers with err and returns its status.
 func (h *Handler) writeError(e *exchange, err error) int {
+	if redirect.TryWrite(e.ctx, e.writer, err) {
+		return http.StatusTemporaryRedirect
+	}
 	response := h.classifyError(e, err)
 	response.RequestID = e.requestID
 	e.writer.Header().Del(encryptionHeader)

@@ -1,0 +1,93 @@
+package read
+
+import (
+	"context"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
+	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// cacheQueryTimeout bounds the wait for an owner to say whether it has a range.
+	cacheQueryTimeout = 200 * time.Millisecond
+	// The hop of a file below minRedirectBytes costs less than a browser's new connection; see journal/redirects.md.
+	minRedirectBytes = 256 << 10
+)
+
+// findRedirect returns a *redirect.Error if the client should get the file from its owner. That needs a file in the owner's
+// cache: a client that waited there for holders could not be moved to another gateway after a crash.
+func (r *Reader) findRedirect(ctx context.Context, file *File, request *Request) error {
+	if request.RedirectProfile == "" || r.GetOwner == nil || request.Length < minRedirectBytes || file.Size > owner.BlockBytes ||
+		r.containsChunks(file, crypt.CoverBytes(request.Offset, request.Length)) {
+		return nil
+	}
+	query := &wire.ReadSegmentRequest{Offset: request.Offset, Length: request.Length, RedirectProfile: request.RedirectProfile}
+	r.permitTriage(file, query)
+	verdict := r.queryOwner(ctx, file, query)
+	if request.skipsOwner = verdict.GetIsDeclined(); verdict.GetRedirectUrl() != "" {
+		return &redirect.Error{PublicURL: verdict.RedirectUrl}
+	}
+	return nil
+}
+
+// queryOwner completes and sends a query for a range within one block. It returns nil unless another gateway owns that and answers.
+func (r *Reader) queryOwner(ctx context.Context, file *File, query *wire.ReadSegmentRequest) *wire.ReadSegmentResponse {
+	caller := r.GetOwner(owner.ComputeKey(file.SHA256, query.Offset))
+	if caller == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cacheQueryTimeout)
+	defer cancel()
+	query.Sha256, query.Kind = file.SHA256[:], wire.ReadSegmentRequest_KIND_CACHE_QUERY
+	response, err := wire.ReadSegment.Call(ctx, caller, query)
+	if err != nil {
+		return nil
+	}
+	return response
+}
+
+// permitTriage adds what TriageRequest needs to message.
+func (r *Reader) permitTriage(file *File, message *wire.ReadSegmentRequest) {
+	message.FileSize, message.FetchCost = file.Size, computeCost(r.Fetcher.SumCapacity(file.File))
+}
+
+// TriageRequest tells another gateway where to get a range that lies within message.FileSize and one block. The answer
+// has no bytes, so it needs no proof that the file exists.
+//
+// An owner that would not cache the range declines it, because its fetch would only add a hop.
+func (r *Reader) TriageRequest(message *wire.ReadSegmentRequest) *wire.ReadSegmentResponse {
+	file := &File{File: &fetch.File{ID: r.Key.ComputeFileID([32]byte(message.Sha256)), Size: message.FileSize}}
+	chunks := crypt.CoverBytes(message.Offset, message.Length)
+	verdict := &wire.ReadSegmentResponse{IsPopular: r.forwardedPopularity.addRequest(file, message.Offset, popularForwardedCount)}
+	switch {
+	case verdict.IsPopular:
+	case !r.isWorthServing(file, chunks, message.FetchCost):
+		verdict.IsDeclined = true
+		for segment := range chunks.SplitAt(cache.SegmentChunks) {
+			r.Disk.RecordAccess(cache.GetKey(file.ID, segment))
+		}
+	case message.RedirectProfile != "" && r.OfferRedirect != nil && r.containsChunks(file, chunks):
+		verdict.RedirectUrl = r.OfferRedirect(message.RedirectProfile)
+	}
+	return verdict
+}
+
+// isWorthServing reports whether this gateway has some of a range, or would cache it. The memory admits every segment at first.
+func (r *Reader) isWorthServing(file *File, chunks crypt.ChunkRange, cost float32) bool {
+	for segment := range chunks.SplitAt(cache.SegmentChunks) {
+		if r.containsChunks(file, segment) {
+			return true
+		}
+	}
+	return !r.Disk.HasCapacity() || r.Disk.WouldAdmit(cache.GetKey(file.ID, chunks), cost)
+}
+
+// computeCost returns the weight in the disk cache of a segment whose holders have capacity bytes per second of uplink.
+func computeCost(capacity float64) float32 {
+	return float32(min(1+scarceCapacity/max(capacity, 1), maxCost))
+}
