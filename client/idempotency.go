@@ -52,10 +52,18 @@ func setIdempotencyKey(request *http.Request) {
 	if change := getChangeState(request.Context()); change != nil && request.Method != http.MethodGet {
 		// With the canonical spelling, net/http would repeat the request by itself, beyond Options.MaxAttempts.
 		request.Header["idempotency-key"] = []string{change.idempotencyKey}
-		if change.versionCount <= maxVersionCount {
-			request.Header.Set(ReplacesHeader, change.version)
+		if versions := change.formatVersions(); versions != "" {
+			request.Header.Set(ReplacesHeader, versions)
 		}
 	}
+}
+
+// formatVersions returns the value of ReplacesHeader, or "" if the change omits it.
+func (c *changeState) formatVersions() string {
+	if c.versionCount > maxVersionCount {
+		return ""
+	}
+	return c.version
 }
 
 // adoptVersion reports whether err asks for a repetition of the request with another ReplacesHeader.

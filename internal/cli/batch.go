@@ -185,9 +185,10 @@ func makePrefix(name client.Name) client.Name {
 
 // selection is what a name on the command line refers to: one object, or those under a prefix.
 type selection struct {
-	objects  []client.Object
+	// first is the object, or the first one under the prefix. It is nil for an empty bucket.
+	first    *client.Object
 	isPrefix bool
-	prefix   string
+	prefix   client.Name
 }
 
 // selectObjects prefers the object with exactly that name. It fails with client.ErrNotFound if there is neither that
@@ -195,24 +196,53 @@ type selection struct {
 func selectObjects(ctx context.Context, archive *client.Client, name client.Name, isRecursive bool) (selected selection, err error) {
 	if !isPrefix(name) {
 		if object, err := archive.StatObject(ctx, name); !errors.Is(err, client.ErrNotFound) {
-			return selection{objects: []client.Object{object}}, err
+			return selection{first: &object}, err
 		}
 	}
-	prefix := makePrefix(name)
-	selected = selection{isPrefix: true, prefix: prefix.Key}
-	for object, err := range archive.ListObjects(ctx, prefix) {
-		if err != nil {
-			return selected, err
-		}
-		if !isRecursive {
-			return selected, cliutil.UsageErrorf("%v is a prefix; pass --recursive for every key under it", prefix)
-		}
-		selected.objects = append(selected.objects, object)
-	}
-	if len(selected.objects) == 0 && name.Key != "" {
+	selected = selection{isPrefix: true, prefix: makePrefix(name)}
+	switch selected.first, err = findFirstObject(ctx, archive, selected.prefix); {
+	case selected.first != nil && !isRecursive:
+		err = cliutil.UsageErrorf("%v is a prefix; pass --recursive for every key under it", selected.prefix)
+	case selected.first == nil && err == nil && name.Key != "":
 		err = newAbsentNameError(ctx, archive, name)
 	}
 	return selected, err
+}
+
+// findFirstObject returns nil if no key starts with prefix.Key.
+func findFirstObject(ctx context.Context, archive *client.Client, prefix client.Name) (*client.Object, error) {
+	page, err := archive.ListPage(ctx, prefix.Bucket, client.ListOptions{Prefix: prefix.Key, Limit: 1})
+	if len(page.Objects) == 0 {
+		return nil, err
+	}
+	return &page.Objects[0], err
+}
+
+// listObjects has one page in memory at a time. An error ends the sequence.
+func (s selection) listObjects(ctx context.Context, archive *client.Client) iter.Seq2[client.Object, error] {
+	if s.isPrefix && s.first != nil {
+		return archive.ListObjects(ctx, s.prefix)
+	}
+	return func(yield func(client.Object, error) bool) {
+		if s.first != nil {
+			yield(*s.first, nil)
+		}
+	}
+}
+
+// mapSequence converts each value, and passes errors on.
+func mapSequence[From, To any](values iter.Seq2[From, error], convert func(From) To) iter.Seq2[To, error] {
+	return func(yield func(To, error) bool) {
+		for value, err := range values {
+			var converted To
+			if err == nil {
+				converted = convert(value)
+			}
+			if !yield(converted, err) {
+				return
+			}
+		}
+	}
 }
 
 // newAbsentNameError returns client.ErrNotFound for a name that is neither a key nor a prefix.
@@ -234,11 +264,9 @@ func describeLookAlike(ctx context.Context, archive *client.Client, name client.
 // select the prefix.
 func checkNoPrefix(ctx context.Context, archive *client.Client, name client.Name) error {
 	prefix := makePrefix(name)
-	for _, err := range archive.ListObjects(ctx, prefix) {
-		if err == nil {
-			err = cliutil.UsageErrorf("%v is both a key and a prefix; pass %v for the prefix, or omit --recursive for the key", name, prefix)
-		}
-		return err
+	first, err := findFirstObject(ctx, archive, prefix)
+	if first != nil {
+		err = cliutil.UsageErrorf("%v is both a key and a prefix; pass %v for the prefix, or omit --recursive for the key", name, prefix)
 	}
-	return nil
+	return err
 }

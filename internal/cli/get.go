@@ -65,27 +65,33 @@ func getSource(ctx context.Context, run *batchRun, source, outputPath string) er
 		return errNoOutput
 	}
 	selected, err := selectObjects(ctx, run.archive, name, true)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case !selected.isPrefix:
-		return getFile(ctx, run, selected.objects[0], outputPath)
-	case isContentOfPrefix(selected, outputPath):
-		return getFile(ctx, run, selected.objects[0], outputPath)
+	}
+	var objects []client.Object
+	for object, err := range selected.listObjects(ctx, run.archive) {
+		if err != nil {
+			return err
+		}
+		objects = append(objects, object)
+	}
+	switch {
+	case !selected.isPrefix || isContentOfPrefix(selected.prefix.Key, objects, outputPath):
+		return getFile(ctx, run, objects[0], outputPath)
 	case outputPath == standardStreamPath:
 		return errNoOutput
 	}
-	return getDirectory(ctx, run, selected.prefix, selected.objects, outputPath)
+	return getDirectory(ctx, run, selected.prefix.Key, objects, outputPath)
 }
 
 // isContentOfPrefix reports whether a name that ends with a slash means the key of that name, which has content. With
 // other keys under it, that needs an output that cannot be a directory.
-func isContentOfPrefix(selected selection, outputPath string) bool {
-	if len(selected.objects) == 0 || selected.objects[0].Key != selected.prefix || selected.objects[0].Size == 0 {
+func isContentOfPrefix(prefix string, objects []client.Object, outputPath string) bool {
+	if len(objects) == 0 || objects[0].Key != prefix || objects[0].Size == 0 {
 		return false
 	}
 	info, err := os.Stat(outputPath)
-	return len(selected.objects) == 1 || outputPath == standardStreamPath || err == nil && !info.IsDir()
+	return len(objects) == 1 || outputPath == standardStreamPath || err == nil && !info.IsDir()
 }
 
 func getDirectory(ctx context.Context, run *batchRun, prefix string, objects []client.Object, directory string) error {

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"iter"
 	"slices"
 	"strings"
 
-	"github.com/dustin/go-humanize/english"
-
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -24,44 +21,38 @@ func (f *removeFlags) purgeNames(ctx context.Context, run *batchRun, name client
 		return err
 	}
 	prefix := makePrefix(name)
-	var keys []string
+	hasKeys := false
 	if !isKey || f.isRecursive {
-		keys, err = listKeysWithVersions(ctx, run.archive, prefix, isKey || !f.isRecursive)
+		for _, err = range listKeysWithVersions(ctx, run.archive, prefix) {
+			hasKeys = true
+			break
+		}
 	}
+	keys := listKeysWithVersions(ctx, run.archive, prefix)
 	switch {
 	case err != nil:
 		return err
-	case len(keys) > 0 && isKey:
+	case hasKeys && isKey:
 		return cliutil.UsageErrorf("%v is both a key and a prefix; pass %v for the prefix, or omit --recursive for the key", name, prefix)
-	case len(keys) > 0 && !f.isRecursive:
+	case hasKeys && !f.isRecursive:
 		return cliutil.UsageErrorf("%v is a prefix; pass --recursive for every key under it", prefix)
 	case isKey:
-		keys = []string{name.Key}
-	case len(keys) == 0:
+		keys = func(yield func(string, error) bool) { yield(name.Key, nil) }
+	case !hasKeys:
+		keys = func(func(string, error) bool) {}
 		reportNoMatch(run, fmt.Sprintf("%v has no object or retained version%s", name, describeLookAlike(ctx, run.archive, name)))
 	}
-	purgeObject := run.archive.PurgeObject
-	if run.options.IsDryRun {
-		purgeObject = func(context.Context, client.Name) error { return nil }
+	if f.isRecursive {
+		return f.removeKeys(ctx, run, name, keys, func(keyCount string) (string, error) {
+			return fmt.Sprintf("Purge %s in %v, with all retained versions? There is no undo.", keyCount, name), nil
+		})
 	}
-	if !f.isRecursive {
-		if err := purgeObject(ctx, name); err != nil {
-			return err
-		}
-		return run.printChange(name.String(), "purged", !isKey, name, "")
-	}
-	if len(keys) > 0 && f.needsConfirmation(run) {
-		question := fmt.Sprintf("Purge %s in %v, with all retained versions? There is no undo.", english.Plural(len(keys), "key", ""), name)
-		if err := confirmDeletion(ctx, run.command, question); err != nil {
+	if !run.options.IsDryRun {
+		if err := run.archive.PurgeObject(ctx, name); err != nil {
 			return err
 		}
 	}
-	tasks := make([]transfer.Task, len(keys))
-	for index, key := range keys {
-		purged := client.Name{Bucket: name.Bucket, Key: key}
-		tasks[index] = transfer.Task{Path: purged.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) { return false, purgeObject(ctx, purged) }}
-	}
-	return run.runTasks(ctx, tasks, "purged", name.String())
+	return run.printChange(name.String(), "purged", !isKey, name, "")
 }
 
 // hasObjectOrVersion returns false for a prefix.
@@ -76,30 +67,44 @@ func hasObjectOrVersion(ctx context.Context, archive *client.Client, name client
 	return len(page.Versions) > 0, err
 }
 
-// listKeysWithVersions returns the sorted keys under prefix that have an object or a retained version. With isSample it
-// returns at most two.
-func listKeysWithVersions(ctx context.Context, archive *client.Client, prefix client.Name, isSample bool) ([]string, error) {
-	keys := map[string]bool{}
-	// Objects come first, because a concurrent delete turns one into a version.
-	for object, err := range archive.ListObjects(ctx, prefix) {
-		if errors.Is(err, client.ErrNotFound) {
-			break // Versions outlive their bucket.
-		} else if err != nil {
-			return nil, err
-		}
-		if keys[object.Key] = true; isSample {
-			break
-		}
-	}
-	for version, err := range archive.ListVersions(ctx, prefix.Bucket, client.VersionListOptions{Prefix: prefix.Key}) {
-		if err != nil {
-			return nil, err
-		}
-		if keys[version.Key] = true; isSample {
-			break
+// listKeysWithVersions iterates in ascending order over the keys under prefix that have an object or a retained version.
+func listKeysWithVersions(ctx context.Context, archive *client.Client, prefix client.Name) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for after, hasMore := "", true; hasMore; hasMore = after != "" {
+			keys, nextAfter, err := listKeyPage(ctx, archive, prefix, after)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for _, key := range keys {
+				if !yield(key, nil) {
+					return
+				}
+			}
+			after = nextAfter
 		}
 	}
-	return slices.Sorted(maps.Keys(keys)), nil
+}
+
+// listKeyPage returns a page of listKeysWithVersions. nextAfter is empty on the last one.
+func listKeyPage(ctx context.Context, archive *client.Client, prefix client.Name, after string) (keys []string, nextAfter string, err error) {
+	// Objects come first, because a concurrent delete turns one into a version. Versions outlive their bucket.
+	objects, err := archive.ListPage(ctx, prefix.Bucket, client.ListOptions{Prefix: prefix.Key, After: after})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return nil, "", err
+	}
+	versions, err := archive.ListVersionPage(ctx, prefix.Bucket, client.VersionListOptions{Prefix: prefix.Key, After: after})
+	for _, object := range objects.Objects {
+		keys = append(keys, object.Key)
+	}
+	for _, version := range versions.Versions {
+		keys = append(keys, version.Key)
+	}
+	if nextAfter = cmp.Or(objects.NextAfter, versions.NextAfter); versions.NextAfter != "" {
+		nextAfter = min(nextAfter, versions.NextAfter)
+	}
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return nextAfter != "" && key > nextAfter }), nextAfter, err
 }
 
 func (f *removeFlags) purgeVersion(ctx context.Context, run *batchRun) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"strings"
 	"time"
@@ -120,39 +121,59 @@ func (f *removeFlags) removeNames(ctx context.Context, run *batchRun) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	if len(selected.objects) == 0 {
+	if selected.first == nil {
 		reportNoMatch(run, fmt.Sprintf("%v has no object%s", name, describeLookAlike(ctx, run.archive, name)))
 	}
-	deleteObject := run.archive.DeleteObject
-	if run.options.IsDryRun {
-		deleteObject = func(context.Context, client.Name) error { return nil }
-	}
 	if !f.isRecursive {
-		if len(selected.objects) > 0 {
-			if err := deleteObject(ctx, name); err != nil {
+		if selected.first != nil && !run.options.IsDryRun {
+			if err := run.archive.DeleteObject(ctx, name); err != nil {
 				return err
 			}
 		}
-		return run.printChange(name.String(), "deleted", len(selected.objects) == 0, name, "")
+		return run.printChange(name.String(), "deleted", selected.first == nil, name, "")
 	}
-	var tasks []transfer.Task
 	var totalBytes int64
-	for _, object := range selected.objects {
+	keys := mapSequence(selected.listObjects(ctx, run.archive), func(object client.Object) string {
 		totalBytes += object.Size
-		tasks = append(tasks, transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			return false, deleteObject(ctx, object.Name)
-		}})
-	}
-	if len(tasks) > 0 && f.needsConfirmation(run) {
+		return object.Key
+	})
+	return f.removeKeys(ctx, run, name, keys, func(keyCount string) (string, error) {
 		undo, err := describeUndo(ctx, run.archive, name.Bucket)
-		if err == nil {
-			err = confirmDeletion(ctx, run.command, fmt.Sprintf("Delete %s (%s) in %v? %s", english.Plural(len(tasks), "key", ""), cliutil.FormatBytes(totalBytes), name, undo))
-		}
+		return fmt.Sprintf("Delete %s (%s) in %v? %s", keyCount, cliutil.FormatBytes(totalBytes), name, undo), err
+	})
+}
+
+// removeKeys deletes or purges keys of name's bucket. If it asks first, it lists them all, and then removes no others.
+func (f *removeFlags) removeKeys(ctx context.Context, run *batchRun, name client.Name, keys iter.Seq2[string, error], formatQuestion func(keyCount string) (string, error)) error {
+	if f.needsConfirmation(run) {
+		spool, err := spoolKeys(keys)
 		if err != nil {
 			return err
 		}
+		defer spool.close()
+		if keys = spool.listKeys; spool.keyCount > 0 {
+			question, err := formatQuestion(english.Plural(spool.keyCount, "key", ""))
+			if err == nil {
+				err = confirmDeletion(ctx, run.command, question)
+			}
+			if err != nil {
+				return err
+			}
+		}
 	}
-	return run.runTasks(ctx, tasks, "deleted", name.String())
+	action, verb := client.ActionDelete, "deleted"
+	if f.isPurge {
+		action, verb = client.ActionPurge, "purged"
+	}
+	changes := mapSequence(keys, func(key string) transfer.Change {
+		return transfer.Change{Path: name.Bucket + "/" + key, BulkChange: client.BulkChange{Action: action, Key: key}}
+	})
+	if run.options.IsDryRun {
+		return run.runTaskSequence(ctx, mapSequence(changes, func(change transfer.Change) transfer.Task {
+			return transfer.Task{Path: change.Path, Run: func(context.Context, func(int64)) (bool, error) { return false, nil }}
+		}), verb, name.String())
+	}
+	return run.runTaskSequence(ctx, run.batch.PlanChanges(name.Bucket, changes), verb, name.String())
 }
 
 func (f *removeFlags) needsConfirmation(run *batchRun) bool {

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,27 +17,31 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
-type copyFunction func(*client.Client, context.Context, client.Object, client.Name, client.CopyOptions) (client.Object, error)
+// renaming is the difference between cp and mv.
+type renaming struct {
+	action, verb string
+	copyObject   func(*client.Client, context.Context, client.Object, client.Name, client.CopyOptions) (client.Object, error)
+}
 
 func newCopyCommand() *cobra.Command {
-	return newRenameCommand("cp", "Copy names without moving bytes, or give a SHA-256 a name", "copied", (*client.Client).CopyObject)
+	return newRenameCommand("cp", "Copy names without moving bytes, or give a SHA-256 a name", renaming{client.ActionCopy, "copied", (*client.Client).CopyObject})
 }
 
 func newMoveCommand() *cobra.Command {
-	return newRenameCommand("mv", "Rename without moving bytes", "moved", (*client.Client).MoveObject)
+	return newRenameCommand("mv", "Rename without moving bytes", renaming{client.ActionMove, "moved", (*client.Client).MoveObject})
 }
 
-func newRenameCommand(commandName, summary, verb string, copyObject copyFunction) *cobra.Command {
+func newRenameCommand(commandName, summary string, r renaming) *cobra.Command {
 	var isRecursive bool
 	command := newBatchCommand(&cobra.Command{Use: commandName + " SOURCE BUCKET/KEY", Short: summary, Args: cobra.ExactArgs(2)},
 		[]batchFlag{addOverwriteFlag, addDryRunFlag}, func(ctx context.Context, run *batchRun) error {
-			return copyNames(ctx, run, isRecursive, verb, copyObject)
+			return r.copyNames(ctx, run, isRecursive)
 		}, completeName, completeName)
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "include every key under a prefix")
 	return command
 }
 
-func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string, copyObject copyFunction) error {
+func (r renaming) copyNames(ctx context.Context, run *batchRun, isRecursive bool) error {
 	destination, err := parseDestination(run.arguments[1])
 	if err != nil {
 		return err
@@ -66,60 +72,95 @@ func copyNames(ctx context.Context, run *batchRun, isRecursive bool, verb string
 	if err := prepareDestination(ctx, run, source, destination); err != nil {
 		return err
 	}
-	copyName := func(ctx context.Context, object client.Object, target client.Name) (result client.Object, err error) {
-		if run.options.IsDryRun {
-			return result, checkPlannedCopy(ctx, run, object, target)
-		}
-		result, err = copyObject(run.archive, ctx, object, target, client.CopyOptions{Overwrite: run.options.Overwrite})
-		return result, transfer.ExplainConflict(err)
+	if selected.isPrefix {
+		return r.copyPrefix(ctx, run, source, selected, makePrefix(destination))
 	}
-	if !selected.isPrefix {
-		if isPrefix(destination) {
-			destination.Key += path.Base(source.Key)
-		}
-		if destination, err = run.batch.RespellName(ctx, destination, source); err != nil {
-			return err
-		}
-		object, err := copyName(ctx, selected.objects[0], destination)
-		if err != nil {
-			return err
-		}
-		return run.printChange(formatCopy(source.String(), destination), verb, false, object, "")
+	if isPrefix(destination) {
+		destination.Key += path.Base(source.Key)
 	}
-	if destination, err = run.batch.RespellName(ctx, makePrefix(destination), makePrefix(source)); err != nil {
+	if destination, err = run.batch.RespellName(ctx, destination, source); err != nil {
 		return err
 	}
-	keys := make([]string, len(selected.objects))
-	for index, object := range selected.objects {
-		keys[index] = destination.Key + strings.TrimPrefix(object.Key, selected.prefix)
+	var object client.Object
+	if run.options.IsDryRun {
+		err = checkPlannedCopy(ctx, run, selected.first.SHA256, destination)
+	} else {
+		object, err = r.copyObject(run.archive, ctx, *selected.first, destination, client.CopyOptions{Overwrite: run.options.Overwrite})
+		err = transfer.ExplainConflict(err)
 	}
-	if err := run.batch.RespellCopies(ctx, keys, destination, makePrefix(source)); err != nil {
+	if err != nil {
 		return err
 	}
-	var tasks []transfer.Task
-	for index, object := range selected.objects {
-		target := client.Name{Bucket: destination.Bucket, Key: keys[index]}
-		// After an interruption, the next run would take such a target for a source.
-		if target.Bucket == source.Bucket && strings.HasPrefix(target.Key, selected.prefix) {
-			return cliutil.UsageErrorf("the destination %v of %v is under the source; use a prefix that does not overlap", target, object.Name)
+	return run.printChange(formatCopy(source.String(), destination), r.verb, false, object, "")
+}
+
+// copyPrefix works page by page. source is the prefix as the user wrote it.
+func (r renaming) copyPrefix(ctx context.Context, run *batchRun, source client.Name, selected selection, destination client.Name) (err error) {
+	if destination, err = run.batch.RespellName(ctx, destination, selected.prefix); err != nil {
+		return err
+	}
+	if err := checkNoOverlap(ctx, run.archive, source, selected, destination); err != nil {
+		return err
+	}
+	chooseKey := run.batch.NewKeyChooser(ctx, selected.prefix, destination)
+	changes := func(yield func(transfer.Change, error) bool) {
+		for object, err := range selected.listObjects(ctx, run.archive) {
+			target := client.Name{Bucket: destination.Bucket}
+			if err == nil {
+				target.Key, err = chooseKey(object.Key)
+			}
+			if err == nil && target.Key == "" && object.Size == 0 {
+				run.batch.RecordIgnored(object.String(), "marker", "a directory's marker has no counterpart at the top of a bucket, so it stays")
+				continue
+			}
+			change := client.BulkChange{Action: r.action, Key: target.Key, Source: object.String(), SourceSHA256: object.SHA256, Overwrite: run.options.Overwrite}
+			if !yield(transfer.Change{Path: change.Source, BulkChange: change, Err: checkTarget(source, object.Name, target)}, err) {
+				return
+			}
 		}
-		if target == source {
-			return cliutil.UsageErrorf("the destination of %v is the source's own name; write the source as %v", object.Name, makePrefix(source))
-		}
-		if target.Key == "" && object.Size == 0 {
-			run.batch.RecordIgnored(object.String(), "marker", "a directory's marker has no counterpart at the top of a bucket, so it stays")
-			continue
-		}
-		task := transfer.Task{Path: object.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			_, err := copyName(ctx, object, target)
-			return false, err
+	}
+	if !run.options.IsDryRun {
+		return run.runTaskSequence(ctx, run.batch.PlanChanges(destination.Bucket, changes), r.verb, destination.String())
+	}
+	return run.runTaskSequence(ctx, mapSequence(changes, func(change transfer.Change) transfer.Task {
+		target := client.Name{Bucket: destination.Bucket, Key: change.Key}
+		return transfer.Task{Path: formatCopy(change.Path, target), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
+			return false, cmp.Or(change.Err, checkPlannedCopy(ctx, run, change.SourceSHA256, target))
 		}}
-		if run.options.IsDryRun {
-			task.Path = formatCopy(task.Path, target)
-		}
-		tasks = append(tasks, task)
+	}), r.verb, destination.String())
+}
+
+// checkTarget refuses a target of name that the next run would take for a source, after an interruption.
+func checkTarget(source, name, target client.Name) error {
+	if target.Bucket == source.Bucket && strings.HasPrefix(target.Key, makePrefix(source).Key) {
+		return cliutil.UsageErrorf("the destination %v of %v is under the source; use a prefix that does not overlap", target, name)
 	}
-	return run.runTasks(ctx, tasks, verb, destination.String())
+	if target == source {
+		return cliutil.UsageErrorf("the destination of %v is the source's own name; write the source as %v", name, makePrefix(source))
+	}
+	return nil
+}
+
+// checkNoOverlap applies checkTarget before the first change, to the few keys that can fail it.
+func checkNoOverlap(ctx context.Context, archive *client.Client, source client.Name, selected selection, destination client.Name) error {
+	candidates := []*client.Object{selected.first}
+	if relative, isAbove := strings.CutPrefix(source.String(), destination.String()); isAbove && relative != "" {
+		repeated := client.Name{Bucket: source.Bucket, Key: selected.prefix.Key + relative}
+		for _, prefix := range []client.Name{repeated, makePrefix(repeated)} {
+			first, err := findFirstObject(ctx, archive, prefix)
+			if err != nil {
+				return err
+			}
+			candidates = append(candidates, first)
+		}
+	}
+	for _, object := range slices.DeleteFunc(candidates, func(object *client.Object) bool { return object == nil }) {
+		target := client.Name{Bucket: destination.Bucket, Key: destination.Key + strings.TrimPrefix(object.Key, selected.prefix.Key)}
+		if err := checkTarget(source, object.Name, target); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func formatCopy(source string, destination client.Name) string {
@@ -127,14 +168,14 @@ func formatCopy(source string, destination client.Name) string {
 }
 
 // checkPlannedCopy returns the error that the name or the content of destination would cause.
-func checkPlannedCopy(ctx context.Context, run *batchRun, source client.Object, destination client.Name) error {
+func checkPlannedCopy(ctx context.Context, run *batchRun, sourceSHA256 string, destination client.Name) error {
 	if err := names.Name(destination).Validate(); err != nil || run.options.Overwrite {
 		return err
 	}
 	existing, err := findListedObject(ctx, run.archive, destination)
 	if errors.Is(err, client.ErrNotFound) {
 		return nil
-	} else if err == nil && existing.SHA256 != source.SHA256 {
+	} else if err == nil && existing.SHA256 != sourceSHA256 {
 		err = fmt.Errorf("%w: %v exists with different content", client.ErrConflict, destination)
 	}
 	return transfer.ExplainConflict(err)
@@ -170,7 +211,7 @@ func attachName(ctx context.Context, run *batchRun, hash string, name client.Nam
 		object, err = run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: transfer.LookUpContentType(name.Key), Overwrite: run.options.Overwrite})
 		err = transfer.ExplainConflict(err)
 	} else if _, err = run.archive.ListCopies(ctx, hash); err == nil {
-		err = checkPlannedCopy(ctx, run, object, name)
+		err = checkPlannedCopy(ctx, run, object.SHA256, name)
 	}
 	if err != nil {
 		return err

@@ -134,20 +134,18 @@ func undeletePrefix(ctx context.Context, run *batchRun, name client.Name, option
 			run.command.PrintErrln("overwritten keys stay as they are; pass --as-of TIME to undo overwrites too")
 		}
 	}
-	return run.runTaskSequence(ctx, func(yield func(transfer.Task, error) bool) {
+	return run.runTaskSequence(ctx, run.batch.PlanChanges(name.Bucket, func(yield func(transfer.Change, error) bool) {
 		previousKey := ""
 		for version, err := range candidates {
 			if err == nil && (version.Key == previousKey || !options.AsOf.IsZero() && !version.WasCurrentAt(options.AsOf)) {
 				continue
 			}
-			if previousKey = version.Key; !yield(transfer.Task{Path: version.String(), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-				result, err := run.archive.Undelete(ctx, version.Name, options)
-				return !result.IsChanged, err
-			}}, err) {
+			change := client.BulkChange{Action: client.ActionUndelete, Key: version.Key, AsOf: options.AsOf, Overwrite: options.Overwrite, IsDryRun: options.IsDryRun}
+			if previousKey = version.Key; !yield(transfer.Change{Path: version.String(), BulkChange: change}, err) {
 				return
 			}
 		}
-	}, "restored", name.String())
+	}), "restored", name.String())
 }
 
 // sampleVersions examines the first entries of listVersions.

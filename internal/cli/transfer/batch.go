@@ -224,12 +224,16 @@ func (b *Batch) runTasks(parent context.Context, display *progress, tasks iter.S
 	slotCount := int64(b.options.Parallelism)
 	slots := semaphore.NewWeighted(slotCount)
 	var running sync.WaitGroup
+	var previousDone chan struct{}
 	for task := range tasks {
 		weight := min(1+task.Size/slotBytes, DefaultParallelism/minConcurrentFiles, slotCount)
 		if slots.Acquire(ctx, weight) != nil {
 			break
 		}
+		predecessor, done := previousDone, make(chan struct{})
+		previousDone = done
 		running.Go(func() {
+			defer close(done)
 			defer func() { slots.Release(weight) }()
 			onProgress, finish := display.trackTask(task)
 			isUnchanged, err := task.Run(ctx, onProgress)
@@ -242,6 +246,10 @@ func (b *Batch) runTasks(parent context.Context, display *progress, tasks iter.S
 					break
 				}
 				isUnchanged, err = task.Run(ctx, onProgress)
+			}
+			// A dry run prints its paths in the order of the tasks.
+			if b.options.IsDryRun && b.OnPlanned != nil && predecessor != nil {
+				<-predecessor
 			}
 			finish(err == nil)
 			if (err == nil || ctx.Err() == nil) && !b.recordResult(task, isUnchanged, err) {

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/text/unicode/norm"
@@ -63,11 +64,7 @@ func respellKey(key string, sources, stored spellingSet) (result string) {
 // respellKeys replaces each of keys by the spelling that storedKeys have, and reports the look-alikes among keys.
 func (b *Batch) respellKeys(keys []string, storedKeys iter.Seq[string]) {
 	sources, stored, respelledCount := collectSpellings(slices.Values(keys)), collectSpellings(storedKeys), 0
-	for _, normal := range slices.Sorted(maps.Keys(sources)) {
-		if spellings := sources[normal]; len(spellings) > 1 {
-			fmt.Fprintf(b.log, "warning: the names %+q look equal, but differ in Unicode normalization; each keeps its own key\n", spellings)
-		}
-	}
+	b.reportLookAlikes(sources)
 	for index, key := range keys {
 		if keys[index] = respellKey(key, sources, stored); keys[index] != key {
 			respelledCount++
@@ -78,25 +75,70 @@ func (b *Batch) respellKeys(keys []string, storedKeys iter.Seq[string]) {
 	}
 }
 
+func (b *Batch) reportLookAlikes(sources spellingSet) {
+	for _, normal := range slices.Sorted(maps.Keys(sources)) {
+		if spellings := sources[normal]; len(spellings) > 1 {
+			fmt.Fprintf(b.log, "warning: the names %+q look equal, but differ in Unicode normalization; each keeps its own key\n", spellings)
+		}
+	}
+}
+
 func (b *Batch) reportRespelling(subject string) {
 	fmt.Fprintf(b.log, "using the stored Unicode normalization for %s\n", cliutil.EscapeText(subject))
 }
 
-// RespellCopies is RespellName for keys under prefix, which get the objects under source.
-func (b *Batch) RespellCopies(ctx context.Context, keys []string, prefix, source client.Name) (err error) {
-	if slices.ContainsFunc(keys, hasOtherSpelling) {
-		b.respellKeys(keys, func(yield func(string) bool) {
-			for object, listErr := range b.archive.ListObjects(ctx, prefix) {
-				if listErr != nil && !errors.Is(listErr, client.ErrNotFound) {
-					err = listErr
-				}
-				if listErr != nil || !strings.HasPrefix(object.String(), source.String()) && !yield(object.Key) {
+// NewKeyChooser returns a function that gives a key under source its key under destination, in the spelling that is stored there.
+// At the first key that has another spelling, it lists both prefixes. Only if they mix normalizations does it keep such keys in memory.
+func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Name) func(sourceKey string) (string, error) {
+	convertKey := func(key string) string { return destination.Key + strings.TrimPrefix(key, source.Key) }
+	var listErr error
+	listKeys := func(prefix client.Name, isSource bool) iter.Seq[string] {
+		return func(yield func(string) bool) {
+			for object, err := range b.archive.ListObjects(ctx, prefix) {
+				switch {
+				case err != nil && !errors.Is(err, client.ErrNotFound):
+					listErr = err
+				case err != nil:
+				case isSource && !yield(convertKey(object.Key)), !isSource && !strings.HasPrefix(object.String(), source.String()) && !yield(object.Key):
 					return
 				}
 			}
-		})
+		}
 	}
-	return err
+	sourceKeys, storedKeys := listKeys(source, true), listKeys(destination, false)
+	loadSpellings := sync.OnceValues(func() (sources, stored spellingSet) {
+		if hasMixedNormalizations(sourceKeys, storedKeys) {
+			sources, stored = collectSpellings(sourceKeys), collectSpellings(storedKeys)
+			b.reportLookAlikes(sources)
+		}
+		return sources, stored
+	})
+	reportRespelling := sync.OnceFunc(func() { b.reportRespelling("names in " + destination.String()) })
+	return func(sourceKey string) (string, error) {
+		key := convertKey(sourceKey)
+		if !hasOtherSpelling(key) {
+			return key, nil
+		}
+		sources, stored := loadSpellings()
+		respelled := respellKey(key, sources, stored)
+		if respelled != key {
+			reportRespelling()
+		}
+		return respelled, listErr
+	}
+}
+
+// hasMixedNormalizations returns false if all keys are in NFC or all are in NFD, so that no two can look alike.
+func hasMixedNormalizations(keyLists ...iter.Seq[string]) bool {
+	isNFC, isNFD := true, true
+	for _, keys := range keyLists {
+		for key := range keys {
+			if isNFC, isNFD = isNFC && norm.NFC.IsNormalString(key), isNFD && norm.NFD.IsNormalString(key); !isNFC && !isNFD {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // RespellName is FindSpelling for a destination. It keeps a name that looks like source, so that a move can change a normalization.

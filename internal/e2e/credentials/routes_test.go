@@ -61,7 +61,7 @@ const (
 	bucketUsers = smithListers + "drop prefix-drop "
 )
 
-// routeCase is a row of the table. In request, "S3" selects that endpoint, and a header can follow the path. {new} is an unused
+// routeCase is a row of the table. In request, "S3" selects that endpoint, and a header or a bulk change can follow the path. {new} is an unused
 // key, and {old} that of an object which the row may destroy, both in gifts/smith/, gifts/smithson/ and staff/. {hash} is the content of the
 // keys "photo" there, and {spare} an unnamed file's.
 type routeCase struct{ request, allowed string }
@@ -145,6 +145,13 @@ var routeCases = []routeCase{
 	{"DELETE /v1/buckets/gifts/objects/smithson/{old}?purge=true&version=0000000000000001", bucketPurgers},
 	{"PUT /v1/buckets/gifts/undelete/smith/{new}", smithCopiers},
 	{"PUT /v1/buckets/gifts/undelete/smithson/{new}", bucketCopiers},
+	{`POST /v1/buckets/gifts/bulk {"action":"delete","key":"smith/{old}"}`, smithDeleters},
+	{`POST /v1/buckets/gifts/bulk {"action":"delete","key":"smithson/{old}"}`, bucketDeleters},
+	{`POST /v1/buckets/gifts/bulk {"action":"purge","key":"smith/{old}"}`, smithPurgers},
+	{`POST /v1/buckets/gifts/bulk {"action":"undelete","key":"smithson/{new}"}`, bucketCopiers},
+	{`POST /v1/buckets/gifts/bulk {"action":"copy","key":"smith/{new}","source":"staff/photo"}`, clusterCopiers},
+	{`POST /v1/buckets/gifts/bulk {"action":"copy","key":"smith/{old}","source":"gifts/smith/photo","overwrite":true,"source_sha256":"{hash}"}`, smithCopiers},
+	{`POST /v1/buckets/gifts/bulk {"action":"move","key":"smith/{new}","source":"gifts/smithson/{old}"}`, bucketDeleters},
 	{"GET /files/api/content-ticket?bucket=gifts&key=smith/photo", smithReaders},
 	{"GET /files/api/content-ticket?bucket=gifts&key=smithson/photo", bucketReaders},
 
@@ -265,8 +272,13 @@ func TestEveryRouteAdmitsExactlyItsCredentials(t *testing.T) {
 			}
 			request, isS3 := strings.CutPrefix(request, "S3 ")
 			fields := strings.Fields(request)
-			response := c.sendAs(sender, isS3, fields[0], fields[1], makeBody(fields, oldKey), fields[2:]...)
-			isDenied := response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized || bytes.Contains(response.Body, []byte("<Code>AccessDenied"))
+			body := makeBody(fields, oldKey)
+			if strings.HasSuffix(fields[1], "/bulk") {
+				body, fields = []byte(`{"changes":[`+fields[2]+"]}"), fields[:2]
+			}
+			response := c.sendAs(sender, isS3, fields[0], fields[1], body, fields[2:]...)
+			isDenied := response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized || bytes.Contains(response.Body, []byte(`"status":403`)) ||
+				bytes.Contains(response.Body, []byte("<Code>AccessDenied"))
 			if isAllowed := slices.Contains(strings.Fields(row.allowed), label); isDenied == isAllowed || response.StatusCode >= http.StatusInternalServerError ||
 				bytes.Contains(response.Body, []byte("unknown_route")) || bytes.Contains(response.Body, []byte("SignatureDoesNotMatch")) {
 				t.Errorf("%s as %s has status %d, although allowed is %t: %.200s", row.request, label, response.StatusCode, isAllowed, response.Body)

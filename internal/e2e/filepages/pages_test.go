@@ -178,12 +178,13 @@ func testHostileNamesAndContent(p *page) {
 	if len(files) != 5 || files["hostile/_"] != "dots" || files["hostile/_ (2)/_/outside"] != "outside" {
 		p.T.Errorf("the archive has %.40q", files)
 	}
-	// No browser can put that key into a URL. The request must not address the bucket instead.
+	// No browser can put that key into a URL.
 	p.pressControl("Select ..")
 	p.pressControl("Delete")
 	p.waitForText("dialog", "Delete ..?")
 	p.pressControl("Delete")
-	p.waitForText(".job ul", "the client sent")
+	p.finishJob("Finished: 1 deleted")
+	p.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/hostile/metadata/%2E%2E", nil)
 	p.expectNoScriptError()
 
 	htmlURL := p.Manifest().Gateways[0] + p.requestTicket(p.Manifest().Token, markupName)

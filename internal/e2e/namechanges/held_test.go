@@ -80,6 +80,12 @@ func TestHeldRequestOfFailedChangeKeepsLaterUpload(t *testing.T) {
 			_, err := archive.MoveObject(ctx, c.statObject(name.Key), client.Name{Bucket: bucket, Key: "moved"}, client.CopyOptions{})
 			return err
 		},
+		"bulk-delete": func(archive *client.Client, name client.Name) error {
+			return archive.ApplyChanges(ctx, bucket, []client.BulkChange{{Action: client.ActionDelete, Key: name.Key}})[0].Err
+		},
+		"bulk-move": func(archive *client.Client, name client.Name) error {
+			return archive.ApplyChanges(ctx, bucket, []client.BulkChange{{Action: client.ActionMove, Key: "bulk-moved", Source: name.String()}})[0].Err
+		},
 		"copy": func(archive *client.Client, name client.Name) error {
 			_, err := archive.CopyObject(ctx, source, name, client.CopyOptions{Overwrite: true})
 			return err

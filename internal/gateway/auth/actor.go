@@ -29,9 +29,14 @@ type actorKey struct{}
 func NewActorContext(ctx context.Context, request *http.Request, credential *Credential, requestID string) context.Context {
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
 	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"), rand.Text())
-	return context.WithValue(ctx, actorKey{}, &Actor{
+	return WithActor(ctx, &Actor{
 		Credential: credential, IdempotencyKey: key, ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
 	})
+}
+
+// WithActor returns ctx with actor.
+func WithActor(ctx context.Context, actor *Actor) context.Context {
+	return context.WithValue(ctx, actorKey{}, actor)
 }
 
 // GetActor returns nil for a read, and for the gateway's own work.

@@ -104,3 +104,10 @@ func changeVersions(r *scriptedRun) {
 		r.workload.runVersionSequence(r.ctx, r.random, retryDelay)
 	}
 }
+
+func changeAlbums(r *scriptedRun) {
+	r.storeNames()
+	for range scriptedFileCount {
+		r.workload.runAlbumSequence(r.ctx, r.random, retryDelay)
+	}
+}

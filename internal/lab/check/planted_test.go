@@ -232,6 +232,18 @@ var plantedBugs = []struct {
 	{"ReceiptOmitsHolders", RuleTakedown, smallCluster, takeContentDownWithoutHolder, []SourceEdit{
 		{"internal/coordinator/shardleader/takedown.go", "response.PendingCopies = s.listPendingCopies(record)", ""},
 	}},
+	{"RepeatedBulkChangeAppliesAgain", RuleBulk, smallCluster, changeAlbums, []SourceEdit{
+		{"internal/gateway/api/httpapi/bulk.go", "[]string{actor.IdempotencyKey, ", "[]string{current.requestID, "},
+	}},
+	{"BulkCopyAlwaysOverwrites", RuleBulk, smallCluster, changeAlbums, []SourceEdit{
+		{"internal/gateway/api/httpapi/bulk.go", "client.ActionMove, MayOverwrite: change.Overwrite", "client.ActionMove, MayOverwrite: true"},
+	}},
+	{"FeedOmitsDeletes", RuleFeed, smallCluster, changeAlbums, []SourceEdit{
+		{"internal/coordinator/catalog/feed.go", "|| current == next ||", "|| next == nil ||"},
+	}},
+	{"FeedSkipsChangesBeyondPage", RuleFeed, smallCluster, changeAlbums, []SourceEdit{
+		{"internal/gateway/names/feed.go", "positions[index] = response.Changes[0].Sequence", "positions[index] = response.Changes[0].Sequence + 1"},
+	}},
 	{"NothingIsRetained", RuleVersions, smallCluster, changeVersions, []SourceEdit{
 		{"internal/gateway/names/commit.go", "s.getDirectory().GetRetention(change.Bucket).Milliseconds()", "int64(0)"},
 	}},

@@ -28,6 +28,8 @@ const (
 	RuleConvergence     = "convergence"
 	RuleAvailability    = "availability"
 	RuleVersions        = "versions"
+	RuleBulk            = "bulk"
+	RuleFeed            = "feed"
 	RuleTakedown        = "takedown"
 	RuleNameOrder       = "name-order"
 	RuleNameDecided     = "name-decided"

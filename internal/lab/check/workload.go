@@ -223,6 +223,7 @@ func (w *Workload) Run(ctx context.Context) {
 	}
 	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runVersionSequence(ctx, random, maxFaultDuration/2) })
 	startSequences(w.options.WriteRate/50, func(random *rand.Rand) { w.runTakedownSequence(ctx, random, maxFaultDuration/2) })
+	startSequences(w.options.WriteRate/100, func(random *rand.Rand) { w.runAlbumSequence(ctx, random, maxFaultDuration/2) })
 	startWorkers(2, w.options.ReadRate/50, w.revalidateFile)
 	startWorkers(1, w.options.WriteRate/25, w.createKeyTwice)
 	startWorkers(2, w.options.WriteRate/50, w.runConditionalSequence)

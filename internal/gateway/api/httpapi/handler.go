@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/client/owner"
@@ -115,13 +116,15 @@ type Handler struct {
 	gatewayIDValue    []string
 	blockLimiter      blockLimiter
 	redactor          httperror.Redactor
+	bulkRunner        names.BulkRunner
+	bulkMemory        *semaphore.Weighted
 }
 
 // NewHandler returns a Handler and registers its metrics.
 func NewHandler(config Config) *Handler {
 	config.StallTimeout = cmp.Or(config.StallTimeout, httpbody.DefaultStallTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	h := &Handler{config: config, cacheControl: []string{"private, max-age=3600, immutable"}}
+	h := &Handler{config: config, bulkRunner: names.NewBulkRunner(), bulkMemory: semaphore.NewWeighted(bulkMemoryBytes), cacheControl: []string{"private, max-age=3600, immutable"}}
 	h.gatewayIDValue, h.blockLimiter.createdAt = []string{config.GatewayID.String()}, time.Now()
 	if config.PublicRead {
 		h.cacheControl = []string{"public, max-age=3600, immutable"}

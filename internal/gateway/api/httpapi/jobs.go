@@ -141,7 +141,7 @@ func (w *eventWriter) Write(record []byte) (int, error) {
 
 func (h *Handler) serveCheck(current exchange) (int, error) {
 	var options client.CheckOptions
-	if err := h.readJSONBody(current, &options); err != nil {
+	if err := h.readJSONBody(current, maxJSONBodyBytes, &options); err != nil {
 		return 0, err
 	}
 	if err := options.Validate(); err != nil {
@@ -176,7 +176,7 @@ func (h *Handler) runCheck(ctx context.Context, options client.CheckOptions, eve
 // serveInvitation issues no personal invitation, whose holder could take the identity of the peer with that name.
 func (h *Handler) serveInvitation(current exchange) (int, error) {
 	request := client.InvitationRequest{Count: 1}
-	if err := h.readJSONBody(current, &request); err != nil {
+	if err := h.readJSONBody(current, maxJSONBodyBytes, &request); err != nil {
 		return 0, err
 	}
 	options := invitations.Options{Count: request.Count, MaxUses: request.MaxUses, Label: request.Label, Lifetime: invitations.DefaultLifetime, CreatedBy: current.credential.Name}

@@ -81,6 +81,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 			get:   define("list_versions", auth.ActionList, scopeListing, h.serveVersionList, "key", "prefix", "after", "after_version", "limit"),
 		},
 		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", auth.ActionWrite, scopeKey, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
+		"bulk":     {allow: "POST", post: define("bulk", auth.ActionWrite, scopeSomeKey, h.serveBulk)},
 		"search":   {allow: "GET, HEAD", get: define("search", auth.ActionList, scopeListing, h.serveSearch, searchParameters...)},
 		"changes":  {allow: "GET, HEAD", get: define("list_changes", auth.ActionList, scopeListing, h.serveBucketChanges, "prefix", "cursor", "limit")},
 		"usage":    {allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeBucket, h.serveUsage)},

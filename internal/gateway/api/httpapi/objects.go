@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -224,20 +225,30 @@ func parseAttributes(header http.Header) (attributes names.Attributes, err error
 
 // copyObject serves copy_from and move_from.
 func (h *Handler) copyObject(current exchange, mayOverwrite bool) (*names.Object, error) {
-	ctx, store, query := current.ctx, h.config.Names.Store, current.query
+	query := current.query
 	if err := checkChangeHeaders(current.request.Header, nil); err != nil {
 		return nil, err
 	}
 	if current.request.Header["Content-Type"] != nil {
 		return nil, newRequestError("Content-Type is not supported with copy_from or move_from, which keep the source's attributes")
 	}
+	options := names.TransferOptions{IsMove: query.Has("move_from"), MayOverwrite: mayOverwrite}
+	return h.transferObject(current.ctx, cmp.Or(query.Get("copy_from"), query.Get("move_from")), query.Get("source_sha256"), current.name, options)
+}
+
+// transferObject copies or moves sourcePath, which is BUCKET/KEY, if that has sourceSHA256 or sourceSHA256 is empty.
+func (h *Handler) transferObject(ctx context.Context, sourcePath, sourceSHA256 string, destination names.Name, options names.TransferOptions) (*names.Object, error) {
 	var source names.Name
-	source.Bucket, source.Key, _ = strings.Cut(cmp.Or(query.Get("copy_from"), query.Get("move_from")), "/")
-	checkSource := func(candidate *names.Object) error {
-		if expected := query.Get("source_sha256"); expected != "" && !strings.EqualFold(hex.EncodeToString(candidate.Sha256), expected) {
-			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %.64s", source, candidate.Sha256, expected)
+	source.Bucket, source.Key, _ = strings.Cut(sourcePath, "/")
+	options.CheckSource = func(candidate *names.Object) error {
+		if sourceSHA256 != "" && !hasSHA256(candidate, sourceSHA256) {
+			return newError(http.StatusConflict, "conflict", "%v has SHA-256 %x; expected %.64s", source, candidate.Sha256, sourceSHA256)
 		}
 		return nil
 	}
-	return store.Transfer(ctx, source, current.name, names.TransferOptions{IsMove: query.Has("move_from"), MayOverwrite: mayOverwrite, CheckSource: checkSource})
+	return h.config.Names.Store.Transfer(ctx, source, destination, options)
+}
+
+func hasSHA256(object *names.Object, hash string) bool {
+	return strings.EqualFold(hex.EncodeToString(object.Sha256), hash)
 }

@@ -3,8 +3,6 @@ package httpapi
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
-	"io"
 	"net/http"
 	"strings"
 
@@ -41,24 +39,9 @@ func (h *Handler) addTakedownRoutes(metrics requestMetrics) {
 	h.fixedRoutes["/v1/takedowns"] = &route{allow: "GET, HEAD", get: define("list_takedowns", auth.ActionReadTakedowns, h.serveTakedownList, "after", "limit")}
 }
 
-// readJSONBody decodes a small body that has no field which result lacks.
-func (h *Handler) readJSONBody(current exchange, result any) error {
-	return h.readBody(current, func(body io.Reader, _ func([32]byte) error) error {
-		decoder := json.NewDecoder(io.LimitReader(body, maxJSONBodyBytes))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(result); err != nil {
-			return newRequestError("the body is no valid JSON object of at most %d bytes: %.200v", maxJSONBodyBytes, err)
-		}
-		if _, err := decoder.Token(); err != io.EOF { //nolint:errorlint // The decoder returns io.EOF itself.
-			return newRequestError("the body has text after its JSON object")
-		}
-		return nil
-	})
-}
-
 func (h *Handler) serveTakedown(current exchange) (int, error) {
 	var request client.TakedownRequest
-	if err := h.readJSONBody(current, &request); err != nil {
+	if err := h.readJSONBody(current, maxJSONBodyBytes, &request); err != nil {
 		return 0, err
 	}
 	reason := strings.TrimSpace(request.Reason)

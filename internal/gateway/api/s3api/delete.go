@@ -5,17 +5,12 @@ import (
 	"net/http"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// DeleteObjects takes at most maxDeleteKeys keys, and deletes deleteConcurrency of them at a time.
-const (
-	maxDeleteKeys     = 1000
-	deleteConcurrency = 256
-)
+// maxDeleteKeys is the most keys of a DeleteObjects.
+const maxDeleteKeys = 1000
 
 // deleteVersion deletes a name's object if versionID is nil, and otherwise purges that version. markerID is the ID of the
 // delete marker that it added or removed, or zero.
@@ -77,12 +72,8 @@ func (h *Handler) deleteObjects(e *exchange) error {
 	}
 	markerIDs, failures := make([]uint64, len(request.Object)), make([]error, len(request.Object))
 	if err := e.runWithKeepalive(func() error {
-		var group errgroup.Group
-		group.SetLimit(deleteConcurrency)
-		for index, entry := range request.Object {
-			group.Go(func() error { markerIDs[index], failures[index] = h.deleteListedObject(e, entry); return nil })
-		}
-		return group.Wait()
+		h.bulkRunner.RunChanges(len(request.Object), func(index int) { markerIDs[index], failures[index] = h.deleteListedObject(e, request.Object[index]) })
+		return nil
 	}); err != nil {
 		return err
 	}

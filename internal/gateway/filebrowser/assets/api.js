@@ -23,13 +23,13 @@ export function formatKeyURL(resource, path) {
 }
 
 // Unlike fetch, XMLHttpRequest reports the progress of an upload. An error's status is 0 if there was no answer.
-function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, onProgress, responseType = "json" }) {
+function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, onProgress, responseType = "json", timeoutMs }) {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
     const request = new XMLHttpRequest(), abort = () => request.abort();
     request.open(method, `${url}?${new URLSearchParams(query)}`);
     request.responseType = responseType;
-    request.timeout = body || responseType === "blob" ? 0 : requestTimeoutMs;
+    request.timeout = timeoutMs ?? (body || responseType === "blob" ? 0 : requestTimeoutMs);
     // A browser removes a key such as ".." from a URL. With Holdfast-Path the gateway refuses that, instead of addressing the bucket.
     for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${connection.token}`, "Holdfast-Path": url })) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress?.(event.loaded);
@@ -60,12 +60,18 @@ function waitForDelay(delayMs, signal) {
   });
 }
 
+async function waitForRetry(error, retryCount, { onRetry, signal }) {
+  await onRetry(error);
+  await waitForDelay(Math.min(500 * 2 ** retryCount, maxRetryDelayMs) * (0.5 + Math.random()), signal);
+}
+
+const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 // Returns the answer's JSON, or its blob for options.responseType "blob". With options.onRetry, it repeats the request after temporary failures until options.signal ends it.
 // That function gets each failure, and may throw. The attempts of a change share an idempotency key, and name what they replace.
 export async function callAPI(method, url, options = {}) {
-  const headers = { ...options.headers };
-  if (method !== "GET") Object.assign(headers, { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-"), "Holdfast-Replaces": "none" });
-  for (let delayMs = 500, versionCount = 0; ;) {
+  const headers = { ...method !== "GET" && { "Idempotency-Key": createIdempotencyKey(), "Holdfast-Replaces": "none" }, ...options.headers };
+  for (let retryCount = 0, versionCount = 0; ;) {
     try {
       return await sendOnce(method, url, { ...options, headers });
     } catch (error) {
@@ -74,11 +80,26 @@ export async function callAPI(method, url, options = {}) {
         continue;
       }
       if (!options.onRetry || !isTemporary(error)) throw error;
-      await options.onRetry(error);
-      await waitForDelay(delayMs * (0.5 + Math.random()), options.signal);
-      delayMs = Math.min(2 * delayMs, maxRetryDelayMs);
+      await waitForRetry(error, retryCount++, options);
     }
   }
+}
+
+// Makes up to 1,000 changes in a bucket, and repeats each as callAPI would. Returns the error of each change, or null.
+export async function applyChanges(bucket, changes, options) {
+  const headers = { "Idempotency-Key": createIdempotencyKey() }, states = changes.map((change) => ({ change, versions: ["none"], error: null }));
+  for (let pending = states, retryCount = 0; pending.length;) {
+    const body = JSON.stringify({ changes: pending.map(({ change, versions }) => ({ ...change, replaces: versions.join(", ") })) });
+    const { results } = await callAPI("POST", formatBucketURL(bucket, "/bulk"), { ...options, headers, body, timeoutMs: requestTimeoutMs });
+    pending = pending.filter((state, index) => {
+      const { status, error } = results[index];
+      state.error = error ? Object.assign(new Error(error.message), { status, code: error.code }) : null;
+      return status === 428 ? state.versions.push(error.version) <= maxVersionAttempts : error && isTemporary(state.error);
+    });
+    const delayed = pending.find(({ error }) => isTemporary(error));
+    if (delayed) await waitForRetry(delayed.error, retryCount++, options);
+  }
+  return states.map(({ error }) => error);
 }
 
 // Returns null instead of a 404.

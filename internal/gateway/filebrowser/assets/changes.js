@@ -1,6 +1,6 @@
 // Creating, moving, deleting and restoring. Each takes entries of listPage.
 import { createHTML, createNote, formatQuantity } from "../dashboard/dom.js";
-import { callAPI, findResource, formatBucketURL, formatKeyURL, getBaseName, getParent, isDirectory, listSelectedObjects, splitPath } from "./api.js";
+import { applyChanges, callAPI, formatBucketURL, formatKeyURL, getBaseName, getParent, isDirectory, listSelectedObjects, splitPath } from "./api.js";
 import { createJob } from "./jobs.js";
 import { putObject } from "./upload.js";
 import { createName, escapeName, openForm } from "./widgets.js";
@@ -14,9 +14,25 @@ function checkPath(path) {
   if (path.replace(/\/$/, "").split("/").some((element) => ["", ".", ".."].includes(element))) throw new Error("the name has an empty part, or one that is . or ..");
 }
 
-function runOnObjects(verb, entries, isDeleted, change) {
+const bulkSize = 500;
+
+async function* groupValues(values) {
+  let group = [];
+  for await (const value of values) {
+    if (group.push(value) < bulkSize) continue;
+    yield group;
+    group = [];
+  }
+  if (group.length) yield group;
+}
+
+// planChange returns an object's change in bucket, or an error.
+function runOnObjects({ verb, outcome, bucket, isDeleted }, entries, planChange) {
   const job = createJob(`${verb} ${describeEntries(entries)}`);
-  job.runTasks(listSelectedObjects(entries, isDeleted, job.requestOptions), (object) => change(object, job.requestOptions));
+  job.runTasks(groupValues(listSelectedObjects(entries, isDeleted, job.requestOptions)), async (objects) => {
+    const plans = objects.map(planChange), errors = await applyChanges(bucket, plans.filter((plan) => !(plan instanceof Error)), job.requestOptions);
+    return plans.map((plan) => (plan instanceof Error ? plan : errors.shift() ?? outcome));
+  });
 }
 
 // Creates a bucket if directory is empty. onCreated gets the new path.
@@ -42,18 +58,6 @@ function chooseTarget(entry, text, entryCount) {
   return `${text.replace(/\/$/, "")}/${getBaseName(entry.path)}`;
 }
 
-async function moveObject(object, target, options) {
-  let isRepeated = false;
-  const query = { move_from: object.path, source_sha256: object.sha256, overwrite: false };
-  try {
-    await callAPI("PUT", formatKeyURL("objects", target), { ...options, query, onRetry(error) { isRepeated = true; options.onRetry(error); } });
-  } catch (error) {
-    // The retry of a move that has succeeded finds no source.
-    if (!isRepeated || error.code !== "not_found" || (await findResource(formatKeyURL("metadata", target), options))?.sha256 !== object.sha256) throw error;
-  }
-  return "moved";
-}
-
 export function askForMove(entries, onStarted) {
   const input = createTextInput(entries.length === 1 ? entries[0].path.replace(/\/$/, "") : getParent(entries[0].path));
   const directories = entries.filter((entry) => !entry.sha256), isInSource = (path) => directories.some((directory) => path.startsWith(directory.path));
@@ -69,12 +73,12 @@ export function askForMove(entries, onStarted) {
         checkPath(target);
         if (target === entry.path || isInSource(target)) throw new Error("the destination is the same as the source, or inside it");
       }
-      runOnObjects("Move", entries, false, (object, options) => {
+      runOnObjects({ verb: "Move", outcome: "moved", bucket: splitPath(targets.get(entries[0])).bucket }, entries, (object) => {
         const entry = targets.has(object) ? object : directories.find((directory) => object.path.startsWith(directory.path));
         const target = targets.get(entry) + object.path.slice(entry.path.length);
         // The listing would reach such a target, and move it again.
-        if (isInSource(target)) throw new Error("its destination is inside a folder that is being moved");
-        return moveObject(object, target, options);
+        if (isInSource(target)) return new Error("its destination is inside a folder that is being moved");
+        return { action: "move", key: splitPath(target).key, source: object.path, source_sha256: object.sha256 };
       });
       onStarted();
     },
@@ -93,16 +97,19 @@ export async function askForDeletion(entries, onStarted) {
       createHTML("p", {}, retentionHours ? `You can restore the files for ${retention}, under “Show deleted”.` : ["This is final: ", createName(bucket), " keeps deleted files for less than an hour."]),
     ],
     submit() {
-      runOnObjects("Delete", entries, false, (object, options) => callAPI("DELETE", formatKeyURL("objects", object.path), options).then(() => "deleted"));
+      runOnObjects({ verb: "Delete", outcome: "deleted", bucket }, entries, ({ key }) => ({ action: "delete", key }));
       onStarted();
     },
   });
 }
 
 // version is a retained version with its path.
-export const restoreVersion = (version, mayOverwrite, options = {}) =>
-  callAPI("PUT", formatKeyURL("undelete", version.path), { ...options, query: { version: version.version_id, overwrite: mayOverwrite } });
+export const restoreVersion = (version, mayOverwrite) =>
+  callAPI("PUT", formatKeyURL("undelete", version.path), { query: { version: version.version_id, overwrite: mayOverwrite } });
 
 export function startRestore(entries) {
-  runOnObjects("Restore", entries, true, (version, options) => restoreVersion(version, false, options).then(() => "restored"));
+  for (const bucket of new Set(entries.map((entry) => splitPath(entry.path).bucket))) {
+    const selected = entries.filter((entry) => entry.path.startsWith(`${bucket}/`));
+    runOnObjects({ verb: "Restore", outcome: "restored", bucket, isDeleted: true }, selected, ({ key, version_id: version }) => ({ action: "undelete", key, version }));
+  }
 }

@@ -66,21 +66,26 @@ class Job {
     this.#summary.textContent = [bytes, this.#describeCounts()].filter(Boolean).join("; ");
   }
 
-  async #runTask(task, run) {
-    try {
-      const outcome = await run(task);
+  // outcome is a word such as "deleted", or an error.
+  #recordOutcome(task, outcome) {
+    if (!(outcome instanceof Error)) {
       this.#outcomeCounts.set(outcome, (this.#outcomeCounts.get(outcome) ?? 0) + 1);
       [this.#denialCount, this.#announcement.textContent] = [0, ""];
-    } catch (error) {
-      if (this.#controller.signal.aborted) return;
-      if (++this.#failedCount <= maxShownFailures) this.#failures.append(createHTML("li", {}, createName(task.path), `: ${formatError(error)}`));
-      if (error.status === 401 || (error.status === 403 && ++this.#denialCount >= maxConsecutiveDenials)) this.#controller.abort(error);
+    } else if (!this.#controller.signal.aborted) {
+      if (++this.#failedCount <= maxShownFailures) this.#failures.append(createHTML("li", {}, createName(task.path), `: ${formatError(outcome)}`));
+      if (outcome.status === 401 || (outcome.status === 403 && ++this.#denialCount >= maxConsecutiveDenials)) this.#controller.abort(outcome);
     }
+  }
+
+  async #runTask(task, run) {
+    const group = [task].flat();
+    const outcomes = await Promise.resolve(task).then(run).catch((error) => group.map(() => error));
+    [outcomes].flat().forEach((outcome, index) => this.#recordOutcome(group[index], outcome));
     this.addBytes(0);
   }
 
   // tasks is an asynchronous iterator of values with a path. run returns a task's outcome, such as "deleted".
-  // The result is whether every task succeeded.
+  // For an array of such values, it returns an outcome or an error for each. The result is whether every task succeeded.
   async runTasks(tasks, run) {
     const { signal } = this.#controller;
     runningCount++;
