@@ -37,8 +37,15 @@ type flow struct {
 	// unacknowledgedBytes is the bulk data without an answer, of which unmarkedBytes has no marker yet.
 	unacknowledgedBytes, unmarkedBytes int
 	pendingProbeCount                  int
-	followsIdle                        bool
-	markedAt, busySince                time.Time
+	// spacingBytes is what remains of the plaintext that the last marker announced.
+	spacingBytes        int
+	followsIdle         bool
+	markedAt, busySince time.Time
+}
+
+// isAwaitingSpacing reports whether the receiver may be sleeping until the announced bytes have arrived.
+func (f *flow) isAwaitingSpacing(now time.Time) bool {
+	return f.spacingBytes > 0 && now.Sub(f.markedAt) < markerInterval
 }
 
 func (f *flow) isInSlowStart(now time.Time) bool {
@@ -77,18 +84,20 @@ func (u *Uplink) detach(conn *Conn) {
 	u.conns = slices.DeleteFunc(u.conns, func(other *Conn) bool { return other == conn })
 }
 
-// recordBulk counts a batch with bulk data, and returns the marker that must follow it, if any.
-func (u *Uplink) recordBulk(share *uplinkShare, size int, isLast bool, now time.Time) (due marker, isDue bool) {
+// recordBulk counts a batch with bulk data, and returns the marker that must follow it, if any, and the spacing to announce.
+func (u *Uplink) recordBulk(share *uplinkShare, next *batch, isLast bool, now time.Time) (due marker, spacing int, isDue bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if share.path.IsLocal() {
-		return marker{}, false
+		return marker{}, 0, false
 	}
 	if share.unacknowledgedBytes == 0 {
 		share.busySince = now
 	}
+	size := next.computeWireSize()
 	share.unacknowledgedBytes += size
 	share.unmarkedBytes += size
+	share.spacingBytes -= next.size
 	share.followsIdle = share.followsIdle || !u.idleSince.IsZero() && now.Sub(u.idleSince) > quantumDuration && !u.isMeasuring
 	u.idleSince, u.progressAt = time.Time{}, now
 	if isLast && len(u.waiters) == 0 {
@@ -98,15 +107,18 @@ func (u *Uplink) recordBulk(share *uplinkShare, size int, isLast bool, now time.
 		u.isProbing = true
 		time.AfterFunc(0, u.probeIdleConn)
 	}
-	if !isLast && share.unmarkedBytes < quantaPerMarker*u.quantum && now.Sub(share.markedAt) < markerInterval {
-		return marker{}, false
+	if !isLast && share.isAwaitingSpacing(now) {
+		return marker{}, 0, false
 	}
 	due = marker{
 		SentAt: now, ByteCount: share.unmarkedBytes, FollowsIdle: share.followsIdle,
 		MayIncludeKernelWait: share.unacknowledgedBytes > maxUnqueuedBytes, IsInSlowStart: share.isInSlowStart(now),
 	}
-	share.unmarkedBytes, share.followsIdle, share.markedAt = 0, false, now
-	return due, true
+	share.unmarkedBytes, share.spacingBytes, share.followsIdle, share.markedAt = 0, 0, false, now
+	if !isLast {
+		share.spacingBytes = quantaPerMarker * u.quantum
+	}
+	return due, share.spacingBytes, true
 }
 
 // forgetMarker releases the bytes of a marker that could not be sent.
@@ -151,12 +163,13 @@ func (u *Uplink) finishMarker(share *uplinkShare, sample marker, timestamp time.
 func (u *Uplink) probeIdleConn() {
 	u.mu.Lock()
 	var idle *Conn
-	isNeeded := false
+	isNeeded, now := false, time.Now()
 	for _, conn := range u.conns {
 		switch share := &conn.share; {
 		case share.path.IsLocal():
 		case share.unacknowledgedBytes > maxUnqueuedBytes:
-			isNeeded = time.Since(u.progressAt) < probeTimeout
+			isNeeded = now.Sub(u.progressAt) < probeTimeout
+		case share.isAwaitingSpacing(now):
 		case share.hasValidBase && (idle == nil || share.pendingProbeCount < idle.share.pendingProbeCount):
 			idle = conn
 		}

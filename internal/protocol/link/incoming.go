@@ -66,11 +66,9 @@ func (c *Conn) beginIncoming(request envelope) (*incomingCall, error) {
 		return nil, newFrameError("call ID %d is already in use", request.callID)
 	}
 	c.lastIncomingCallID = request.callID
-	if request.method == markerMethod {
-		return nil, c.answerMarkerLocked(request.callID)
-	}
 	if err := c.admission.admit(&request, &c.options); err != nil {
-		return nil, c.respondUrgentlyLocked(request.callID, GetCode(err), []byte(err.Error()))
+		defer c.startWriterLocked()
+		return nil, c.queueUrgentResponseLocked(request.callID, GetCode(err), []byte(err.Error()))
 	}
 	call := &incomingCall{request: request}
 	c.incoming[request.callID] = call

@@ -20,7 +20,8 @@ type partialMessage struct {
 	// Unless isExpected is set, the bytes are discarded.
 	isExpected      bool
 	header, payload []byte
-	receivedSize    int
+	// receivedSize includes the frame that is being read.
+	receivedSize int
 }
 
 // refusalError is the content of a refuse frame.
@@ -38,12 +39,26 @@ type frameReader struct {
 	scratch [envelopeSize]byte
 	// mux is the connection's handler, if that may have inline handlers.
 	mux *Mux
-	// unflushedBytes is positive while inline responses are queued for which no writer was started.
+	// unflushedBytes is positive while inline responses or answers to markers are queued for which no writer was started.
 	unflushedBytes int
 	// isReadingData is true while the data of a frame is being read.
 	isReadingData bool
 	// lastPong is the value of readClock when the last pong was queued.
 	lastPong int64
+
+	// offset counts the plaintext that was read. The data of the latest frame ends at frameEnd.
+	offset, frameEnd int64
+	// isLastFrame is set if that frame completes its message.
+	isLastFrame bool
+	// The next marker was announced for markerOffset or later, unless markerExpiresAt has passed.
+	markerOffset    int64
+	markerExpiresAt time.Time
+}
+
+func (r *frameReader) Read(p []byte) (int, error) {
+	count, err := r.conn.stream.Read(p)
+	r.offset += int64(count)
+	return count, err
 }
 
 func (r *frameReader) readFrame() error {
@@ -77,7 +92,7 @@ func (r *frameReader) readFrame() error {
 	case kind == framePong && length == 0:
 	case kind == frameRefuse && length > 0:
 		body := make([]byte, length)
-		if _, err := io.ReadFull(r.conn.stream, body); err != nil {
+		if _, err := io.ReadFull(r, body); err != nil {
 			return err
 		}
 		return &refusalError{code: Code(body[0]), reason: truncateErrorText(string(body[1:]))}
@@ -88,7 +103,7 @@ func (r *frameReader) readFrame() error {
 }
 
 func (r *frameReader) readScratch(length int) ([]byte, error) {
-	_, err := io.ReadFull(r.conn.stream, r.scratch[:length])
+	_, err := io.ReadFull(r, r.scratch[:length])
 	return r.scratch[:length], err
 }
 
@@ -98,6 +113,7 @@ func (r *frameReader) prepareReceive() {
 	if r.isReadingData {
 		r.reportProgress()
 	}
+	r.conn.transport.reader.setWakeThreshold(r.computeWakeThreshold())
 }
 
 func (r *frameReader) reportProgress() {
@@ -126,13 +142,19 @@ func (r *frameReader) readFirstFrame(kind frameType, lane uint8, dataSize int) e
 	if lane != partial.getLane() || lane == smallLane && dataSize != size {
 		return newFrameError("a %d-byte message cannot start with %d bytes in lane %d", size, dataSize, lane)
 	}
-	if kind == frameRequest {
-		if partial.incoming, err = r.conn.beginIncoming(partial.envelope); err != nil {
-			return err
-		}
-		partial.isExpected = partial.incoming != nil
-	} else {
+	switch {
+	case kind == frameResponse:
 		partial.isExpected = r.conn.beginResponse(partial.callID, size)
+	case partial.method == markerMethod:
+		r.announceMarker(partial.target)
+		r.unflushedBytes += envelopeSize
+		err = r.conn.queueMarkerAnswer(partial.callID)
+	default:
+		partial.incoming, err = r.conn.beginIncoming(partial.envelope)
+		partial.isExpected = partial.incoming != nil
+	}
+	if err != nil {
+		return err
 	}
 	if partial.isExpected {
 		partial.allocateBuffers()
@@ -170,17 +192,18 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	if remaining := partial.getSize() - partial.receivedSize; length > remaining {
 		return newFrameError("%d data bytes exceed the %d that remain of the message", length, remaining)
 	}
-	r.isReadingData = true
+	partial.receivedSize += length
+	r.isReadingData, r.frameEnd, r.isLastFrame = true, r.offset+int64(length), partial.receivedSize == partial.getSize()
 	if partial.isExpected {
-		header, payload := sliceBody(partial.header, partial.payload, partial.receivedSize, partial.receivedSize+length)
-		if _, err = io.ReadFull(r.conn.stream, header); err == nil {
-			_, err = io.ReadFull(r.conn.stream, payload)
+		header, payload := sliceBody(partial.header, partial.payload, partial.receivedSize-length, partial.receivedSize)
+		if _, err = io.ReadFull(r, header); err == nil {
+			_, err = io.ReadFull(r, payload)
 		}
-	} else {
-		_, err = io.CopyN(io.Discard, r.conn.stream, int64(length))
+	} else if length > 0 {
+		_, err = io.CopyN(io.Discard, r, int64(length))
 	}
 	r.isReadingData = false
-	if partial.receivedSize += length; err != nil || partial.receivedSize < partial.getSize() {
+	if err != nil || !r.isLastFrame {
 		return err
 	}
 	r.lanes[partial.getLane()] = nil

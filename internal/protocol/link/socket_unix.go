@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,7 +39,7 @@ func configureSocket(socket net.Conn) (bufferedReader, nonblockingWriter) {
 	_ = raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	})
-	reader := &socketReader{raw: raw}
+	reader := &socketReader{socket: tcp, raw: raw}
 	reader.tryRead = reader.readAvailable
 	writer := &socketWriter{raw: raw}
 	writer.writeFunc = writer.writeAvailable
@@ -84,7 +85,8 @@ func (w *socketWriter) writeAvailable(fd uintptr) bool {
 
 // socketReader is a buffered reader that holds a buffer only while it has unread bytes.
 type socketReader struct {
-	raw syscall.RawConn
+	socket *net.TCPConn
+	raw    syscall.RawConn
 	// tryRead is readAvailable, stored to avoid an allocation for each read.
 	tryRead func(fd uintptr) bool
 	buffer  *[bufferSize]byte
@@ -93,13 +95,34 @@ type socketReader struct {
 	records recordScanner
 	// readCount is the number of reads since the last wait.
 	readCount int
+	// lowWatermark is the value of SO_RCVLOWAT for the next read, and appliedWatermark the socket's. 0 stands for 1.
+	lowWatermark, appliedWatermark int
+	// deadline is the socket's read deadline, which ends a wait for lowWatermark.
+	deadline time.Time
+}
+
+func (r *socketReader) setWakeThreshold(threshold wakeThreshold) {
+	// The reader cannot know of the plaintext in an incomplete record.
+	r.lowWatermark = threshold.byteCount - r.records.getPartialSize()
+	if r.lowWatermark < minThresholdBytes || !rawsocket.HasLowWatermark {
+		r.lowWatermark, threshold.expiresAt = 0, time.Time{}
+	}
+	if !threshold.expiresAt.Equal(r.deadline) {
+		r.deadline = threshold.expiresAt
+		_ = r.socket.SetReadDeadline(r.deadline) // It fails only on a closed socket.
+	}
 }
 
 func (r *socketReader) hasUnread() bool { return len(r.unread) > 0 }
 
 func (r *socketReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
-		if err := r.raw.Read(r.tryRead); err != nil {
+		err := r.raw.Read(r.tryRead)
+		if r.lowWatermark > 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+			r.setWakeThreshold(wakeThreshold{})
+			err = r.raw.Read(r.tryRead)
+		}
+		if err != nil {
 			return 0, err
 		}
 		if r.err != nil {
@@ -121,6 +144,14 @@ type recordScanner struct {
 	headerSize, bodyRemaining int
 }
 
+// getPartialSize returns the consumed bytes of the current record.
+func (s *recordScanner) getPartialSize() int {
+	if s.headerSize < len(s.header) {
+		return s.headerSize
+	}
+	return s.headerSize + int(binary.BigEndian.Uint16(s.header[3:])) - s.bodyRemaining
+}
+
 // advance consumes the bytes of data that belong to the current record, and returns their count.
 func (s *recordScanner) advance(data []byte) int {
 	count := copy(s.header[s.headerSize:], data)
@@ -139,6 +170,9 @@ func (s *recordScanner) advance(data []byte) int {
 
 // readAvailable returns false when the read would block.
 func (r *socketReader) readAvailable(fd uintptr) bool {
+	if r.lowWatermark != r.appliedWatermark && rawsocket.SetLowWatermark(fd, max(r.lowWatermark, 1)) == nil {
+		r.appliedWatermark = r.lowWatermark
+	}
 	buffer := socketBuffers.Get().(*[bufferSize]byte)
 	n, err := r.readOnce(fd, buffer[:])
 	for errors.Is(err, syscall.EINTR) {

@@ -32,6 +32,8 @@ type bufferedReader interface {
 	io.Reader
 	// hasUnread reports whether Read can return bytes without a system call.
 	hasUnread() bool
+	// setWakeThreshold lets the next Read that waits ignore fewer bytes. It is only a hint.
+	setWakeThreshold(wakeThreshold)
 }
 
 // nonblockingWriter is the sending side of a socket. It serves one call at a time.
@@ -44,8 +46,9 @@ type nonblockingWriter interface {
 // plainSocket adapts a socket that offers no system calls.
 type plainSocket struct{ net.Conn }
 
-func (plainSocket) hasUnread() bool              { return false }
-func (plainSocket) tryWrite([]byte) (int, error) { return 0, nil }
+func (plainSocket) hasUnread() bool                { return false }
+func (plainSocket) setWakeThreshold(wakeThreshold) {}
+func (plainSocket) tryWrite([]byte) (int, error)   { return 0, nil }
 
 // transport is the socket below TLS. crypto/tls makes a system call for each 16 KiB record; transport merges them.
 type transport struct {

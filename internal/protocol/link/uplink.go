@@ -166,6 +166,9 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 	budget := u.quantum
 	if allowBulk {
 		budget += int(u.tokens) // The following turns would start at once, each with a write of its own.
+		if share.isAwaitingSpacing(now) {
+			budget = min(budget, share.spacingBytes+segmentSize) // The packet that wakes the receiver then has the marker.
+		}
 		u.turnCount++
 		share.lastTurn = u.turnCount
 		if !share.deadline.IsZero() {
