@@ -30,7 +30,7 @@ const (
 	failurePenalty    = time.Second
 	corruptionPenalty = 30 * time.Second
 
-	// The plan is revised after a quarter of the time since the last response, within these limits.
+	// Without a response, the plan is revised within these limits.
 	minPlanInterval = 10 * time.Millisecond
 	maxPlanInterval = 100 * time.Millisecond
 )
@@ -129,7 +129,7 @@ func (t *transfer) getChunk(index int64) *chunkState { return &t.chunks[index-t.
 // run requires a preceding refreshHolders.
 func (t *transfer) run(ctx context.Context) error {
 	defer t.cancelRequests(func(*request) bool { return true })
-	timer := time.NewTimer(minPlanInterval)
+	timer := time.NewTimer(maxPlanInterval)
 	defer timer.Stop()
 	now := time.Now()
 	for answeredAt := now; t.missingCount > 0; t.refreshHolders(now) {
@@ -140,6 +140,7 @@ func (t *transfer) run(ctx context.Context) error {
 			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
 				ErrUnavailable, len(t.holders), t.Chunks.First, t.Chunks.End-1, cmp.Or(t.failure, errNoResponse))
 		}
+		timer.Reset(t.computePlanInterval(now, answeredAt))
 		select {
 		case finished := <-t.results:
 			if t.finishRequest(finished); t.missingCount == 0 {
@@ -149,7 +150,6 @@ func (t *transfer) run(ctx context.Context) error {
 			answeredAt = now
 		case <-timer.C:
 			now = time.Now()
-			timer.Reset(min(max(now.Sub(answeredAt)/4, t.Health.GetTailLatency()/8, minPlanInterval), maxPlanInterval))
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
@@ -158,6 +158,23 @@ func (t *transfer) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// computePlanInterval returns the time until the plan is revised unless a response arrives. Little can change before
+// the first request is due. After that, the interval grows with the time since the last response.
+func (t *transfer) computePlanInterval(now, answeredAt time.Time) time.Duration {
+	tail := t.Health.GetTailLatency()
+	untilDue := tail
+	if t.getTimeLeft(now) < link.DeferredDeadline {
+		for index := range t.holders {
+			if h := &t.holders[index]; h.overdue > 0 {
+				untilDue = 0
+			} else if len(h.requests) > 0 {
+				untilDue = min(untilDue, health.ConvertSeconds(h.requests[0].remainingSeconds))
+			}
+		}
+	}
+	return min(max(untilDue, now.Sub(answeredAt)/4, tail/8, minPlanInterval), maxPlanInterval)
 }
 
 // followSuccessor moves to a newer location if every holder is suspect, or if peers reported this one and the transfer

@@ -80,18 +80,23 @@ func (p *Peer) isOffline() bool {
 	return state == presence.Offline
 }
 
-// getQuietTime returns the silence after which the peer is probed.
-func (p *Peer) getQuietTime(now time.Time) time.Duration {
+// getQuietTime returns the silence after which the peer is probed, and whether the peer has answered within that time.
+func (p *Peer) getQuietTime(now time.Time) (quietTime time.Duration, hasAnswered bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.refreshPresence(now)
-	return max(p.GetProbeDelay(), ConvertSeconds(link.QuietBytes/cmp.Or(p.presence.capacity, defaultBytesPerSecond)))
+	quietTime = max(p.GetProbeDelay(), ConvertSeconds(link.QuietBytes/cmp.Or(p.presence.capacity, defaultBytesPerSecond)))
+	return quietTime, now.Sub(p.answeredAt) < quietTime && p.silentSince.Load() == nil
 }
 
 // probeIfQuiet sends an empty request, which overtakes bulk data on the link. It tells a slow uplink from a peer
 // that has vanished.
 func (p *Peer) probeIfQuiet(now time.Time) {
-	config, quietTime := &p.table.config, p.getQuietTime(now)
+	quietTime, hasAnswered := p.getQuietTime(now)
+	if hasAnswered {
+		return
+	}
+	config := &p.table.config
 	if idleTime, ok := config.Peers.GetIdleTime(p.ID); ok && idleTime < quietTime {
 		// Bytes are arriving on this gateway's own link, which proves as much as an answer.
 		p.RecordResult(now.Add(-idleTime), nil)
