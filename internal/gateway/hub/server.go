@@ -38,7 +38,7 @@ func (s *serverHandler) Call(ctx context.Context, request link.Request) (link.Re
 	s.activeCallCount.Add(1)
 	defer s.activeCallCount.Add(-1)
 	response, err := h.config.ServerMux.Call(ctx, request)
-	if payloadBytes := len(request.Payload) + len(response.Payload); payloadBytes > 0 {
+	if payloadBytes := len(request.Payload) + response.ComputePayloadSize(); payloadBytes > 0 {
 		h.metrics.servedBytes.Add(float64(payloadBytes))
 		h.view.RecordActivity()
 	}

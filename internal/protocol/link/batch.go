@@ -3,12 +3,10 @@ package link
 import (
 	"io"
 	"sync"
-
-	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
 )
 
 // minSpanSize is the length from which it costs less to give a span its own TLS records than to copy it.
-const minSpanSize = 8 << 10
+const minSpanSize = 24 << 10
 
 // batch is the frames of one write to the socket. It refers to large parts of responses instead of copying them.
 type batch struct {
@@ -16,14 +14,14 @@ type batch struct {
 	copied []byte
 	spans  []span
 	size   int
-	// finishedPayloads go to bufferpool.Put once the batch is written.
-	finishedPayloads [][]byte
 }
 
 // span is bytes that precede copied[offset:].
 type span struct {
 	offset int
 	data   []byte
+	// owner has the span as a user until the batch is written.
+	owner *outgoingPayload
 }
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
@@ -37,17 +35,17 @@ func (b *batch) appendBytes(data []byte) {
 // return before the batch is written.
 func (b *batch) appendFrame(m *message, dataSize int) {
 	previousSize := len(b.copied)
-	var payload []byte
-	b.copied, payload = m.beginFrame(b.copied, dataSize)
+	var start, end int
+	b.copied, start, end = m.beginFrame(b.copied, dataSize)
 	b.size += len(b.copied) - previousSize
-	if m.kind == frameRequest || len(payload) < minSpanSize {
-		b.appendBytes(payload)
-	} else {
-		b.spans = append(b.spans, span{len(b.copied), payload})
-		b.size += len(payload)
-	}
-	if m.isPooled && m.sentSize == m.getSize() {
-		b.finishedPayloads = append(b.finishedPayloads, m.payload)
+	for part := range m.payload.listRange(start, end) {
+		if m.kind == frameRequest || len(part) < minSpanSize {
+			b.appendBytes(part)
+		} else {
+			m.payload.addUser()
+			b.spans = append(b.spans, span{len(b.copied), part, &m.payload})
+			b.size += len(part)
+		}
 	}
 }
 
@@ -83,13 +81,12 @@ func (b *batch) computeWireSize() int {
 	return size
 }
 
-// release recycles a written batch and the payloads that it has finished.
+// release recycles a written batch and the payloads that only it still used.
 func (b *batch) release() {
-	for _, payload := range b.finishedPayloads {
-		bufferpool.Put(payload)
+	for _, written := range b.spans {
+		written.owner.removeUser()
 	}
-	clear(b.finishedPayloads)
 	clear(b.spans)
-	*b = batch{copied: b.copied[:0], spans: b.spans[:0], finishedPayloads: b.finishedPayloads[:0]}
+	*b = batch{copied: b.copied[:0], spans: b.spans[:0]}
 	batchPool.Put(b)
 }

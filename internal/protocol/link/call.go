@@ -42,6 +42,8 @@ type Response struct {
 
 	// isPooled lets a Conn recycle the payload after sending it.
 	isPooled bool
+	// borrowed follows Payload. runHandler releases it after an error.
+	borrowed BorrowedPayload
 	// deadline is when the response is due, or zero.
 	deadline   time.Time
 	isDeferred bool

@@ -111,6 +111,7 @@ func (c *Conn) finishHandler(call *incomingCall, response Response, err error) b
 	call.cancelHandler = nil
 	if call.isCancelled {
 		c.admission.release(&call.request)
+		response.borrowed.release()
 		return false
 	}
 	c.queueResponseLocked(call, response, err)
@@ -126,7 +127,7 @@ func (c *Conn) queueResponseLocked(call *incomingCall, response Response, err er
 		kind:       frameResponse,
 		envelope:   envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
 		incoming:   call,
-		isPooled:   response.isPooled,
+		payload:    outgoingPayload{isPooled: response.isPooled, borrowed: response.borrowed},
 		deadline:   response.deadline,
 		isDeferred: response.isDeferred,
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 )
 
@@ -69,7 +70,9 @@ func callInProcess(ctx context.Context, handler Caller, request Request) (Respon
 	results := make(chan callResult, 1)
 	go func() {
 		response, err := runHandler(ctx, handler, request)
-		response.Payload = bytes.Clone(response.Payload)
+		response.Payload = slices.Concat(append([][]byte{response.Payload}, response.borrowed.Parts...)...)
+		response.borrowed.release()
+		response.borrowed = BorrowedPayload{}
 		results <- callResult{response, err}
 	}()
 	select {
@@ -89,9 +92,10 @@ func runHandler(ctx context.Context, handler Caller, request Request) (response 
 		}
 	}()
 	if response, err = handler.Call(ctx, request); err == nil {
-		err = checkMessageSize("response", len(response.Header)+len(response.Payload), MaxMessageSize)
+		err = checkMessageSize("response", len(response.Header)+response.ComputePayloadSize(), MaxMessageSize)
 	}
 	if err != nil {
+		response.borrowed.release()
 		return Response{}, err
 	}
 	return response, nil

@@ -1,10 +1,6 @@
 package link
 
-import (
-	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
-)
+import "time"
 
 const (
 	// backgroundShare is the number of foreground turns after which waiting background traffic gets one turn.
@@ -17,11 +13,11 @@ const (
 // message is a request or response that waits to be sent.
 type message struct {
 	envelope
-	kind            frameType
-	header, payload []byte
+	kind    frameType
+	header  []byte
+	payload outgoingPayload
 	// incoming is the call that a response completes; nil in a request.
 	incoming *incomingCall
-	isPooled bool
 	// deadline orders the messages of a lane. It is zero for most, which keep their order and come first.
 	deadline    time.Time
 	isPostponed bool
@@ -34,32 +30,35 @@ type message struct {
 }
 
 func (m *message) setBody(header, payload []byte) {
-	m.header, m.payload = header, payload
-	m.headerSize, m.payloadSize = uint32(len(header)), uint32(len(payload))
+	m.header, m.payload.data = header, payload
+	m.headerSize, m.payloadSize = uint32(len(header)), uint32(len(payload)+m.payload.borrowed.computeSize())
 }
 
 // appendFrame appends a frame with the message's next dataSize bytes.
 func (m *message) appendFrame(dst []byte, dataSize int) []byte {
-	dst, payload := m.beginFrame(dst, dataSize)
-	return append(dst, payload...)
+	dst, start, end := m.beginFrame(dst, dataSize)
+	for part := range m.payload.listRange(start, end) {
+		dst = append(dst, part...)
+	}
+	return dst
 }
 
-// beginFrame is appendFrame, but returns the frame's part of the payload instead of appending it.
-func (m *message) beginFrame(dst []byte, dataSize int) (extended, payload []byte) {
+// beginFrame is appendFrame, but returns the frame's range of the payload instead of appending it.
+func (m *message) beginFrame(dst []byte, dataSize int) (extended []byte, start, end int) {
 	if m.sentSize == 0 {
 		dst = appendEnvelope(appendFrameHeader(dst, m.kind, m.getLane(), envelopeSize+dataSize), &m.envelope)
 	} else {
 		dst = appendFrameHeader(dst, frameData, m.getLane(), dataSize)
 	}
-	header, payload := sliceBody(m.header, m.payload, m.sentSize, m.sentSize+dataSize)
+	header, start, end := sliceBody(m.header, m.sentSize, m.sentSize+dataSize)
 	m.sentSize += dataSize
-	return append(dst, header...), payload
+	return append(dst, header...), start, end
 }
 
-// sliceBody returns the bytes from start to end of the concatenation of header and payload.
-func sliceBody(header, payload []byte, start, end int) (headerPart, payloadPart []byte) {
+// sliceBody divides a range of a message into its bytes of header and its range of the payload that follows.
+func sliceBody(header []byte, start, end int) (headerPart []byte, payloadStart, payloadEnd int) {
 	headerSize := len(header)
-	return header[min(start, headerSize):min(end, headerSize)], payload[max(start-headerSize, 0):max(end-headerSize, 0)]
+	return header[min(start, headerSize):min(end, headerSize)], max(start-headerSize, 0), max(end-headerSize, 0)
 }
 
 // demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
@@ -146,11 +145,8 @@ func (q *sendQueue) remove(m *message) {
 		q.control = appendFrameHeader(q.control, frameAbort, m.getLane(), 0)
 	}
 	q.addQueuedBytes(m, m.sentSize-m.getSize())
-	// A batch may refer to the payload of a started message, and recycles that of a finished one, which may be empty.
-	if m.isPooled && m.sentSize == 0 && m.getSize() > 0 {
-		bufferpool.Put(m.payload)
-	}
-	m.previous, m.next, m.header, m.payload, m.isQueued = nil, nil, nil, nil, false
+	m.payload.removeUser()
+	m.previous, m.next, m.header, m.isQueued = nil, nil, nil, false
 }
 
 func (q *sendQueue) clear() {

@@ -195,9 +195,9 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	partial.receivedSize += length
 	r.isReadingData, r.frameEnd, r.isLastFrame = true, r.offset+int64(length), partial.receivedSize == partial.getSize()
 	if partial.isExpected {
-		header, payload := sliceBody(partial.header, partial.payload, partial.receivedSize-length, partial.receivedSize)
+		header, start, end := sliceBody(partial.header, partial.receivedSize-length, partial.receivedSize)
 		if _, err = io.ReadFull(r, header); err == nil {
-			_, err = io.ReadFull(r, payload)
+			_, err = io.ReadFull(r, partial.payload[start:end])
 		}
 	} else if length > 0 {
 		_, err = io.CopyN(io.Discard, r, int64(length))

@@ -13,7 +13,7 @@ func TestEmptyPooledResponseIsRecycledOnce(t *testing.T) {
 	// The race detector makes sync.Pool drop some buffers, so one round could miss a duplicate.
 	for range 20 {
 		var queue sendQueue
-		response := &message{kind: frameResponse, isPooled: true}
+		response := &message{kind: frameResponse, payload: outgoingPayload{isPooled: true}}
 		response.setBody(nil, bufferpool.Get(capacity)[:0])
 		queue.push(response)
 		next := new(batch)

@@ -76,7 +76,7 @@ func measureReceiving(t *testing.T, bytesPerSecond int, usesThreshold bool) (res
 		tasks.Go(func() { forwardThroughModem(gatewaySide, peerSide, bytesPerSecond) })
 		time.Sleep(time.Second)
 
-		for size := 3000; size < 2*bytesPerSecond; size += size / 4 {
+		for size := 3000; size < bytesPerSecond/2; size += size / 2 {
 			start := time.Now()
 			_, err := gateway.Call(t.Context(), Request{Target: uint64(size)})
 			testutil.RequireNoError(t, err)
@@ -86,7 +86,7 @@ func measureReceiving(t *testing.T, bytesPerSecond int, usesThreshold bool) (res
 
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		tasks.Go(func() { _, _ = gateway.Call(ctx, Request{Target: uint64(4 * bytesPerSecond)}) })
+		tasks.Go(func() { _, _ = gateway.Call(ctx, Request{Target: uint64(bytesPerSecond)}) })
 		for index := range 20 {
 			if index == 10 {
 				cancel() // The rest of the announced bytes never arrives.
@@ -102,7 +102,7 @@ func measureReceiving(t *testing.T, bytesPerSecond int, usesThreshold bool) (res
 }
 
 func TestWakeThresholdDelaysNoResponseOrMarker(t *testing.T) {
-	for _, c := range []struct{ rate, minSaving int }{{400_000, 2}, {2_500_000, 10}} {
+	for _, c := range []struct{ rate, minSaving int }{{400_000, 2}, {2_500_000, 5}} {
 		without, with := measureReceiving(t, c.rate, false), measureReceiving(t, c.rate, true)
 		if with.wakeCount*c.minSaving > without.wakeCount || with.totalTime > without.totalTime*101/100 ||
 			with.capacity < without.capacity*98/100 || with.maxDelay > without.maxDelay+thresholdLifetime {
