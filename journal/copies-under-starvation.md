@@ -32,7 +32,7 @@ That left what was taken for the design: a file without a usable slot lost a fai
 | Rule | Six seeds | Test |
 | --- | --- | --- |
 | A repair evicts a failing copy only after it has needed the slot for 10 minutes. An upload evicts no copy that the leader cannot read. | 6 removals, all during repeated uploads. Their holders had failed the upload, but were not known to be unreadable. | `TestMarkedCopyKeepsItsSlotUntilItsFailureHasLasted` |
-| An upload evicts only an excess, or an intact copy whose churn group has another working holder. | See below | `TestUploadWaitsUntilRepairHasReplacedUnreadableCopy` |
+| An upload evicts only an excess, or an intact copy whose churn group has another working holder. | No violation in the three seeds that had failed, run one at a time with a lower read rate | `TestUploadWaitsUntilRepairHasReplacedUnreadableCopy` |
 
 This reverses the rejection above, and its test. The price is a 503 for a repeated upload at the copy limit, until the error passes or repair has replaced the copy.
 
