@@ -5,6 +5,8 @@ Each step prints one JSON line: its time, the command's peak memory, and the ser
 """
 
 import argparse
+import contextlib
+import glob
 import hashlib
 import json
 import os
@@ -228,6 +230,15 @@ def run_failover(cluster):
         time.sleep(10)
 
 
+def evict_pages(cluster):
+    """Removes the servers' files from the page cache."""
+    os.sync()
+    for pattern in ("coordinator-*/groups/*/*.sst", "gateway-*/log-store-*/snapshots/*", "backup"):
+        for path in glob.glob(f"{cluster.directory}/{pattern}"):
+            with contextlib.suppress(FileNotFoundError), open(path) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def hold_cluster(cluster):
     print_result(token=cluster.environment["HOLDFAST_TOKEN"], gateway=cluster.gateway_urls[0], cluster=cluster.cluster_flag, pid=os.getpid())
     signal.pause()
@@ -236,7 +247,7 @@ def hold_cluster(cluster):
 STEPS = {
     "fsck": run_fsck, "queries": run_queries, "changes": run_changes, "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
     "restore-store": run_restore_from_store, "recover": run_recover, "uploads": run_uploads, "lookups": run_lookups, "failover": run_failover,
-    "hold": hold_cluster,
+    "evict": evict_pages, "hold": hold_cluster,
 }
 
 
