@@ -147,6 +147,8 @@ func newCoordinatorCommand() *cobra.Command {
 	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics and /healthz without authentication (default: off)")
 	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", coordinator.DefaultIndexedFiles,
 		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk")
+	command.Flags().Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes",
+		"size of the cache of the catalog's blocks, which can take twice that memory; 0 selects an eighth of the memory")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
 		"let a majority of coordinators start without the log stores' confirmation; can lose acknowledged data if their disks are old copies")
 	return command

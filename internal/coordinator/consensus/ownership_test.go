@@ -106,7 +106,8 @@ func testMissingManifestMarker(t *testing.T) {
 func testCrashBeforeTombstone(t *testing.T) {
 	c := startTestCluster(t, 1, 1)
 	node := c.nodes[0]
-	host := &Host{config: node.host.Load().config}
+	host := &Host{config: node.host.Load().config, cache: newBlockCache(MinCacheBytes)}
+	defer host.cache.Unref()
 	stopNodes(node)
 	db, err := host.openDatabase(testGroupID)
 	testutil.RequireNoError(t, err)

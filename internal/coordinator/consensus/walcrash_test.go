@@ -20,9 +20,7 @@ import (
 func TestZeroFilledLogSurvivesCrashAtEveryOperation(t *testing.T) {
 	const seed, valueBytes = 1, 30_000
 	openDatabase := func(filesystem vfs.FS) *pebble.DB {
-		host := &Host{config: Config{filesystem: filesystem, Logger: slog.New(slog.DiscardHandler)}}
-		options := host.newDatabaseOptions(0)
-		options.MemTableSize = 256 << 10
+		options := newDatabaseOptions(filesystem, 256<<10, slog.New(slog.DiscardHandler))
 		db, err := pebble.Open("/", options)
 		testutil.RequireNoError(t, err)
 		return db

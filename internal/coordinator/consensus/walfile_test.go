@@ -19,9 +19,7 @@ func TestZeroFilledLogSurvivesTornWrites(t *testing.T) {
 	random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
 	var values [][]byte
 	for round := range 30 {
-		host := &Host{config: Config{filesystem: disk, Logger: slog.New(slog.DiscardHandler)}}
-		options := host.newDatabaseOptions(0)
-		options.MemTableSize = 256 << 10
+		options := newDatabaseOptions(disk, 256<<10, slog.New(slog.DiscardHandler))
 		db, err := pebble.Open("/", options)
 		testutil.RequireNoError(t, err)
 		for index, expected := range values {
