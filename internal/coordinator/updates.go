@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,6 +28,7 @@ func (c *coordinator) registerUpdateMethods(mux *link.Mux) {
 	wire.GetRolloutStatus.Handle(mux, controller.GetStatus)
 	wire.ListDistrustedPeers.Handle(mux, c.listDistrustedPeers)
 	handleOnLeader(c, mux, wire.SelectKeptPeers, (*shardleader.Leader).SelectKeptPeers)
+	handleOnLeader(c, mux, wire.AuditPeers, (*shardleader.Leader).AuditPeers)
 }
 
 func (c *coordinator) listDistrustedPeers(context.Context, *wire.Empty) (*wire.DistrustedPeers, error) {
@@ -90,23 +93,46 @@ func (c rolloutCluster) ListDistrustedPeers(ctx context.Context) map[uint64]bool
 	return isDistrusted
 }
 
-func (c rolloutCluster) SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (map[uint64]bool, error) {
+// visitShards calls visit with each shard's leader in turn, until it fails.
+func (c rolloutCluster) visitShards(ctx context.Context, visit func(ctx context.Context, shard uint32, leader link.Caller) error) error {
 	_, root := c.getRoot()
 	client := clusterclient.New(clusterclient.Options{Pool: c.pool, CoordinatorAddresses: root.Directory.GetCoordinatorAddresses(), Logger: c.config.Logger})
 	defer client.Close()
-	isKept := map[uint64]bool{}
 	for shard := range root.Directory.GetSettings().GetShardCount() {
 		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
-		response, err := wire.SelectKeptPeers.Call(ctx, client.GetLeader(wire.GetShardGroup(shard)),
-			&wire.KeptPeersRequest{Shard: shard, CandidatePeerIds: candidateIDs, UnprovenPeerIds: unprovenIDs})
+		err := visit(ctx, shard, client.GetLeader(wire.GetShardGroup(shard)))
 		if cancel(); err != nil {
-			return nil, err
-		}
-		for _, peerID := range response.PeerIds {
-			isKept[peerID] = true
+			return err
 		}
 	}
-	return isKept, nil
+	return nil
+}
+
+func (c rolloutCluster) SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (isKept, isHolder map[uint64]bool, err error) {
+	isKept, isHolder = map[uint64]bool{}, map[uint64]bool{}
+	return isKept, isHolder, c.visitShards(ctx, func(ctx context.Context, shard uint32, leader link.Caller) error {
+		response, err := wire.SelectKeptPeers.Call(ctx, leader, &wire.KeptPeersRequest{Shard: shard, CandidatePeerIds: candidateIDs, UnprovenPeerIds: unprovenIDs})
+		for _, peerID := range response.GetPeerIds() {
+			isKept[peerID] = true
+		}
+		for _, peerID := range response.GetHolderPeerIds() {
+			isHolder[peerID] = true
+		}
+		return err
+	})
+}
+
+func (c rolloutCluster) AuditPeers(ctx context.Context, peerIDs []uint64) (map[uint64]wire.AuditResult, error) {
+	results := map[uint64]wire.AuditResult{}
+	return results, c.visitShards(ctx, func(ctx context.Context, shard uint32, leader link.Caller) error {
+		pendingIDs := slices.DeleteFunc(slices.Clone(peerIDs), func(peerID uint64) bool { _, isAudited := results[peerID]; return isAudited })
+		if len(pendingIDs) == 0 {
+			return nil
+		}
+		response, err := wire.AuditPeers.Call(ctx, leader, &wire.AuditPeersRequest{Shard: shard, PeerIds: pendingIDs})
+		maps.Copy(results, response.GetResults())
+		return err
+	})
 }
 
 func (c rolloutCluster) RoutePeer(peerID uint64) link.Caller { return c.view.Route(peerID) }

@@ -40,7 +40,9 @@ type Cluster interface {
 	// ListDistrustedPeers returns the union of the coordinators' answers to wire.ListDistrustedPeers.
 	ListDistrustedPeers(ctx context.Context) map[uint64]bool
 	// SelectKeptPeers returns the union of every shard's answer to wire.SelectKeptPeers.
-	SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (map[uint64]bool, error)
+	SelectKeptPeers(ctx context.Context, candidateIDs, unprovenIDs []uint64) (isKept, isHolder map[uint64]bool, err error)
+	// AuditPeers has each peer audited by one shard. The result omits the peers that have no copy.
+	AuditPeers(ctx context.Context, peerIDs []uint64) (map[uint64]wire.AuditResult, error)
 	RoutePeer(peerID uint64) link.Caller
 }
 
@@ -106,8 +108,11 @@ func (c Controller) advancePlan(ctx context.Context, p *storedPlan) error {
 			p.peers[index].IsDistrusted = peer.IsDistrusted || isDistrusted[peer.ID]
 		}
 	}
-	p.observePeers()
+	soakedIDs := p.observePeers()
 	if err := c.commitChanges(ctx, p, nil); err != nil {
+		return err
+	}
+	if err := c.auditPeers(ctx, p, soakedIDs); err != nil {
 		return err
 	}
 	if c.sendOffers(ctx, &wire.OfferUpdateRequest{FailsAudits: true}, p.listWithdrawals()); p.rollout.IsPaused {
@@ -126,6 +131,18 @@ func (c Controller) advancePlan(ctx context.Context, p *storedPlan) error {
 	return c.commitChanges(ctx, p, nil)
 }
 
+func (c Controller) auditPeers(ctx context.Context, p *storedPlan, peerIDs []uint64) error {
+	if len(peerIDs) == 0 {
+		return nil
+	}
+	results, err := c.Cluster.AuditPeers(ctx, peerIDs)
+	if err != nil {
+		return fmt.Errorf("audit the updated peers: %w", err)
+	}
+	p.recordAudits(peerIDs, results)
+	return c.commitChanges(ctx, p, nil)
+}
+
 func (c Controller) startStages(ctx context.Context, p *storedPlan) error {
 	stages := p.listStages()
 	if len(stages) == 0 {
@@ -135,12 +152,12 @@ func (c Controller) startStages(ctx context.Context, p *storedPlan) error {
 	for _, next := range stages {
 		candidateIDs = append(candidateIDs, next.candidateIDs...)
 	}
-	isKept, err := c.Cluster.SelectKeptPeers(ctx, candidateIDs, p.listUnprovenPeers())
+	isKept, isHolder, err := c.Cluster.SelectKeptPeers(ctx, candidateIDs, p.listUnprovenPeers())
 	if err != nil {
 		return fmt.Errorf("ask the shards which peers to keep: %w", err)
 	}
 	for _, next := range stages {
-		p.startStage(next, isKept)
+		p.startStage(next, isKept, isHolder)
 	}
 	return c.commitChanges(ctx, p, nil)
 }

@@ -1,7 +1,7 @@
 // Package rollout decides when each peer is offered a release. It runs on the root group's leader.
 //
 // Each platform proceeds in stages of whole churn groups. A peer is unproven from its offer, which is committed before it is
-// sent, until it has run the release for the soak time. A stage starts only while few of the platform's peers are unproven or
+// sent, until it has run the release for the soak time and passed an audit. A stage starts only while few of the platform's peers are unproven or
 // have failed, and never includes a peer without which a file would have reachable copies only on unproven peers.
 package rollout
 
@@ -25,6 +25,8 @@ const (
 	toleranceDivisor = 10
 	// A stage has spareCandidates further candidates, besides twice its size, to replace those that shards keep.
 	spareCandidates = 64
+	// A peer fails after maxFailedAudits, in separate steps and without a restart.
+	maxFailedAudits = 3
 )
 
 // Peer is what the rollout knows of a peer.
@@ -50,7 +52,7 @@ type plan struct {
 }
 
 func (p *plan) setProgress(update *wire.PeerUpdate) {
-	update.ChangedMs = p.nowMs
+	update.ChangedMs, update.HadCopies = p.nowMs, update.HadCopies || p.progress[update.PeerId].GetHadCopies()
 	p.progress[update.PeerId], p.changes = update, append(p.changes, update)
 }
 
@@ -67,14 +69,14 @@ func (p *plan) mayBeOnTrial(update *wire.PeerUpdate) bool {
 	return isUnproven(update) || update != nil && p.nowMs-update.ChangedMs < trialSoakTimes*p.rollout.SoakMs
 }
 
-func newAuditFailure(peer Peer) *wire.PeerUpdate {
-	return &wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_FAILED, Reason: wire.ReasonFailsAudits}
+func newAuditFailure(peerID uint64) *wire.PeerUpdate {
+	return &wire.PeerUpdate{PeerId: peerID, State: wire.PeerUpdate_STATE_FAILED, Reason: wire.ReasonFailsAudits}
 }
 
 // observePeers advances the peers that are online. A restart begins the soak time again, so a program that
 // keeps crashing never becomes healthy. A peer that has returned to its previous program gets the offer again, even if it was
-// healthy, and answers with the cause or continues its trial.
-func (p *plan) observePeers() {
+// healthy, and answers with the cause or continues its trial. It returns the peers whose soak time has ended.
+func (p *plan) observePeers() (soakedIDs []uint64) {
 	for _, peer := range p.peers {
 		switch update := p.progress[peer.ID]; {
 		case update == nil || !peer.IsOnline || !semver.IsValid(peer.Spec.GetProgramVersion()):
@@ -83,15 +85,33 @@ func (p *plan) observePeers() {
 				p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_OFFERED})
 			}
 		case update.State == wire.PeerUpdate_STATE_HEALTHY && peer.IsDistrusted && p.mayBeOnTrial(update):
-			p.setProgress(newAuditFailure(peer))
+			p.setProgress(newAuditFailure(peer.ID))
 		case !isUnproven(update):
 		case update.State == wire.PeerUpdate_STATE_OFFERED || update.BootId != peer.BootID:
 			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_UPDATED, BootId: peer.BootID, IsWaived: update.IsWaived})
 		case p.nowMs-update.ChangedMs < p.rollout.SoakMs: // The distrust may still be due to the previous program.
 		case peer.IsDistrusted:
-			p.setProgress(newAuditFailure(peer))
+			p.setProgress(newAuditFailure(peer.ID))
 		default:
-			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_HEALTHY})
+			soakedIDs = append(soakedIDs, peer.ID)
+		}
+	}
+	return soakedIDs
+}
+
+// recordAudits makes healthy the peers that have returned a copy, or have never had one. A peer that has lost all its copies fails.
+func (p *plan) recordAudits(peerIDs []uint64, results map[uint64]wire.AuditResult) {
+	for _, peerID := range peerIDs {
+		update := p.progress[peerID]
+		switch result, hasCopies := results[peerID]; {
+		case result == wire.AuditResult_AUDIT_RESULT_PASSED || !hasCopies && !update.HadCopies:
+			p.setProgress(&wire.PeerUpdate{PeerId: peerID, State: wire.PeerUpdate_STATE_HEALTHY})
+		case hasCopies && result == wire.AuditResult_AUDIT_RESULT_UNDECIDED:
+		case update.FailedAuditCount+1 >= maxFailedAudits:
+			p.setProgress(newAuditFailure(peerID))
+		default:
+			update.FailedAuditCount++
+			p.changes = append(p.changes, update) // ChangedMs stays the start of the soak time.
 		}
 	}
 }
@@ -206,10 +226,10 @@ func (p *plan) listUnprovenPeers() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.progress)), func(peerID uint64) bool { return !isUnproven(p.progress[peerID]) })
 }
 
-func (p *plan) startStage(next stage, isKept map[uint64]bool) {
+func (p *plan) startStage(next stage, isKept, isHolder map[uint64]bool) {
 	peerIDs := slices.DeleteFunc(next.candidateIDs, func(peerID uint64) bool { return isKept[peerID] })
 	for _, peerID := range peerIDs[:min(len(peerIDs), next.size)] {
-		p.setProgress(&wire.PeerUpdate{PeerId: peerID, State: wire.PeerUpdate_STATE_OFFERED})
+		p.setProgress(&wire.PeerUpdate{PeerId: peerID, State: wire.PeerUpdate_STATE_OFFERED, HadCopies: isHolder[peerID]})
 	}
 }
 

@@ -39,6 +39,9 @@ type mockCluster struct {
 	isOffered map[uint64]bool
 	// failsAudits has the peers that another coordinator distrusts while they run the release.
 	failsAudits func(Peer) bool
+	// isEmpty means that no peer has a copy before its update. auditResult is nil if none has one after it.
+	isEmpty     bool
+	auditResult *wire.AuditResult
 	// stages has the peers of each command that recorded new offers.
 	stages [][]uint64
 }
@@ -51,7 +54,7 @@ func installRelease(peer *Peer) wire.PeerUpdate_State {
 
 func newMockCluster(t *testing.T, peerCount int, onOffer func(*Peer) wire.PeerUpdate_State) *mockCluster {
 	c := &mockCluster{t: t, onOffer: onOffer, record: &wire.RolloutRecord{}, progress: map[uint64]*wire.PeerUpdate{}, isOffered: map[uint64]bool{}}
-	c.Controller = Controller{c, slog.New(slog.DiscardHandler)}
+	c.Controller, c.auditResult = Controller{c, slog.New(slog.DiscardHandler)}, wire.AuditResult_AUDIT_RESULT_PASSED.Enum()
 	for index := range peerCount {
 		spec := &wire.PeerSpec{Platform: "linux-amd64", ProgramVersion: oldVersion, AcceptsUpdates: true}
 		if index%(10*groupSize) < groupSize {
@@ -106,13 +109,27 @@ func (c *mockCluster) ListDistrustedPeers(context.Context) map[uint64]bool {
 	return isDistrusted
 }
 
-func (c *mockCluster) SelectKeptPeers(_ context.Context, _, unprovenIDs []uint64) (map[uint64]bool, error) {
+func (c *mockCluster) SelectKeptPeers(_ context.Context, candidateIDs, unprovenIDs []uint64) (isKept, isHolder map[uint64]bool, err error) {
 	for peerID, update := range c.progress {
 		if isUnproven(update) && !slices.Contains(unprovenIDs, peerID) {
 			c.t.Errorf("the shards were not told that peer %d is unproven", peerID)
 		}
 	}
-	return c.isKept, nil
+	isHolder = map[uint64]bool{}
+	for _, peerID := range candidateIDs {
+		isHolder[peerID] = !c.isEmpty
+	}
+	return c.isKept, isHolder, nil
+}
+
+func (c *mockCluster) AuditPeers(_ context.Context, peerIDs []uint64) (map[uint64]wire.AuditResult, error) {
+	results := map[uint64]wire.AuditResult{}
+	for _, peerID := range peerIDs {
+		if c.auditResult != nil {
+			results[peerID] = *c.auditResult
+		}
+	}
+	return results, nil
 }
 
 func (c *mockCluster) RoutePeer(peerID uint64) link.Caller {
@@ -215,6 +232,29 @@ func TestReleaseThatFailsAuditsIsStoppedAndWithdrawn(t *testing.T) {
 			c.runSoakTimes(12, nil)
 			if c.expectStates(offerCount, stateStopped, stateStopped); c.countVersion(newVersion) != 0 {
 				t.Errorf("%d peers still run the release", c.countVersion(newVersion))
+			}
+		})
+	}
+}
+
+func TestPeerIsHealthyOnlyOnceItHasReturnedCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		isEmpty                  bool
+		result                   *wire.AuditResult
+		state                    string
+		offerCount, runningCount int
+	}{
+		"fails reads":      {false, wire.AuditResult_AUDIT_RESULT_FAILED.Enum(), stateStopped, 4, 0},
+		"loses its copies": {false, nil, stateStopped, 4, 0},
+		"never answers":    {false, wire.AuditResult_AUDIT_RESULT_UNDECIDED.Enum(), stateWaiting, 4, 4},
+		"never had a copy": {true, nil, stateComplete, 400, 400},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newMockCluster(t, 400, installRelease)
+			c.isEmpty, c.auditResult = test.isEmpty, test.result
+			c.runSoakTimes(12, nil)
+			if c.expectStates(test.offerCount, test.state, test.state); c.countVersion(newVersion) != int64(test.runningCount) {
+				t.Errorf("%s: %d peers run the release; expected %d", name, c.countVersion(newVersion), test.runningCount)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -26,6 +27,7 @@ func (c *checkService) SelectKeptPeers(ctx context.Context, request *wire.KeptPe
 	for rank, peerID := range request.CandidatePeerIds {
 		ranks[peerID] = rank
 	}
+	isHolder := map[uint64]bool{}
 	for _, volumeID := range volumeIDs {
 		volume := c.getVolume(volumeID)
 		var candidates []catalog.Holder
@@ -44,12 +46,17 @@ func (c *checkService) SelectKeptPeers(ctx context.Context, request *wire.KeptPe
 		}
 		slices.SortFunc(candidates, func(left, right catalog.Holder) int { return ranks[right.PeerID] - ranks[left.PeerID] })
 		for _, holder := range candidates {
-			if !volume.ListCopies(&holder).Subtract(covered).IsEmpty() {
+			copies := volume.ListCopies(&holder)
+			if !copies.IsEmpty() {
+				isHolder[holder.PeerID] = true
+			}
+			if !copies.Subtract(covered).IsEmpty() {
 				delete(ranks, holder.PeerID)
 				response.PeerIds = append(response.PeerIds, holder.PeerID)
 				coverFiles(&holder)
 			}
 		}
 	}
+	response.HolderPeerIds = slices.Sorted(maps.Keys(isHolder))
 	return response, nil
 }

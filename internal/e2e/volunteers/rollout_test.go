@@ -145,7 +145,7 @@ func TestRolloutStopsAtBadReleaseAndCompletesWithGoodOne(t *testing.T) {
 	}
 }
 
-func TestShardsKeepOneHolderOfEachFileFromUpdate(t *testing.T) {
+func TestShardsKeepAndAuditHoldersForUpdate(t *testing.T) {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target, options.Settings.ShardCount = localcluster.GeneratePeers(3), 3, 1
 	})
@@ -179,4 +179,20 @@ func TestShardsKeepOneHolderOfEachFileFromUpdate(t *testing.T) {
 	c.Require(c.KillNode(names[2]))
 	expectKept(ids[:2], nil, ids[1:2])
 	expectKept(ids[:1], ids[1:2], ids[:1])
+
+	// The second peer's pack is overwritten, and the last ID is that of no holder.
+	packPaths, err := filepath.Glob(filepath.Join(c.GetNode(names[1]).DataDirectory, "packs", "*.pack"))
+	c.Require(err)
+	for _, path := range packPaths {
+		data, err := os.ReadFile(path)
+		c.Require(errors.Join(err, os.WriteFile(path, make([]byte, len(data)), 0o600)))
+	}
+	response, err := wire.AuditPeers.Call(t.Context(), client.GetLeader(wire.GetShardGroup(0)), &wire.AuditPeersRequest{PeerIds: []uint64{ids[0], ids[1], 1}})
+	c.Require(err)
+	// A random audit may have found the damage first, and removed that copy from the record.
+	damagedResult, isHolder := response.Results[ids[1]]
+	if delete(response.Results, ids[1]); len(response.Results) != 1 || response.Results[ids[0]] != wire.AuditResult_AUDIT_RESULT_PASSED ||
+		isHolder && damagedResult != wire.AuditResult_AUDIT_RESULT_FAILED {
+		t.Errorf("the damaged peer has the result %v, and the others %v; expected a failure, and one pass", damagedResult, response.Results)
+	}
 }

@@ -8,10 +8,11 @@ import (
 
 // Methods for updates of the peers' programs.
 var (
-	// ChangeRollout and GetRolloutStatus are served by the root group's leader, and SelectKeptPeers by a shard's.
+	// ChangeRollout and GetRolloutStatus are served by the root group's leader, and SelectKeptPeers and AuditPeers by a shard's.
 	ChangeRollout    = link.Method[ChangeRolloutRequest, Empty]{ID: 585, Name: "ChangeRollout"}
 	GetRolloutStatus = link.Method[Empty, RolloutStatus]{ID: 586, Name: "GetRolloutStatus"}
 	SelectKeptPeers  = link.Method[KeptPeersRequest, KeptPeersResponse]{ID: 587, Name: "SelectKeptPeers"}
+	AuditPeers       = link.Method[AuditPeersRequest, AuditPeersResponse]{ID: 691, Name: "AuditPeers"}
 	// ListDistrustedPeers is served by every coordinator, for the audits of the shards that it leads.
 	ListDistrustedPeers = link.Method[Empty, DistrustedPeers]{ID: 690, Name: "ListDistrustedPeers"}
 	// OfferUpdate is served by a peer.

@@ -23,13 +23,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AuditResult int32
+
+const (
+	// The peer was busy or did not answer in time.
+	AuditResult_AUDIT_RESULT_UNDECIDED AuditResult = 0
+	AuditResult_AUDIT_RESULT_PASSED    AuditResult = 1
+	AuditResult_AUDIT_RESULT_FAILED    AuditResult = 2
+)
+
+// Enum value maps for AuditResult.
+var (
+	AuditResult_name = map[int32]string{
+		0: "AUDIT_RESULT_UNDECIDED",
+		1: "AUDIT_RESULT_PASSED",
+		2: "AUDIT_RESULT_FAILED",
+	}
+	AuditResult_value = map[string]int32{
+		"AUDIT_RESULT_UNDECIDED": 0,
+		"AUDIT_RESULT_PASSED":    1,
+		"AUDIT_RESULT_FAILED":    2,
+	}
+)
+
+func (x AuditResult) Enum() *AuditResult {
+	p := new(AuditResult)
+	*p = x
+	return p
+}
+
+func (x AuditResult) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AuditResult) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_updates_proto_enumTypes[0].Descriptor()
+}
+
+func (AuditResult) Type() protoreflect.EnumType {
+	return &file_wire_updates_proto_enumTypes[0]
+}
+
+func (x AuditResult) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AuditResult.Descriptor instead.
+func (AuditResult) EnumDescriptor() ([]byte, []int) {
+	return file_wire_updates_proto_rawDescGZIP(), []int{0}
+}
+
 type PeerUpdate_State int32
 
 const (
 	// The peer may be running the release, but was not seen to.
 	PeerUpdate_STATE_OFFERED PeerUpdate_State = 0
 	PeerUpdate_STATE_UPDATED PeerUpdate_State = 1
-	// One process of the release was seen online twice, at least soak_ms apart.
+	// One process of the release was seen online twice, at least soak_ms apart, and then passed an audit.
 	PeerUpdate_STATE_HEALTHY PeerUpdate_State = 2
 	// The peer returned to its previous program.
 	PeerUpdate_STATE_FAILED   PeerUpdate_State = 3
@@ -65,11 +115,11 @@ func (x PeerUpdate_State) String() string {
 }
 
 func (PeerUpdate_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_updates_proto_enumTypes[0].Descriptor()
+	return file_wire_updates_proto_enumTypes[1].Descriptor()
 }
 
 func (PeerUpdate_State) Type() protoreflect.EnumType {
-	return &file_wire_updates_proto_enumTypes[0]
+	return &file_wire_updates_proto_enumTypes[1]
 }
 
 func (x PeerUpdate_State) Number() protoreflect.EnumNumber {
@@ -216,9 +266,13 @@ type PeerUpdate struct {
 	// An operator let the rollout continue without this peer.
 	IsWaived bool `protobuf:"varint,5,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	// In STATE_UPDATED, the process that was online at changed_ms.
-	BootId        uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootId uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The peer had copies when its stage started.
+	HadCopies bool `protobuf:"varint,7,opt,name=had_copies,json=hadCopies,proto3" json:"had_copies,omitempty"`
+	// In STATE_UPDATED, the audits that this process has failed since the end of its soak time.
+	FailedAuditCount uint32 `protobuf:"varint,8,opt,name=failed_audit_count,json=failedAuditCount,proto3" json:"failed_audit_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerUpdate) Reset() {
@@ -289,6 +343,20 @@ func (x *PeerUpdate) GetIsWaived() bool {
 func (x *PeerUpdate) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
+	}
+	return 0
+}
+
+func (x *PeerUpdate) GetHadCopies() bool {
+	if x != nil {
+		return x.HadCopies
+	}
+	return false
+}
+
+func (x *PeerUpdate) GetFailedAuditCount() uint32 {
+	if x != nil {
+		return x.FailedAuditCount
 	}
 	return 0
 }
@@ -938,8 +1006,10 @@ func (x *KeptPeersRequest) GetUnprovenPeerIds() []uint64 {
 }
 
 type KeptPeersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PeerIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	PeerIds []uint64               `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	// The candidates that have a copy in the shard.
+	HolderPeerIds []uint64 `protobuf:"fixed64,2,rep,packed,name=holder_peer_ids,json=holderPeerIds,proto3" json:"holder_peer_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +1051,110 @@ func (x *KeptPeersResponse) GetPeerIds() []uint64 {
 	return nil
 }
 
+func (x *KeptPeersResponse) GetHolderPeerIds() []uint64 {
+	if x != nil {
+		return x.HolderPeerIds
+	}
+	return nil
+}
+
+type AuditPeersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PeerIds       []uint64               `protobuf:"fixed64,2,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditPeersRequest) Reset() {
+	*x = AuditPeersRequest{}
+	mi := &file_wire_updates_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditPeersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditPeersRequest) ProtoMessage() {}
+
+func (x *AuditPeersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_updates_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditPeersRequest.ProtoReflect.Descriptor instead.
+func (*AuditPeersRequest) Descriptor() ([]byte, []int) {
+	return file_wire_updates_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AuditPeersRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AuditPeersRequest) GetPeerIds() []uint64 {
+	if x != nil {
+		return x.PeerIds
+	}
+	return nil
+}
+
+// AuditPeersResponse omits the peers that have no copy in the shard.
+type AuditPeersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       map[uint64]AuditResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=holdfast.wire.AuditResult"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditPeersResponse) Reset() {
+	*x = AuditPeersResponse{}
+	mi := &file_wire_updates_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditPeersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditPeersResponse) ProtoMessage() {}
+
+func (x *AuditPeersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_updates_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditPeersResponse.ProtoReflect.Descriptor instead.
+func (*AuditPeersResponse) Descriptor() ([]byte, []int) {
+	return file_wire_updates_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AuditPeersResponse) GetResults() map[uint64]AuditResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 var File_wire_updates_proto protoreflect.FileDescriptor
 
 const file_wire_updates_proto_rawDesc = "" +
@@ -993,7 +1167,7 @@ const file_wire_updates_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.holdfast.wire.SignedReleaseR\arelease\x12\x17\n" +
 	"\asoak_ms\x18\x03 \x01(\x03R\x06soakMs\x12\x1b\n" +
-	"\tis_paused\x18\x04 \x01(\bR\bisPaused\"\xb1\x02\n" +
+	"\tis_paused\x18\x04 \x01(\bR\bisPaused\"\xfe\x02\n" +
 	"\n" +
 	"PeerUpdate\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x125\n" +
@@ -1002,7 +1176,10 @@ const file_wire_updates_proto_rawDesc = "" +
 	"changed_ms\x18\x03 \x01(\x03R\tchangedMs\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tis_waived\x18\x05 \x01(\bR\bisWaived\x12\x17\n" +
-	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\"f\n" +
+	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12\x1d\n" +
+	"\n" +
+	"had_copies\x18\a \x01(\bR\thadCopies\x12,\n" +
+	"\x12failed_audit_count\x18\b \x01(\rR\x10failedAuditCount\"f\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_OFFERED\x10\x00\x12\x11\n" +
 	"\rSTATE_UPDATED\x10\x01\x12\x11\n" +
@@ -1057,9 +1234,22 @@ const file_wire_updates_proto_rawDesc = "" +
 	"\x10KeptPeersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x12candidate_peer_ids\x18\x02 \x03(\x06R\x10candidatePeerIds\x12*\n" +
-	"\x11unproven_peer_ids\x18\x03 \x03(\x06R\x0funprovenPeerIds\".\n" +
+	"\x11unproven_peer_ids\x18\x03 \x03(\x06R\x0funprovenPeerIds\"V\n" +
 	"\x11KeptPeersResponse\x12\x19\n" +
-	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIdsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\x12&\n" +
+	"\x0fholder_peer_ids\x18\x02 \x03(\x06R\rholderPeerIds\"D\n" +
+	"\x11AuditPeersRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
+	"\bpeer_ids\x18\x02 \x03(\x06R\apeerIds\"\xb6\x01\n" +
+	"\x12AuditPeersResponse\x12H\n" +
+	"\aresults\x18\x01 \x03(\v2..holdfast.wire.AuditPeersResponse.ResultsEntryR\aresults\x1aV\n" +
+	"\fResultsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x1a.holdfast.wire.AuditResultR\x05value:\x028\x01*[\n" +
+	"\vAuditResult\x12\x1a\n" +
+	"\x16AUDIT_RESULT_UNDECIDED\x10\x00\x12\x17\n" +
+	"\x13AUDIT_RESULT_PASSED\x10\x01\x12\x17\n" +
+	"\x13AUDIT_RESULT_FAILED\x10\x02B;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_updates_proto_rawDescOnce sync.Once
@@ -1073,43 +1263,49 @@ func file_wire_updates_proto_rawDescGZIP() []byte {
 	return file_wire_updates_proto_rawDescData
 }
 
-var file_wire_updates_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_updates_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_wire_updates_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_wire_updates_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_updates_proto_goTypes = []any{
-	(PeerUpdate_State)(0),        // 0: holdfast.wire.PeerUpdate.State
-	(*SignedRelease)(nil),        // 1: holdfast.wire.SignedRelease
-	(*Rollout)(nil),              // 2: holdfast.wire.Rollout
-	(*PeerUpdate)(nil),           // 3: holdfast.wire.PeerUpdate
-	(*ChangeRolloutRequest)(nil), // 4: holdfast.wire.ChangeRolloutRequest
-	(*RecordRollout)(nil),        // 5: holdfast.wire.RecordRollout
-	(*RolloutRecord)(nil),        // 6: holdfast.wire.RolloutRecord
-	(*RolloutStatus)(nil),        // 7: holdfast.wire.RolloutStatus
-	(*PlatformRollout)(nil),      // 8: holdfast.wire.PlatformRollout
-	(*DistrustedPeers)(nil),      // 9: holdfast.wire.DistrustedPeers
-	(*OfferUpdateRequest)(nil),   // 10: holdfast.wire.OfferUpdateRequest
-	(*OfferUpdateResponse)(nil),  // 11: holdfast.wire.OfferUpdateResponse
-	(*ArchivePart)(nil),          // 12: holdfast.wire.ArchivePart
-	(*KeptPeersRequest)(nil),     // 13: holdfast.wire.KeptPeersRequest
-	(*KeptPeersResponse)(nil),    // 14: holdfast.wire.KeptPeersResponse
-	nil,                          // 15: holdfast.wire.RolloutStatus.PeersByVersionEntry
+	(AuditResult)(0),             // 0: holdfast.wire.AuditResult
+	(PeerUpdate_State)(0),        // 1: holdfast.wire.PeerUpdate.State
+	(*SignedRelease)(nil),        // 2: holdfast.wire.SignedRelease
+	(*Rollout)(nil),              // 3: holdfast.wire.Rollout
+	(*PeerUpdate)(nil),           // 4: holdfast.wire.PeerUpdate
+	(*ChangeRolloutRequest)(nil), // 5: holdfast.wire.ChangeRolloutRequest
+	(*RecordRollout)(nil),        // 6: holdfast.wire.RecordRollout
+	(*RolloutRecord)(nil),        // 7: holdfast.wire.RolloutRecord
+	(*RolloutStatus)(nil),        // 8: holdfast.wire.RolloutStatus
+	(*PlatformRollout)(nil),      // 9: holdfast.wire.PlatformRollout
+	(*DistrustedPeers)(nil),      // 10: holdfast.wire.DistrustedPeers
+	(*OfferUpdateRequest)(nil),   // 11: holdfast.wire.OfferUpdateRequest
+	(*OfferUpdateResponse)(nil),  // 12: holdfast.wire.OfferUpdateResponse
+	(*ArchivePart)(nil),          // 13: holdfast.wire.ArchivePart
+	(*KeptPeersRequest)(nil),     // 14: holdfast.wire.KeptPeersRequest
+	(*KeptPeersResponse)(nil),    // 15: holdfast.wire.KeptPeersResponse
+	(*AuditPeersRequest)(nil),    // 16: holdfast.wire.AuditPeersRequest
+	(*AuditPeersResponse)(nil),   // 17: holdfast.wire.AuditPeersResponse
+	nil,                          // 18: holdfast.wire.RolloutStatus.PeersByVersionEntry
+	nil,                          // 19: holdfast.wire.AuditPeersResponse.ResultsEntry
 }
 var file_wire_updates_proto_depIdxs = []int32{
-	1,  // 0: holdfast.wire.Rollout.release:type_name -> holdfast.wire.SignedRelease
-	0,  // 1: holdfast.wire.PeerUpdate.state:type_name -> holdfast.wire.PeerUpdate.State
-	2,  // 2: holdfast.wire.ChangeRolloutRequest.publish:type_name -> holdfast.wire.Rollout
-	2,  // 3: holdfast.wire.RecordRollout.rollout:type_name -> holdfast.wire.Rollout
-	3,  // 4: holdfast.wire.RecordRollout.peers:type_name -> holdfast.wire.PeerUpdate
-	2,  // 5: holdfast.wire.RolloutRecord.rollout:type_name -> holdfast.wire.Rollout
-	2,  // 6: holdfast.wire.RolloutStatus.rollout:type_name -> holdfast.wire.Rollout
-	8,  // 7: holdfast.wire.RolloutStatus.platforms:type_name -> holdfast.wire.PlatformRollout
-	15, // 8: holdfast.wire.RolloutStatus.peers_by_version:type_name -> holdfast.wire.RolloutStatus.PeersByVersionEntry
-	1,  // 9: holdfast.wire.OfferUpdateRequest.release:type_name -> holdfast.wire.SignedRelease
-	0,  // 10: holdfast.wire.OfferUpdateResponse.state:type_name -> holdfast.wire.PeerUpdate.State
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: holdfast.wire.Rollout.release:type_name -> holdfast.wire.SignedRelease
+	1,  // 1: holdfast.wire.PeerUpdate.state:type_name -> holdfast.wire.PeerUpdate.State
+	3,  // 2: holdfast.wire.ChangeRolloutRequest.publish:type_name -> holdfast.wire.Rollout
+	3,  // 3: holdfast.wire.RecordRollout.rollout:type_name -> holdfast.wire.Rollout
+	4,  // 4: holdfast.wire.RecordRollout.peers:type_name -> holdfast.wire.PeerUpdate
+	3,  // 5: holdfast.wire.RolloutRecord.rollout:type_name -> holdfast.wire.Rollout
+	3,  // 6: holdfast.wire.RolloutStatus.rollout:type_name -> holdfast.wire.Rollout
+	9,  // 7: holdfast.wire.RolloutStatus.platforms:type_name -> holdfast.wire.PlatformRollout
+	18, // 8: holdfast.wire.RolloutStatus.peers_by_version:type_name -> holdfast.wire.RolloutStatus.PeersByVersionEntry
+	2,  // 9: holdfast.wire.OfferUpdateRequest.release:type_name -> holdfast.wire.SignedRelease
+	1,  // 10: holdfast.wire.OfferUpdateResponse.state:type_name -> holdfast.wire.PeerUpdate.State
+	19, // 11: holdfast.wire.AuditPeersResponse.results:type_name -> holdfast.wire.AuditPeersResponse.ResultsEntry
+	0,  // 12: holdfast.wire.AuditPeersResponse.ResultsEntry.value:type_name -> holdfast.wire.AuditResult
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_updates_proto_init() }
@@ -1123,8 +1319,8 @@ func file_wire_updates_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_updates_proto_rawDesc), len(file_wire_updates_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
