@@ -27,6 +27,9 @@ var (
 	screenshotDirectory = flag.String("screenshots", "", "directory for screenshots of the page")
 )
 
+// maxTabStops exceeds the number of the page's controls.
+const maxTabStops = 40
+
 var linkPattern = regexp.MustCompile(`href="(http://127\.0\.0\.1:\d+/)#(\w+)"`)
 
 // desktop is a volunteer's computer, with a home directory of its own, and a browser that is used only by keyboard.
@@ -175,10 +178,14 @@ func (d *desktop) openPage(text string) {
 func (d *desktop) pressKeys(selector, keys string) {
 	d.T.Helper()
 	d.WaitUntil(func() error {
-		if isFocused, _ := d.evaluateScript(fmt.Sprintf("document.activeElement.matches(%q)", selector)); isFocused == "true" {
-			return nil
+		for range maxTabStops {
+			if isFocused, _ := d.evaluateScript(fmt.Sprintf("document.activeElement.matches(%q)", selector)); isFocused == "true" {
+				return nil
+			} else if err := chromedp.Do(d.browser, chromedp.KeyEvent(kb.Tab)); err != nil {
+				return err
+			}
 		}
-		return errors.Join(chromedp.Do(d.browser, chromedp.KeyEvent(kb.Tab)), fmt.Errorf("the Tab key does not reach %s", selector))
+		return fmt.Errorf("the Tab key does not reach %s", selector)
 	})
 	d.Require(chromedp.Do(d.browser, chromedp.KeyEvent(keys)))
 }
