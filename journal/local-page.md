@@ -48,3 +48,25 @@ The later program also has other features, so the growth is not all due to these
 The first run found that all nine peers had changed `holdfast-positions`. The root group's log grows every five seconds, and its leader stores that position on eight peers, whose disks
 could therefore never spin down. Storing the root's position only after a change of the directory would have weakened the detection of old disks while every peer runs. An idle peer now keeps positions
 in memory instead, which loses them only if it crashes. The lifetime totals are likewise written only after 16 MiB of traffic.
+
+### Resident size
+
+The target was 10 MiB, and it is missed if the program's mapped pages count. Single runs of peers that had just joined, about 100 s after their start, in MiB:
+
+| Program | File size, MB | Anonymous | Mapped file pages | Resident |
+| --- | --- | --- | --- | --- |
+| The release (with ten files, idle for longer) | 42 | 4.7 | 26.7 | 31.4 |
+| With `MADV_DONTNEED` on its text and constants, once after the start | 42 | 5.1 | 9.8 | 14.9 |
+| The same with `MADV_RANDOM` | 42 | 5.3 | 10.0 | 15.4 |
+| Only the peer and its page, without the command line | 11 | 3.5 | 9.4 | 12.9 |
+| That with `MADV_DONTNEED` | 11 | 3.4 | 6.7 | 10.1 |
+
+The kernel maps the cached neighbours of each page that faults, so heartbeats and garbage collections bring back several times what they touch. By the referenced bits, the release touched 4.5 MiB of its file
+in 200 s, and 8.8 MiB in 300 s with the page. None of this was adopted. `MADV_DONTNEED` frees nothing that the kernel could not already reclaim, and repeating it would only change the figure.
+`MADV_PAGEOUT` would free the pages, but each later fault would wake the disk. A separate program for peers is the real remedy, and would also shrink each update to a quarter; it changes the archives and the
+arguments that updates rely on. A limit of 10 MiB under runc was no usable test: with that machine's read-ahead of 8 MiB, the start read 24 GB and did not finish.
+
+### Audits keep the disk awake
+
+In nine minutes of `strace`, a peer with the page read and wrote nothing until four audits arrived, one from each shard. They ended its idle state, so it wrote positions and probes for two minutes, and ran its overdue scrub.
+That repeats every 11 minutes with four shards, and every 3 once the shards have drifted apart. Spending the day's audits in a few windows would let a disk sleep, but delay the discovery of a hidden loss from minutes to hours. It was not built.

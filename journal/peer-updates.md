@@ -24,7 +24,18 @@ A peer compares the signed version with its own, which stops a replay without an
 | **Run the new program under the old one first** | The file is replaced only after the new program has served from the real data. A crash at any earlier point changes nothing. |
 
 The trial runs only the peer. A release whose page cannot start passed it, so on a desktop the old process also waits for the new page, and otherwise puts itself back.
-A failure at a later start is not covered; only the stages contain it.
+
+That trial first lasted a minute, so a later crash, a failure at a later start or a hang left a peer stuck. The options:
+
+| Option | Verdict |
+| --- | --- |
+| The old program counts starts, and executes the new one | No second process, but a desktop restarts nothing before the next login, and a hang is not seen. |
+| The new program starts a watchdog | It depends on the new program's initialization. |
+| **The trial lasts 24 soak times, and continues after restarts** | The installed file stays the old program, so the new one needs no working code to be abandoned. It costs a second process for a day. |
+
+A trial counts time served, not the date, because a laptop could otherwise pass in ten minutes. Its first rule, three interruptions and the version is given up, would have failed every
+computer that is switched off nightly. A lack of service now counts only if the old program gets an offer right afterwards. The version is no longer hidden during a trial, so a peer can be
+healthy and then return; the rollout repeats the offer, and the answer has the cause.
 
 Repeating the process's arguments at the restart would undo `peer set` for a peer that was started with `--quota`, so only the flags that are not stored are passed on.
 
@@ -43,7 +54,24 @@ Simulated with the real controller and mock peers: 30,000 peers, sessions of 6 h
 | --- | --- | --- | --- | --- |
 | Hours | 16 to 20 | 31 to 36 | 49 to 57 | 75 to 83 |
 
-At most 7,133 to 7,286 peers were unproven at once. With real processes, rollouts have run on at most four peers. The shards' pass over their volumes has not been timed at scale.
+At most 7,133 to 7,286 peers were unproven at once. The shards' pass over their volumes has not been timed at scale.
+
+### 300 real peers
+
+One process each, on a busy 32-vCPU virtual machine: 30 churn groups, three coordinators, two gateways without caches, 3,000 files with three copies and no spare, and a soak time of 20 s.
+100 peers were then killed, which left about 600 files with one reachable copy. Readers checked every reachable file's body in a loop. The faulty programs were the peer's code under a small `main`.
+
+| Fault | Peers that ran it | Outcome | Failed reads |
+| --- | --- | --- | --- |
+| Exit at the start | 3 | Stopped after 7 s | 0 of 2,538 |
+| Panic after 35 s, so after the soak time | 12 | Stopped; all returned | 0 of 24,256 |
+| Every read fails, from the third stage, **before `AuditPeers`** | 111, and a further stage had started | **Not stopped** | Not counted |
+| The same, after it | 36 | Stopped 34 s after the offers; 30 returned | 0 of 27,772 |
+| The process stops itself, from the third stage | 36 | `waiting`, and no further stage | 0 of 37,066 |
+
+The wrong guess was that distrust would reveal a peer that is connected but serves nothing. No peer was distrusted in a minute: a refused read starts no audit, and random ones are minutes apart.
+A peer now becomes healthy only by returning a chunk. One that had copies at its offer and has none afterwards fails too. The other 6 of the 36 became healthy, as the rule allows for a peer without copies;
+22 of the 200 had none. A good release has not run to its end on this many real peers.
 
 The coordinators push offers. Polling would have woken idle peers, and still needed a server to decide.
 
