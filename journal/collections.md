@@ -18,7 +18,7 @@ across shards, which would need a shared counter; a key has one shard, so its ch
 A cursor has one number for each shard. It is encrypted, because the numbers would tell a token with one prefix how much changes elsewhere. A restored shard reuses numbers, so a check of their range
 misses a restore once the shard has caught up. The cursor therefore also has the shards' rollback times. The test restores a backup and then writes past the cursor.
 
-The sweep trims the feed with one range delete, so a change costs one write and no tombstone. That write's effect on the upload rate was not measured.
+The sweep trims the feed with one range delete, so a change costs one write and no tombstone. In a profile of 5,000 small uploads, building that entry took 0.3% of the coordinators' CPU time, the name index and usage 1.5%, and the checks for a takedown 1.5%. All insertions into memtables together took 2.8%. No build without them was timed.
 
 ## Names that look equal
 

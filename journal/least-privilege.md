@@ -37,6 +37,7 @@ A write in progress may be in the counters already, so adding it refuses writes 
 
 Because the backup is encrypted where the key is, a symmetric key suffices. Its checksum is plain, so that the job can detect a truncated download without that key.
 The spool uses counter mode without authentication: its key never leaves the process, and the existing checksums of the plain blocks detect damage.
+It took 13% of the gateway's CPU time in one profiled upload of 150 MB to eight holders, and nothing for photos of 3 MB, which stay in memory.
 
 ## Quotas and equal content
 
@@ -45,3 +46,14 @@ The spool uses counter mode without authentication: its key never leaves the pro
 | It is free | The write retains a version, so six puts of 400 kB filled a 1 MB bucket with 2.4 MB. Found by a model tester. |
 | It adds no version in a bucket with a quota | Two puts had one version ID, so a client that deletes its previous version purged its only object. Found by the same tester. |
 | It is charged, and a refused one asks the shard for an earlier attempt with its request key | Chosen. `TestEqualContentCannotPassQuota` covers both failures, and the retry. |
+
+## Quotas at several gateways
+
+A gateway counts only its own writes in progress, so each could take all the space that was left.
+
+| Option | Verdict |
+| --- | --- |
+| Reserve in the catalog before each write | Exact, but a further commit for each write, and a crashed gateway's reservation lasts until the sweep. |
+| Reserve in one leader's memory | A further round trip, and as inexact as before at each failover. |
+| Give each gateway its share of the free space | No bound: the others fill the bucket while one holds its share. |
+| At most 256 MiB, or one write, in progress at a gateway | Chosen. It needs no message, and small files seldom wait. |

@@ -15,3 +15,5 @@ Browsers could not upload or read a link from a script, and sites' default reque
 Wrong guesses: the first policy parser decoded `null` as an empty prefix, which matches everything. Uppy's uploads hung in a network namespace with only loopback, because it waits while `navigator.onLine` is false; that was the test's set-up.
 
 `private` in a public bucket stays refused, so PeerTube cannot keep private videos beside public ones. Accepting it would publish them.
+Both applications have a setting that sends no ACL, and the manual states what that exposes. Mastodon's source shows that it logs a 501 and completes a suspension, and that it waits only 5 s for a response and never retries.
+No SDK for PHP was available.

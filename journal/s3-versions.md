@@ -23,3 +23,16 @@ A revealed version keeps its date, so a cache that has the removed, later versio
 The cost of reporting `Enabled`: `rclone purge` then deletes by version ID. That is final with a credential that may purge, and refused with any other.
 
 `TestVersionsAndDeleteMarkersFormTheStackOfS3` compares a shard with a plain stack over 2,000 random changes. On real processes, rclone 1.60's `--s3-versions`, `--s3-version-at` and `purge` and the Ruby SDK's `Bucket#clear!` gave S3's results.
+
+## The version ID of a slow completion
+
+After 5 s a completion sends its header and white space, so it lacked `x-amz-version-id`, which is the usual case for a video on home uplinks.
+
+| Option | Verdict |
+| --- | --- |
+| A trailer | SDKs take the ID from the header. |
+| Interim responses in place of white space | Safe only for boto3 without a proxy. |
+| The shard refuses a completion whose announced ID is out of order | The client would repeat the whole join. |
+| The gateway suggests an ID, which the shard takes if it is in order | Chosen. Otherwise the object is stored, the body has a retryable error, and the retry is quick and has the right ID. |
+
+A slow copy does not do this: its retry is as slow, so a lost response would always end in that error.

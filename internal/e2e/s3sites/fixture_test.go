@@ -32,11 +32,17 @@ func TestSites(t *testing.T) {
 	shared := clustertest.Start(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target, options.GatewayCount = localcluster.GeneratePeers(4), 3, 2
 		options.GatewayCacheBytes = 16 << 20
+		options.EditNode = func(node *localcluster.Node) {
+			if node.Role == localcluster.RoleGateway {
+				node.Command = append(node.Command, "--s3-domain=s3.sites.test")
+			}
+		}
 	})
 	for name, run := range map[string]func(site){
 		"acls": testACLs, "browser": testBrowser, "cors": testCORS, "defaults": testDefaults, "form": testForm, "form-refusals": testFormRefusals,
 		"public-url": testPublicURL, "tags": testTags, "version-listing": testVersionListing, "version-permissions": testVersionPermissions,
 		"versions": testVersions, "equal-versions": testEqualVersions, "presigned-put": testPresignedPut,
+		"ruby-sdk": testRubySDK, "javascript-sdk": testJavaScriptSDK,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
