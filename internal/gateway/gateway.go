@@ -133,7 +133,7 @@ func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
 	wire.FindTombstones.Handle(mux, g.findTombstones)
 	wire.FindLocations.Handle(mux, g.findLocations)
-	wire.ReadSegment.HandleWithPooledPayload(mux, g.serveSegment)
+	wire.ReadSegment.HandleWithBorrowedPayload(mux, g.serveSegment)
 }
 
 // startGoroutine runs a function that ends promptly once g.ctx is cancelled.

@@ -83,11 +83,11 @@ func TestPlayerReadsAheadLocallyIfOwnerRefusesItsRange(t *testing.T) {
 	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
 		// Release 1 ignores the kind, and accepts at most 1 MiB.
 		oldOwner := link.NewMux()
-		wire.ReadSegment.HandleWithPayload(oldOwner, func(ctx context.Context, request *wire.ReadSegmentRequest, _ []byte) (*wire.ReadSegmentResponse, []byte, error) {
+		wire.ReadSegment.HandleWithBorrowedPayload(oldOwner, func(ctx context.Context, request *wire.ReadSegmentRequest) (*wire.ReadSegmentResponse, link.BorrowedPayload, error) {
 			if request.Kind = wire.ReadSegmentRequest_KIND_UNSPECIFIED; request.Length > 1<<20 {
-				return nil, nil, link.Errorf(link.CodeInvalid, "length is %d", request.Length)
+				return nil, link.BorrowedPayload{}, link.Errorf(link.CodeInvalid, "length is %d", request.Length)
 			}
-			return owner.serveSegment(ctx, request, nil)
+			return owner.serveSegment(ctx, request)
 		})
 		g := c.startGateway(t, Config{GetCacheOwner: func(uint64) link.Caller { return oldOwner }})
 		expectReadAhead(t, g, c.addFile(1, 4<<20, 1))

@@ -78,25 +78,25 @@ func (g *Gateway) readContent(ctx context.Context, sha256 [32]byte, request *rea
 	})
 }
 
-func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentRequest, _ []byte) (*wire.ReadSegmentResponse, []byte, error) {
+func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentRequest) (_ *wire.ReadSegmentResponse, payload link.BorrowedPayload, _ error) {
 	if len(request.Sha256) != 32 {
-		return nil, nil, link.Errorf(link.CodeInvalid, "sha256 has %d bytes; expected 32", len(request.Sha256))
+		return nil, payload, link.Errorf(link.CodeInvalid, "sha256 has %d bytes; expected 32", len(request.Sha256))
 	}
 	var verdict *wire.ReadSegmentResponse
 	if request.FileSize > 0 {
 		if err := checkSegment(request, request.FileSize); err != nil {
-			return nil, nil, err
+			return nil, payload, err
 		}
 		if verdict = g.reader.TriageRequest(request); verdict.IsDeclined || request.Kind == wire.ReadSegmentRequest_KIND_CACHE_QUERY {
-			return verdict, nil, nil
+			return verdict, payload, nil
 		}
 	}
 	file, err := g.resolveFile(ctx, [32]byte(request.Sha256))
 	if err != nil {
-		return nil, nil, link.Errorf(link.CodeAborted, "%w", err)
+		return nil, payload, link.Errorf(link.CodeAborted, "%w", err)
 	}
 	if err := checkSegment(request, file.Size); err != nil {
-		return nil, nil, err
+		return nil, payload, err
 	}
 	file.RefreshIfOld(time.Now())
 	response, payload, err := g.reader.ServeSegment(ctx, describeFile(file, [32]byte(request.Sha256)), request)

@@ -1,14 +1,12 @@
 package read
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
-	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -85,7 +83,7 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 }
 
 // ServeSegment answers another gateway's request for a range that lies within the file and one block.
-func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.ReadSegmentRequest) (*wire.ReadSegmentResponse, []byte, error) {
+func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.ReadSegmentRequest) (_ *wire.ReadSegmentResponse, payload link.BorrowedPayload, _ error) {
 	request := Request{
 		Offset: message.Offset, Length: message.Length, IsForwarded: true, IsPlayer: message.Kind == wire.ReadSegmentRequest_KIND_PLAYER,
 		Terms: fetch.Terms{IsBulk: message.Kind == wire.ReadSegmentRequest_KIND_BULK, IsContinuation: message.IsContinuation, MayDrop: message.MayDrop},
@@ -93,19 +91,21 @@ func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.Read
 	request.Deadline = time.Now().Add(time.Duration(message.ReadDeadlineMs) * time.Millisecond)
 	if message.Kind == wire.ReadSegmentRequest_KIND_READ_AHEAD {
 		r.startReadAhead(file, request)
-		return nil, nil, nil
+		return nil, payload, nil
 	}
 	if message.Kind == wire.ReadSegmentRequest_KIND_CACHE_QUERY {
-		return &wire.ReadSegmentResponse{IsCached: r.containsChunks(&file, crypt.CoverBytes(request.Offset, request.Length))}, nil, nil
+		return &wire.ReadSegmentResponse{IsCached: r.containsChunks(&file, crypt.CoverBytes(request.Offset, request.Length))}, payload, nil
 	}
 	content, err := r.buildContent(ctx, file, request, nil)
 	if errors.Is(err, admission.ErrDropped) {
-		return nil, nil, link.Errorf(link.CodeFull, "%w", err)
+		return nil, payload, link.Errorf(link.CodeFull, "%w", err)
 	} else if err != nil {
-		return nil, nil, link.Errorf(link.CodeAborted, "%w", err)
+		return nil, payload, link.Errorf(link.CodeAborted, "%w", err)
 	}
-	defer content.Close()
-	payload := bytes.NewBuffer(bufferpool.Get(int(content.Length))[:0])
-	_, err = content.WriteTo(payload)
-	return &wire.ReadSegmentResponse{IsHashed: content.Length == file.Size}, payload.Bytes(), err
+	// A forwarded request has all its pieces in memory.
+	for _, p := range content.pieces {
+		payload.Parts = append(payload.Parts, p.buffer.SliceBytes(content.Offset, content.Length))
+	}
+	payload.Release = content.Close
+	return &wire.ReadSegmentResponse{IsHashed: content.Length == file.Size}, payload, nil
 }
