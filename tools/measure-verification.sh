@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs fsck --verify on real peers that follow a generated trace with their uplink limits, under reads, and kills the
-# leader of shard 0 once. Bytes and time are scaled alike, so trace days are the days that 80 GB on each peer would take.
+# Runs fsck --verify on real peers that follow a generated trace with their uplink limits, under reads. It pauses one
+# coordinator and kills another. Bytes and time are scaled alike, so trace days are the days that 80 GB on each peer would take.
 # Usage: tools/measure-verification.sh NEW_DIRECTORY [BASE_PORT]
 set -euo pipefail
 directory=$1 base_port=${2:-7400}
@@ -28,10 +28,18 @@ run_load --read-rate "$read_rate" --duration ${day_seconds}s | summarize_reads b
 run_fsck --job start --wait-for-holders 1h >/dev/null
 start=$SECONDS
 run_load --read-rate "$read_rate" --duration ${day_seconds}s | summarize_reads during
-leader=$("$bin/holdfast" log-stores list --cluster-file "$run/cluster-file.json" --json | jq -r '.groups[1].leader')
-kill -KILL "$(jq --arg leader "$leader" '.nodes[] | select(.role == "coordinator" and any(.command[]; endswith($leader))) | .pid' "$run/cluster.json")"
+find_leader_pid() {
+	jq --arg leader "$("$bin/holdfast" log-stores list --cluster-file "$run/cluster-file.json" --json | jq -r ".groups[$1 + 1].leader")" \
+		'.nodes[] | select(.role == "coordinator" and any(.command[]; endswith($leader))) | .pid' "$run/cluster.json"
+}
+paused_pid=$(find_leader_pid 1)
+kill -STOP "$paused_pid"
+sleep 5
+kill -CONT "$paused_pid"
+sleep 5
+kill -KILL "$(find_leader_pid 0)"
 while :; do
-	run_fsck --job status | jq -c --argjson days "$(awk "BEGIN { printf \"%.1f\", ($SECONDS - $start) / $day_seconds }")" '{$days, unverified_files: .problem_counts.unverified} + (.verification |
+	run_fsck --job status | jq -c --argjson days "$(awk "BEGIN { printf \"%.1f\", ($SECONDS - $start) / $day_seconds }")" '{$days} + (.verification |
 		{state, verified: .verified_copies, pending: .pending_copies, unread: .unread_copies, bad: .bad_copies, peers: .unverified_peer_count})' | tee "$directory/status"
 	if ! grep -q running "$directory/status" || [ $((SECONDS - start)) -ge "$seconds" ]; then break; fi
 	run_load --read-rate "$read_rate" --duration ${day_seconds}s >/dev/null
