@@ -69,7 +69,9 @@ func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
 			})
 			content := clustertest.MakeContent(7 * peerCount * uplinkBytesPerSecond)
 			input, checksum := c.uploadParts("video", content), crc32.ChecksumIEEE(content)
-			c.Require(os.RemoveAll(filepath.Join(c.GetNode("gateway-0").DataDirectory, "cache")))
+			for _, path := range mustSucceed(filepath.Glob(filepath.Join(c.GetNode("gateway-0").DataDirectory, "cache", "*", "*")))(t) {
+				c.Require(os.Truncate(path, 0))
+			}
 			if name == "failure" {
 				checksum++
 			}

@@ -136,7 +136,7 @@ func TestOldDiskCacheRevivesNoFile(t *testing.T) {
 		c.purgedCount = 1
 
 		g = c.startGateway(t, config)
-		testutil.WaitUntil(t, "the segment with a tombstone is removed", func() bool { return len(listCacheFiles(t, config.CacheDirectory)) == 2 })
+		testutil.WaitUntil(t, "the segment with a tombstone is removed", func() bool { return countUsedDataFiles(t, config.CacheDirectory) == 2 })
 		c.stopCoordinators()
 		time.Sleep(2 * mockLease)
 		expectRead(t, g, purged, ErrUnavailable)

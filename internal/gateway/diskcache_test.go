@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
-	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/gateway/read"
 )
 
 func BenchmarkLargeRead(b *testing.B) {
@@ -40,12 +41,26 @@ func listCacheFiles(t *testing.T, directory string) []string {
 	return paths
 }
 
+// countUsedDataFiles is the number of stored segments, while there are fewer than data files.
+func countUsedDataFiles(t *testing.T, directory string) (count int) {
+	for _, path := range listCacheFiles(t, directory) {
+		stored, err := os.ReadFile(path)
+		if testutil.RequireNoError(t, err); filepath.Base(path) != "index" && len(bytes.Trim(stored, "\x00")) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func TestDamagedDiskCostsOnlyAFetch(t *testing.T) {
 	for name, damageFile := range map[string]func(path string) error{
-		"removed":   os.Remove,
 		"truncated": func(path string) error { return os.Truncate(path, 7) },
 		"overwritten": func(path string) error {
-			return os.WriteFile(path, make([]byte, crypt.ComputeSealedSize(cache.SegmentBytes)), 0o600)
+			info, err := os.Stat(path)
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(path, bytes.Repeat([]byte{1}, int(info.Size())), 0o600)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,7 +97,7 @@ func TestDiskCacheIsEncryptedAndOutlastsRestartButNotDelete(t *testing.T) {
 		expectRead(t, g, kept, nil)
 		expectRead(t, g, deleted, nil)
 		for _, path := range listCacheFiles(t, config.CacheDirectory) {
-			if stored, err := os.ReadFile(path); err != nil || bytes.Contains(kept.data, stored[:16]) {
+			if stored, err := os.ReadFile(path); err != nil || bytes.Contains(stored, kept.data[:16]) {
 				t.Errorf("%s has plaintext, or failed with %v", path, err)
 			}
 		}
@@ -102,10 +117,16 @@ func TestDiskCacheIsEncryptedAndOutlastsRestartButNotDelete(t *testing.T) {
 	})
 }
 
+// createFailedDisk returns a directory in which a cache cannot create its files.
+func createFailedDisk(t *testing.T) string {
+	directory := t.TempDir()
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "slots"), nil, 0o600))
+	return directory
+}
+
 func TestFailedDiskLeavesLargeResponseInMemory(t *testing.T) {
-	config := Config{CacheDirectory: filepath.Join(t.TempDir(), "cache"), DiskCacheBytes: 64 << 20}
+	config := Config{CacheDirectory: createFailedDisk(t), DiskCacheBytes: 64 << 20}
 	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
-		testutil.RequireNoError(t, errors.Join(os.Remove(config.CacheDirectory), os.WriteFile(config.CacheDirectory, nil, 0o600)))
 		file := c.addFile(1, maxBufferedBytes+1, 1)
 		expectRead(t, g, file, nil)
 		g.reader.ResponseMemory.Limit = peerwrite.PartBytes
@@ -183,9 +204,8 @@ func TestDamagedResponseWaitsForHolderToReconnect(t *testing.T) {
 }
 
 func TestDownloadOnFailedDiskLeavesMemoryForPhotos(t *testing.T) {
-	config := Config{CacheDirectory: filepath.Join(t.TempDir(), "cache")}
+	config := Config{CacheDirectory: createFailedDisk(t)}
 	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
-		testutil.RequireNoError(t, errors.Join(os.Remove(config.CacheDirectory), os.WriteFile(config.CacheDirectory, nil, 0o600)))
 		g.reader.ResponseMemory.Limit = 10 << 20
 		if content, err := g.Read(t.Context(), c.addFile(1, 10<<20, 1).sha256, 0, -1); err == nil {
 			defer content.Close()
@@ -198,14 +218,15 @@ func TestResponseOutlastsTheRemovalOfItsFilesAndHolders(t *testing.T) {
 	config := Config{CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20}
 	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.addFile(1, maxBufferedBytes+1, 1)
-		// The second round starts with cached segments whose files are gone.
-		for range 2 {
+		// The second round starts with cached segments whose files are gone, and lasts until the gateway has replaced the files.
+		for round := range 2 {
 			c.peers[0].isStopped.Store(false)
 			content, err := g.Read(t.Context(), file.sha256, 0, -1)
 			testutil.RequireNoError(t, err)
 			synctest.Wait()
 			testutil.RequireNoError(t, os.RemoveAll(config.CacheDirectory))
 			c.peers[0].isStopped.Store(true)
+			time.Sleep(time.Duration(round) * cache.RetentionTime)
 			var body bytes.Buffer
 			if _, err := content.WriteTo(&body); err != nil || !bytes.Equal(file.data, body.Bytes()) {
 				t.Errorf("WriteTo wrote %d of %d bytes and returned %v", body.Len(), len(file.data), err)
@@ -213,4 +234,44 @@ func TestResponseOutlastsTheRemovalOfItsFilesAndHolders(t *testing.T) {
 			content.Close()
 		}
 	})
+}
+
+// A read of a file that has the ID and the chunks of other content succeeds only if its hash is not checked.
+func TestWholeFileIsHashedUnlessAllOfItsCachedSegmentsWere(t *testing.T) {
+	for _, size := range []int{3 * cache.SegmentBytes, maxBufferedBytes + 1} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			config := Config{CacheDirectory: t.TempDir(), DiskCacheBytes: 64 << 20}
+			runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, g *Gateway) {
+				if cache.IsSpaceLow(config.CacheDirectory) {
+					t.Skip("the temporary directory's disk is nearly full, so the cache takes nothing")
+				}
+				file := c.addFile(1, size, 1)
+				location, err := g.resolveFile(t.Context(), file.sha256)
+				testutil.RequireNoError(t, err)
+				expectCheck := func(state string, isExpected bool) {
+					t.Helper()
+					synctest.Wait()
+					mislabelled := read.File{File: &location.File, SHA256: [32]byte{1}, IsHashed: new(atomic.Bool)}
+					content, err := g.reader.Read(t.Context(), mislabelled, read.Request{Length: int64(size)},
+						func(_ context.Context, readFile func(read.File) error) error { return readFile(mislabelled) })
+					if err == nil {
+						content.Close()
+					}
+					if synctest.Wait(); errors.Is(err, ErrUnavailable) != isExpected {
+						t.Errorf("%s: the read returned %v; expected a check: %v", state, err, isExpected)
+					}
+				}
+				expectCheck("uncached", true)
+				_, err = readRange(t.Context(), g, file, 1, -1)
+				testutil.RequireNoError(t, err)
+				expectCheck("cached by a range", true)
+				expectRead(t, g, file, nil)
+				expectCheck("cached by a whole read", false)
+				for _, path := range listCacheFiles(t, config.CacheDirectory)[1:] {
+					testutil.RequireNoError(t, os.Truncate(path, 0))
+				}
+				expectCheck("damaged", true)
+			})
+		})
+	}
 }

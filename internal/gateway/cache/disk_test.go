@@ -1,11 +1,13 @@
 package cache
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -23,26 +25,84 @@ func makeKey(number int, segmentIndex int64) Key {
 	return Key{sha256.Sum256(fmt.Append(nil, number)), segmentIndex}
 }
 
+// smallBytes is the disk space of a segment of one byte.
+var smallBytes = record{blockCount: countBlocks(1)}.getDiskBytes()
+
 // accessEntry is a read through the index, and reports whether it was a hit.
 func accessEntry(x *index, key Key, cost float32) bool {
-	x.frequencies.addAccess(key)
-	if x.garbage = nil; x.entries[key] != nil {
+	r := newRecord(key, 1, cost)
+	x.frequencies.addAccess(r.id)
+	if containsEntry(x, key) {
 		return true
 	}
-	if x.evictFor(key, diskBlockBytes, cost) {
-		x.cacheEntry(x.addEntry(key, 0, diskBlockBytes, cost))
+	if x.evictFor(r) {
+		x.cacheEntry(x.addEntry(r))
 	}
 	return false
 }
 
+func containsEntry(x *index, key Key) bool {
+	_, ok := x.slots[key.getSegmentID()]
+	return ok
+}
+
 func openTestDisk(t *testing.T, capacityBytes int64) *Disk {
-	disk, err := OpenDisk(t.TempDir(), capacityBytes)
+	return openDiskIn(t, t.TempDir(), capacityBytes)
+}
+
+// openDiskIn returns a cache with plentiful free space.
+func openDiskIn(t testing.TB, directory string, capacityBytes int64) *Disk {
+	disk, err := OpenDisk(directory, capacityBytes)
 	testutil.RequireNoError(t, err)
+	files := disk.index.files
+	t.Cleanup(func() { _ = files.closeFiles() })
+	disk.space.Store(&diskSpace{1 << 30, 1 << 30, time.Now().Add(time.Hour)})
 	return disk
 }
 
+func runDisk(t *testing.T, disk *Disk) {
+	var running sync.WaitGroup
+	running.Go(func() { disk.Run(t.Context().Done()) })
+	t.Cleanup(running.Wait)
+}
+
+func eraseUnusedSlots(disk *Disk) {
+	disk.editIndex((*index).discardSpareSlots)
+	for hasMore := true; hasMore; {
+		_, hasMore = disk.eraseGarbage()
+	}
+}
+
+// countStoredSlots returns the number of slots whose data file has any bytes, and of those that have a record.
+func countStoredSlots(disk *Disk) (dataCount, recordCount int) {
+	files, start := disk.index.files, make([]byte, 16)
+	for slot := range int32(files.countRecords() + dataFileCount) {
+		if files.readSlot(slot, start) == nil && !bytes.Equal(start, make([]byte, len(start))) {
+			dataCount++
+		}
+	}
+	files.readRecords(files.countRecords(), func(r record) { recordCount += int(min(r.blockCount, 1)) })
+	return dataCount, recordCount
+}
+
+// testSegment is the only segment of a file. Those with an odd number are full.
+type testSegment struct {
+	key    Key
+	cipher *crypt.FileCipher
+	plain  []byte
+}
+
+func makeSegment(number int) testSegment {
+	key, plain := makeKey(number, 0), bytes.Repeat([]byte{byte(number)}, max(number%2*SegmentBytes, 1))
+	return testSegment{key, crypt.Key{}.NewFileCipher(key.ID, int64(len(plain))), plain}
+}
+
+func (s testSegment) isIn(buffer *Buffer) bool {
+	return buffer != nil && bytes.Equal(buffer.Data, s.plain)
+}
+
 func TestScanLeavesTheSegmentsThatWereReadBefore(t *testing.T) {
-	x := &openTestDisk(t, 100*diskBlockBytes).index
+	x := openTestDisk(t, 100*smallBytes).index
 	for number := range 300 {
 		accessEntry(x, makeKey(number%100, 0), 1)
 	}
@@ -51,7 +111,7 @@ func TestScanLeavesTheSegmentsThatWereReadBefore(t *testing.T) {
 	}
 	evictedCount := 0
 	for number := range 100 {
-		if x.entries[makeKey(number, 0)] == nil {
+		if !containsEntry(x, makeKey(number, 0)) {
 			evictedCount++
 		}
 	}
@@ -62,16 +122,16 @@ func TestScanLeavesTheSegmentsThatWereReadBefore(t *testing.T) {
 }
 
 func TestWouldAdmitPredictsTheNextAccess(t *testing.T) {
-	disk, candidate := openTestDisk(t, 100*diskBlockBytes), makeKey(100, 0)
+	disk, candidate := openTestDisk(t, 100*smallBytes), makeKey(100, 0)
 	if !disk.WouldAdmit(candidate, 1) || openTestDisk(t, 0).WouldAdmit(candidate, 1) {
 		t.Error("an empty cache refuses a segment, or one without capacity admits it")
 	}
 	for number := range 200 {
-		accessEntry(&disk.index, makeKey(number%100, 0), 1)
+		accessEntry(disk.index, makeKey(number%100, 0), 1)
 	}
 	for index, expected := range []bool{false, false, true} {
 		isPredicted := disk.WouldAdmit(candidate, 1)
-		if accessEntry(&disk.index, candidate, 1); isPredicted != expected || (disk.index.entries[candidate] != nil) != expected {
+		if accessEntry(disk.index, candidate, 1); isPredicted != expected || containsEntry(disk.index, candidate) != expected {
 			t.Errorf("access %d: the prediction is %v; expected %v, and the same result", index, isPredicted, expected)
 		}
 	}
@@ -83,7 +143,7 @@ func TestHitRateIsNearThatOfTheMostPopularSegments(t *testing.T) {
 	for rank := range segmentCount {
 		cumulative[rank+1] = cumulative[rank] + math.Pow(float64(rank+1), -0.9)
 	}
-	x, random, hitCount := &openTestDisk(t, cachedCount*diskBlockBytes).index, rand.New(rand.NewPCG(1, 2)), 0.0
+	x, random, hitCount := openTestDisk(t, cachedCount*smallBytes).index, rand.New(rand.NewPCG(1, 2)), 0.0
 	for step := range 2 * readCount {
 		rank, _ := slices.BinarySearch(cumulative, random.Float64()*cumulative[segmentCount])
 		if accessEntry(x, makeKey(rank, 0), 1) && step >= readCount {
@@ -95,24 +155,34 @@ func TestHitRateIsNearThatOfTheMostPopularSegments(t *testing.T) {
 	}
 }
 
-func TestDirectoryMatchesIndexAndPinsStayReadable(t *testing.T) {
+func TestFilesMatchIndexAndPinsStayReadable(t *testing.T) {
+	const capacityBytes = 2 * slotBytes
+	segments := []testSegment{makeSegment(0), makeSegment(1), makeSegment(2), makeSegment(3), makeSegment(5), makeSegment(7)}
 	rapid.Check(t, func(r *rapid.T) {
-		disk, pins := openTestDisk(t, 3*diskBlockBytes), map[*Pin]byte{}
-		getCipher := func(number byte) *crypt.FileCipher { return crypt.Key{}.NewFileCipher(makeKey(int(number), 0).ID, 1) }
-		for _, action := range rapid.SliceOfN(rapid.IntRange(0, 5), 1, 40).Draw(r, "actions") {
-			number := rapid.ByteRange(0, 5).Draw(r, "file")
-			key := makeKey(int(number), 0)
-			switch disk.RecordAccess(key); action {
+		disk, pins := openTestDisk(t, capacityBytes), map[*Pin]int{}
+		defer func() { _, _ = disk.index.files.closeFiles(), os.RemoveAll(disk.directory) }()
+		for _, action := range rapid.SliceOfN(rapid.IntRange(0, 7), 1, 40).Draw(r, "actions") {
+			number := rapid.IntRange(0, len(segments)-1).Draw(r, "file")
+			s := segments[number]
+			switch disk.RecordAccess(s.key); action {
 			case 0:
-				disk.Offer(key, getCipher(number), []byte{number}, 1)
+				disk.Offer(s.key, s.cipher, s.plain, 1)
 			case 1:
-				pin, err := disk.Pin(key, getCipher(number), []byte{number}, 1)
+				pin, err := disk.Pin(s.key, s.cipher, s.plain, 1)
 				testutil.RequireNoError(t, err)
 				pins[&pin] = number
 			case 2:
-				disk.DropFile(key.ID)
+				disk.DropFile(s.key.ID)
 			case 5:
-				_ = disk.RetainPart(key, getCipher(number), []byte{number}) // The disk may be low on space.
+				testutil.RequireNoError(t, disk.RetainPart(s.key, s.cipher, s.plain))
+			case 6:
+				eraseUnusedSlots(disk)
+				if dataCount, recordCount := countStoredSlots(disk); dataCount != len(disk.index.slots) || recordCount != dataCount || disk.index.unusedBytes != 0 {
+					r.Fatalf("%d slots have data and %d a record; %d are in use", dataCount, recordCount, len(disk.index.slots))
+				}
+			case 7:
+				testutil.RequireNoError(t, disk.index.files.closeFiles())
+				disk, pins = openDiskIn(t, disk.directory, capacityBytes), map[*Pin]int{}
 			default:
 				for pin, pinned := range pins {
 					if pinned == number {
@@ -122,30 +192,30 @@ func TestDirectoryMatchesIndexAndPinsStayReadable(t *testing.T) {
 				}
 			}
 			for pin, pinned := range pins {
-				if buffer := pin.Read(getCipher(pinned)); buffer == nil || buffer.Data[0] != pinned {
-					r.Fatalf("pinned file %d returned %v", pinned, buffer)
+				if !segments[pinned].isIn(pin.Read(segments[pinned].cipher)) {
+					r.Fatalf("pinned file %d is unreadable", pinned)
 				}
 			}
-			totalBytes := disk.GetCachedBytes() + disk.GetTransferBytes()
-			paths, _ := filepath.Glob(filepath.Join(disk.files.directory, "*", "*"))
-			if disk.GetCachedBytes() > 3*diskBlockBytes || int64(len(paths))*diskBlockBytes != totalBytes {
-				r.Fatalf("%d files exist; the index has %d bytes, of which %d are cached", len(paths), totalBytes, disk.GetCachedBytes())
+			if disk.Contains(s.key) && !s.isIn(disk.Get(s.key, s.cipher)) || disk.GetCachedBytes() > capacityBytes {
+				r.Fatalf("file %d is unreadable, or the %d cached bytes exceed the capacity", number, disk.GetCachedBytes())
 			}
 		}
 	})
 }
 
-func FuzzParseName(f *testing.F) {
-	f.Add(formatName(makeKey(1, 2), 3))
-	f.Fuzz(func(t *testing.T, name string) {
-		if key, serial, ok := parseName(name); ok && (len(name) != 2*nameBytes || filepath.Base(new(segmentFiles).getPath(key, serial)) != name) {
-			t.Errorf("%q was parsed as %v and %d", name, key, serial)
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(newRecord(makeKey(1, 2), SegmentBytes, 3).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var encoded [recordBytes]byte
+		copy(encoded[:], data)
+		if r := decodeRecord(&encoded); r != (record{}) && (!bytes.Equal(r.encode(), encoded[:]) || r.getDiskBytes() > slotBytes) {
+			t.Errorf("%x was decoded as %v", encoded, r)
 		}
 	})
 }
 
 func TestCheckSpaceCountsExactlyTheUnpinnedSegments(t *testing.T) {
-	for _, capacityBytes := range []int64{0, diskBlockBytes} {
+	for _, capacityBytes := range []int64{0, smallBytes} {
 		disk, key := openTestDisk(t, capacityBytes), makeKey(1, 0)
 		pinSegment := func() Pin {
 			pin, err := disk.Pin(key, crypt.Key{}.NewFileCipher(key.ID, 1), []byte{1}, 1)
@@ -153,16 +223,16 @@ func TestCheckSpaceCountsExactlyTheUnpinnedSegments(t *testing.T) {
 			return pin
 		}
 		pinSegment().Release(true)
-		disk.files.space.Store(&diskSpace{measuredAt: time.Now().Add(time.Hour)})
-		if err := disk.CheckSpace(diskBlockBytes); err != nil {
+		disk.space.Store(&diskSpace{measuredAt: time.Now().Add(time.Hour)})
+		if err := disk.CheckSpace(smallBytes); err != nil {
 			t.Errorf("capacity %d: a full disk with a retained segment returned %v", capacityBytes, err)
 		}
 		pin := pinSegment()
-		if err := disk.CheckSpace(diskBlockBytes); !errors.Is(err, ErrNoSpace) {
+		if err := disk.CheckSpace(smallBytes); !errors.Is(err, ErrNoSpace) {
 			t.Errorf("capacity %d: a full disk with a pinned segment returned %v; expected %v", capacityBytes, err, ErrNoSpace)
 		}
 		pin.Release(true)
-		testutil.RequireNoError(t, disk.ReclaimSpace(diskBlockBytes))
+		testutil.RequireNoError(t, disk.ReclaimSpace(smallBytes))
 	}
 }
 
@@ -176,12 +246,12 @@ func TestRetainedPartEndsWithDeleteExpiryOrLowSpace(t *testing.T) {
 		"offer":    func(disk *Disk) { disk.Offer(otherKey, cipher, []byte{1}, 1) },
 	} {
 		disk, measuredAt := openTestDisk(t, SegmentBytes), time.Now().Add(time.Hour)
-		disk.files.space.Store(&diskSpace{1 << 30, 1 << 30, measuredAt})
+		disk.space.Store(&diskSpace{1 << 30, 1 << 30, measuredAt})
 		testutil.RequireNoError(t, disk.RetainPart(key, cipher, []byte{1}))
 		if disk.index.expireRetentions(time.Now().Add(time.Hour)); disk.Get(key, cipher) == nil || disk.GetCachedBytes() != 0 {
 			t.Fatal("after an hour, the part is missing or uses the cache's capacity")
 		}
-		disk.files.space.Store(&diskSpace{0, 1 << 30, measuredAt})
+		disk.space.Store(&diskSpace{0, 1 << 30, measuredAt})
 		if err := disk.RetainPart(otherKey, cipher, []byte{1}); !errors.Is(err, ErrNoSpace) {
 			t.Errorf("RetainPart on a full disk returned %v; expected %v", err, ErrNoSpace)
 		}
@@ -193,9 +263,9 @@ func TestRetainedPartEndsWithDeleteExpiryOrLowSpace(t *testing.T) {
 
 func TestCacheShrinksWhileSpaceIsLow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := openTestDisk(t, 100*diskBlockBytes)
+		disk := openTestDisk(t, 100*smallBytes)
 		setShortage := func(blockCount int64) {
-			disk.files.space.Store(&diskSpace{1<<20 - blockCount*diskBlockBytes, lowSpaceDivisor << 20, time.Now().Add(time.Hour)})
+			disk.space.Store(&diskSpace{1<<20 - blockCount*smallBytes, lowSpaceDivisor << 20, time.Now().Add(time.Hour)})
 		}
 		transferSegments := func(first, count int) {
 			for number := range count {
@@ -207,8 +277,8 @@ func TestCacheShrinksWhileSpaceIsLow(t *testing.T) {
 		}
 		requireCached := func(blockCount int64) {
 			t.Helper()
-			if cachedBytes := disk.GetCachedBytes(); cachedBytes != blockCount*diskBlockBytes {
-				t.Fatalf("%d blocks are cached; expected %d", cachedBytes/diskBlockBytes, blockCount)
+			if cachedBytes := disk.GetCachedBytes(); cachedBytes != blockCount*smallBytes {
+				t.Fatalf("%d blocks are cached; expected %d", cachedBytes/smallBytes, blockCount)
 			}
 		}
 		setShortage(0)
@@ -216,26 +286,104 @@ func TestCacheShrinksWhileSpaceIsLow(t *testing.T) {
 		setShortage(4)
 		transferSegments(10, 10)
 		requireCached(10)
-		go disk.Run(t.Context().Done())
-		time.Sleep(RetentionTime/8 + time.Second)
+		runDisk(t, disk)
+		time.Sleep(maintenanceInterval + time.Second)
 		requireCached(6)
 	})
 }
 
-func TestScanRemovesSegmentsOfFileThatWasDroppedBeforeIt(t *testing.T) {
-	earlier, dropped, kept := openTestDisk(t, 0), makeKey(1, 0), makeKey(2, 0)
-	for _, key := range []Key{dropped, kept} {
-		_, err := earlier.Pin(key, new(crypt.Key).NewFileCipher(key.ID, 1), []byte{0}, 1)
-		testutil.RequireNoError(t, err)
+func TestRestartKeepsWhatFitsAndTrustsNoRecord(t *testing.T) {
+	const segmentCount = 12
+	for name, test := range map[string]struct {
+		damageIndex                  func([]byte) []byte
+		capacitySlots, expectedCount int
+	}{
+		"intact":    {slices.Clone[[]byte], segmentCount, segmentCount},
+		"smaller":   {slices.Clone[[]byte], 5, 5},
+		"truncated": {func(index []byte) []byte { return index[:3*recordBytes+1] }, segmentCount, 3},
+		"flipped":   {func(index []byte) []byte { index[recordBytes] ^= 1; return index }, segmentCount, segmentCount - 1},
+		"doubled":   {func(index []byte) []byte { return slices.Concat(index, index) }, 2 * segmentCount, segmentCount},
+		"swapped": {func(index []byte) []byte {
+			return slices.Concat(index[recordBytes:2*recordBytes], index[:recordBytes], index[2*recordBytes:])
+		}, segmentCount, segmentCount - 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			earlier := openTestDisk(t, segmentCount*slotBytes)
+			for number := range segmentCount {
+				s := makeSegment(2*number + 1)
+				earlier.Offer(s.key, s.cipher, s.plain, 1)
+				earlier.SetHashed(s.key.ID, crypt.CoverBytes(0, 1))
+			}
+			path := getFilePath(earlier.directory, dataFileCount)
+			index, err := os.ReadFile(path)
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, os.WriteFile(path, test.damageIndex(index), 0o600))
+			disk, hitCount := openDiskIn(t, earlier.directory, int64(test.capacitySlots)*slotBytes), 0
+			for number := range segmentCount {
+				s := makeSegment(2*number + 1)
+				if buffer := disk.Get(s.key, s.cipher); buffer != nil {
+					if hitCount++; !s.isIn(buffer) || disk.IsHashed(s.key.ID, buffer.Chunks) {
+						t.Errorf("segment %d is wrong, or counts as hashed", number)
+					}
+				}
+			}
+			eraseUnusedSlots(disk)
+			if dataCount, _ := countStoredSlots(disk); hitCount != test.expectedCount || dataCount != hitCount {
+				t.Errorf("%d segments were read, and %d slots have data; expected %d", hitCount, dataCount, test.expectedCount)
+			}
+		})
 	}
-	d, err := OpenDisk(earlier.files.directory, 1<<20)
-	testutil.RequireNoError(t, err)
-	d.DropFile(dropped.ID)
-	var running sync.WaitGroup
-	running.Go(func() { d.Run(t.Context().Done()) })
-	t.Cleanup(running.Wait)
-	testutil.WaitUntil(t, "only the other file's segment remains", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(earlier.files.directory, "*", "*")) // The pattern is valid.
-		return len(paths) == 1 && d.Contains(kept)
+}
+
+func TestDropFileErasesEverySegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, kept := openTestDisk(t, 10*slotBytes), makeSegment(1)
+		runDisk(t, disk)
+		disk.Offer(kept.key, kept.cipher, kept.plain, 1)
+		id := makeKey(2, 0).ID
+		for _, segmentIndex := range []int64{0, smallFileSegments - 1, smallFileSegments, 60_000} {
+			disk.Offer(Key{id, segmentIndex}, crypt.Key{}.NewFileCipher(id, 16<<30), kept.plain, 1)
+		}
+		if dataCount, _ := countStoredSlots(disk); dataCount != 5 {
+			t.Fatalf("%d slots have data; expected 5", dataCount)
+		}
+		disk.DropFile(id)
+		synctest.Wait()
+		if dataCount, recordCount := countStoredSlots(disk); dataCount != 1 || recordCount != 1 || len(disk.index.largeFiles) > 0 || !disk.Contains(kept.key) {
+			t.Errorf("%d slots have data and %d a record; expected only the other file's", dataCount, recordCount)
+		}
+	})
+}
+
+func TestRemovedDirectoryIsReplacedAndOutlastedByPins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, pinned, later := openTestDisk(t, 10*slotBytes), makeSegment(1), makeSegment(3)
+		runDisk(t, disk)
+		pin, err := disk.Pin(pinned.key, pinned.cipher, pinned.plain, 1)
+		testutil.RequireNoError(t, errors.Join(err, os.RemoveAll(disk.directory)))
+		time.Sleep(2*maintenanceInterval + time.Second)
+		disk.Offer(later.key, later.cipher, later.plain, 1)
+		if !pinned.isIn(pin.Read(pinned.cipher)) || !later.isIn(openDiskIn(t, disk.directory, slotBytes).Get(later.key, later.cipher)) {
+			t.Error("the pinned segment is unreadable, or the later one does not outlast a restart")
+		}
+		pin.Release(false)
+		time.Sleep(maintenanceInterval)
+		if _, err := pin.index.files[0].Stat(); !errors.Is(err, os.ErrClosed) {
+			t.Errorf("the removed file returned %v; expected %v", err, os.ErrClosed)
+		}
+	})
+}
+
+func TestRunRemovesOnlyTheSegmentFilesOfEarlierReleases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := openTestDisk(t, 0)
+		for _, name := range []string{"0a", "lost+found"} {
+			testutil.RequireNoError(t, os.MkdirAll(filepath.Join(disk.directory, name, "file"), 0o700))
+		}
+		runDisk(t, disk)
+		synctest.Wait()
+		if items, err := os.ReadDir(disk.directory); err != nil || len(items) != 2 || items[0].Name() != "lost+found" {
+			t.Errorf("the directory has %v, %v; expected lost+found and %s", items, err, slotDirectoryName)
+		}
 	})
 }

@@ -2,185 +2,192 @@ package cache
 
 import (
 	"container/list"
-	"maps"
-	"math/rand/v2"
-	"os"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 const (
-	// victimSampleCount is the number of random entries among which the least valuable is evicted.
-	victimSampleCount = 32
-	// diskBlockBytes is the unit in which a file system charges a file.
-	diskBlockBytes = 4 << 10
 	// A file's first smallFileSegments entries are found by their keys alone.
 	smallFileSegments = 64
-	// maxEntryCount bounds the index at about 600 MB of memory.
-	maxEntryCount = 1 << 22
+	// A cost has a resolution of 1/costScale.
+	costScale = 16
+	// maxSpareCount bounds the unused slots that wait to be overwritten, which is cheaper than freeing and allocating their space.
+	maxSpareCount = 128
+	notCached     = -1
 )
 
-// entry is a segment's file. It exists while it is cached, pinned or retained. Disk.mutex guards its fields.
-type entry struct {
-	key Key
-	// serial makes the file's name unique, so that a late removal cannot hit a newer file.
-	serial    uint64
-	diskBytes int64
-	// cost is the relative price of fetching the segment again.
-	cost      float32
-	pinCount  int32
-	isWritten bool
-	// cacheIndex is the entry's position in index.cached, or -1.
-	cacheIndex int32
-	retention  *list.Element
-	// file, if not nil, stays open until the last pin ends.
-	file *os.File
+// fileTag is the part of a file's ID that the disk keeps. Two files with one tag would only evict each other's segments.
+type fileTag [8]byte
+
+// getFileTag skips the ID's first bytes, which select the shard.
+func getFileTag(id crypt.FileID) fileTag { return fileTag(id[8:]) }
+
+type segmentID struct {
+	fileTag      fileTag
+	segmentIndex uint32
 }
 
+func (k Key) getSegmentID() segmentID { return segmentID{getFileTag(k.ID), uint32(k.Index)} }
+
+// entry is the state of a slot. The slot is in use while it is cached, pinned or retained.
+type entry struct {
+	id segmentID
+	// cacheIndex is the slot's position in index.cached, or notCached.
+	cacheIndex, pinCount int32
+	blockCount, cost     uint8
+	// isHashed is the note of Disk.SetHashed.
+	isWritten, isHashed bool
+}
+
+func (e *entry) getRecord() record { return record{e.id, e.blockCount, e.cost} }
+
+func (e *entry) getDiskBytes() int64 { return e.getRecord().getDiskBytes() }
+
+func newRecord(key Key, plainBytes int, cost float32) record {
+	return record{key.getSegmentID(), countBlocks(plainBytes), uint8(min(cost*costScale+0.5, math.MaxUint8))}
+}
+
+// largeFile describes a file's entries from segment smallFileSegments on.
+type largeFile struct{ entryCount, lastSegmentIndex uint32 }
+
 type retention struct {
-	entry     *entry
+	slot      int32
 	queue     *list.List
 	expiresAt time.Time
 }
 
-// index decides which files exist. It does no I/O, and collects the files to remove in garbage.
+// index decides what the slots of files hold, and does no I/O. What grows with the cache has no pointers, so the
+// garbage collector does not scan it. Disk.mutex guards its fields.
 type index struct {
-	capacityBytes int64
-	frequencies   *sketch
-	entries       map[Key]*entry
-	// largeFiles has the entries from segment smallFileSegments on, by file.
-	largeFiles map[crypt.FileID]map[*entry]struct{}
-	cached     []*entry
+	files *slotFiles
+	policy
+	// entries is indexed by slot, and slots has those in use.
+	entries    []entry
+	slots      map[segmentID]int32
+	largeFiles map[fileTag]largeFile
+	cached     []int32
 	// The retentions of reads, and those of the parts of multipart uploads, are each in order of expiry.
-	retentions, partRetentions           list.List
-	cachedBytes, pinnedBytes, totalBytes int64
-	garbage                              []*entry
-	// unusedFiles are still open.
-	unusedFiles []*os.File
+	retentions, partRetentions list.List
+	retentionsBySlot           map[int32]*list.Element
+	// An unused slot is spare or garbage until it is erased, and then empty. A spare one is full, and may be overwritten.
+	spareSlots, garbageSlots, emptySlots []int32
+	// totalBytes counts the slots in use, and unusedBytes the spare ones and the garbage.
+	cachedBytes, pinnedBytes, totalBytes, unusedBytes int64
 }
 
-func (x *index) addEntry(key Key, serial uint64, sealedBytes int64, cost float32) *entry {
-	e := &entry{key: key, serial: serial, diskBytes: roundToBlocks(sealedBytes), cost: cost, cacheIndex: -1}
-	x.entries[key], x.totalBytes = e, x.totalBytes+e.diskBytes
-	if key.Index >= smallFileSegments {
-		if x.largeFiles[key.ID] == nil {
-			x.largeFiles[key.ID] = map[*entry]struct{}{}
-		}
-		x.largeFiles[key.ID][e] = struct{}{}
+// newIndex allocates for expectedCount entries.
+func newIndex(files *slotFiles, p policy, expectedCount int64) *index {
+	return &index{
+		files: files, policy: p, entries: make([]entry, 0, expectedCount), slots: make(map[segmentID]int32, expectedCount),
+		largeFiles: map[fileTag]largeFile{}, cached: make([]int32, 0, expectedCount), retentionsBySlot: map[int32]*list.Element{},
 	}
-	return e
 }
 
-func (x *index) pinEntry(e *entry) {
+func popSlot(slots *[]int32) int32 {
+	slot := (*slots)[len(*slots)-1]
+	*slots = (*slots)[:len(*slots)-1]
+	return slot
+}
+
+// addEntry returns a slot for a segment that has none. The caller pins or caches it.
+func (x *index) addEntry(r record) (slot int32) {
+	switch {
+	case len(x.spareSlots) > 0 && r.blockCount == slotBlocks:
+		slot, x.unusedBytes = popSlot(&x.spareSlots), x.unusedBytes-slotBytes
+	case len(x.emptySlots) > 0:
+		slot = popSlot(&x.emptySlots)
+	default:
+		slot, x.entries = int32(len(x.entries)), append(x.entries, entry{})
+	}
+	x.entries[slot] = entry{id: r.id, cacheIndex: notCached, blockCount: r.blockCount, cost: r.cost}
+	x.slots[r.id], x.totalBytes = slot, x.totalBytes+r.getDiskBytes()
+	if r.id.segmentIndex >= smallFileSegments {
+		file := x.largeFiles[r.id.fileTag]
+		x.largeFiles[r.id.fileTag] = largeFile{file.entryCount + 1, max(file.lastSegmentIndex, r.id.segmentIndex)}
+	}
+	return slot
+}
+
+// adoptRecord adds the next slot of an earlier process. One without a record may still have bytes after a power loss.
+func (x *index) adoptRecord(r record) {
+	if _, isDuplicate := x.slots[r.id]; r.cost == 0 || isDuplicate || !x.hasRoom(r.getDiskBytes()) {
+		x.garbageSlots, x.unusedBytes = append(x.garbageSlots, int32(len(x.entries))), x.unusedBytes+r.getDiskBytes()
+		x.entries = append(x.entries, entry{cacheIndex: notCached, blockCount: r.blockCount})
+		return
+	}
+	slot := x.addEntry(r)
+	x.entries[slot].isWritten = true
+	x.cacheEntry(slot)
+	// The segment has earned its admission once, and must not yield to a scan.
+	x.frequencies.addAccess(r.id)
+}
+
+// trimGarbage follows the last adoptRecord, and forgets the unused slots at the end.
+func (x *index) trimGarbage() {
+	for len(x.garbageSlots) > 0 && int(x.garbageSlots[len(x.garbageSlots)-1]) == len(x.entries)-1 {
+		slot := popSlot(&x.garbageSlots)
+		x.entries, x.unusedBytes = x.entries[:slot], x.unusedBytes-x.entries[slot].getDiskBytes()
+	}
+}
+
+func (x *index) findWritten(id segmentID) (slot int32, ok bool) {
+	slot, ok = x.slots[id]
+	return slot, ok && x.entries[slot].isWritten
+}
+
+func (x *index) pinEntry(slot int32) {
+	e := &x.entries[slot]
 	if e.pinCount++; e.pinCount == 1 {
-		x.pinnedBytes += e.diskBytes
+		x.pinnedBytes += e.getDiskBytes()
 	}
 }
 
-func (x *index) unpinEntry(e *entry) {
+// unpinEntry must be followed by collectIfUnused.
+func (x *index) unpinEntry(slot int32) {
+	e := &x.entries[slot]
 	if e.pinCount--; e.pinCount == 0 {
-		x.pinnedBytes -= e.diskBytes
-		if e.file != nil {
-			x.unusedFiles, e.file = append(x.unusedFiles, e.file), nil
-		}
+		x.pinnedBytes -= e.getDiskBytes()
 	}
 }
 
-func (x *index) listFileEntries(id crypt.FileID) []*entry {
-	entries := slices.Collect(maps.Keys(x.largeFiles[id]))
-	for segmentIndex := range int64(smallFileSegments) {
-		if e := x.entries[Key{id, segmentIndex}]; e != nil {
-			entries = append(entries, e)
-		}
-	}
-	return entries
+func (x *index) cacheEntry(slot int32) {
+	e := &x.entries[slot]
+	e.cacheIndex, x.cached, x.cachedBytes = int32(len(x.cached)), append(x.cached, slot), x.cachedBytes+e.getDiskBytes()
 }
 
-func roundToBlocks(size int64) int64 {
-	return (size + diskBlockBytes - 1) / diskBlockBytes * diskBlockBytes
-}
-
-func (x *index) getValue(key Key, cost float32) float32 {
-	return float32(x.frequencies.estimateCount(key)) * cost
-}
-
-// selectVictim requires a cached entry.
-func (x *index) selectVictim() (victim *entry, victimValue float32) {
-	for range victimSampleCount {
-		e := x.cached[rand.N(len(x.cached))]
-		if value := x.getValue(e.key, e.cost); victim == nil || value < victimValue {
-			victim, victimValue = e, value
-		}
-	}
-	return victim, victimValue
-}
-
-// computeCandidateValue is the value of a segment that is not cached. One that was read once evicts only those that
-// were not read for a long time, so a scan leaves the cache unchanged.
-func computeCandidateValue(accessCount uint32, cost float32) float32 {
-	if accessCount < 2 {
-		return min(float32(accessCount)*cost, 0.5)
-	}
-	return float32(accessCount) * cost
-}
-
-func (x *index) hasRoom(diskBytes int64) bool {
-	return x.cachedBytes+diskBytes <= x.capacityBytes && len(x.cached) < maxEntryCount
-}
-
-// wouldAdmit predicts evictFor for a whole segment after one more access, and changes nothing.
-func (x *index) wouldAdmit(key Key, cost float32) bool {
-	diskBytes := roundToBlocks(crypt.ComputeSealedSize(SegmentBytes))
-	if diskBytes > x.capacityBytes || x.hasRoom(diskBytes) {
-		return diskBytes <= x.capacityBytes
-	}
-	_, victimValue := x.selectVictim()
-	return computeCandidateValue(x.frequencies.estimateCount(key)+1, cost) > victimValue
-}
-
-// evictFor reports whether a segment fits in the cache, after the eviction of entries that are worth less.
-func (x *index) evictFor(key Key, diskBytes int64, cost float32) bool {
-	if diskBytes > x.capacityBytes {
-		return false
-	}
-	value := computeCandidateValue(x.frequencies.estimateCount(key), cost)
-	for !x.hasRoom(diskBytes) {
-		victim, victimValue := x.selectVictim()
-		if victimValue >= value {
-			return false
-		}
-		x.evictEntry(victim)
-	}
-	return true
-}
-
-func (x *index) cacheEntry(e *entry) {
-	if e.cacheIndex < 0 {
-		e.cacheIndex, x.cached, x.cachedBytes = int32(len(x.cached)), append(x.cached, e), x.cachedBytes+e.diskBytes
-	}
-}
-
-func (x *index) evictEntry(e *entry) {
-	if e.cacheIndex >= 0 {
+func (x *index) evictEntry(slot int32) {
+	if e := &x.entries[slot]; e.cacheIndex != notCached {
 		last := x.cached[len(x.cached)-1]
-		x.cached[e.cacheIndex], last.cacheIndex = last, e.cacheIndex
-		e.cacheIndex, x.cached, x.cachedBytes = -1, x.cached[:len(x.cached)-1], x.cachedBytes-e.diskBytes
+		x.cached[e.cacheIndex], x.entries[last].cacheIndex = last, e.cacheIndex
+		e.cacheIndex, x.cached, x.cachedBytes = notCached, x.cached[:len(x.cached)-1], x.cachedBytes-e.getDiskBytes()
 	}
-	x.collectIfUnused(e)
+	x.collectIfUnused(slot)
+}
+
+// settleEntry follows a transfer's use of a segment. It caches one that is worth that, and ends or renews its retention.
+func (x *index) settleEntry(slot int32, isRetained bool) {
+	e := &x.entries[slot]
+	if x.endRetention(slot); isRetained && e.isWritten {
+		x.retainEntry(slot, &x.retentions, RetentionTime)
+	}
+	if e.isWritten && e.cacheIndex == notCached && e.cost > 0 && x.evictFor(e.getRecord()) {
+		x.cacheEntry(slot)
+	}
+	x.collectIfUnused(slot)
 }
 
 // retainEntry replaces the entry's retention. All retentions of a queue must have the same duration.
-func (x *index) retainEntry(e *entry, queue *list.List, duration time.Duration) {
-	x.endRetention(e)
-	e.retention = queue.PushBack(retention{e, queue, time.Now().Add(duration)})
+func (x *index) retainEntry(slot int32, queue *list.List, duration time.Duration) {
+	x.endRetention(slot)
+	x.retentionsBySlot[slot] = queue.PushBack(retention{slot, queue, time.Now().Add(duration)})
 }
 
-func (x *index) endRetention(e *entry) {
-	if e.retention != nil {
-		e.retention.Value.(retention).queue.Remove(e.retention)
-		e.retention = nil
+func (x *index) endRetention(slot int32) {
+	if element := x.retentionsBySlot[slot]; element != nil {
+		element.Value.(retention).queue.Remove(element)
+		delete(x.retentionsBySlot, slot)
 	}
 }
 
@@ -194,23 +201,49 @@ func (x *index) expireRetentions(now time.Time) {
 }
 
 func (x *index) expireOldestRetention(queue *list.List) {
-	e := queue.Front().Value.(retention).entry
-	x.endRetention(e)
-	x.collectIfUnused(e)
+	slot := queue.Front().Value.(retention).slot
+	x.endRetention(slot)
+	x.collectIfUnused(slot)
 }
 
-func (x *index) collectIfUnused(e *entry) {
-	if e.cacheIndex < 0 && e.pinCount == 0 && e.retention == nil && x.entries[e.key] == e {
-		delete(x.entries, e.key)
-		if delete(x.largeFiles[e.key.ID], e); len(x.largeFiles[e.key.ID]) == 0 {
-			delete(x.largeFiles, e.key.ID)
+// collectIfUnused requires a slot that was in use until now.
+func (x *index) collectIfUnused(slot int32) {
+	e := &x.entries[slot]
+	if e.cacheIndex != notCached || e.pinCount > 0 || x.retentionsBySlot[slot] != nil {
+		return
+	}
+	delete(x.slots, e.id)
+	if e.id.segmentIndex >= smallFileSegments {
+		file := x.largeFiles[e.id.fileTag]
+		if file.entryCount--; file.entryCount > 0 {
+			x.largeFiles[e.id.fileTag] = file
+		} else {
+			delete(x.largeFiles, e.id.fileTag)
 		}
-		x.garbage, x.totalBytes = append(x.garbage, e), x.totalBytes-e.diskBytes
+	}
+	x.totalBytes, x.unusedBytes = x.totalBytes-e.getDiskBytes(), x.unusedBytes+e.getDiskBytes()
+	if e.isWritten && e.blockCount == slotBlocks && len(x.spareSlots) < maxSpareCount {
+		x.spareSlots = append(x.spareSlots, slot)
+	} else {
+		x.garbageSlots = append(x.garbageSlots, slot)
 	}
 }
 
-// dropEntry removes an entry once its pins have ended.
-func (x *index) dropEntry(e *entry) {
-	x.endRetention(e)
-	x.evictEntry(e)
+func (x *index) discardSpareSlots() {
+	x.garbageSlots, x.spareSlots = append(x.garbageSlots, x.spareSlots...), x.spareSlots[:0]
+}
+
+// dropEntry hides a segment, and frees its slot once its pins have ended.
+func (x *index) dropEntry(slot int32) {
+	x.entries[slot].isWritten, x.entries[slot].isHashed = false, false
+	x.endRetention(slot)
+	x.evictEntry(slot)
+}
+
+func (x *index) dropFile(tag fileTag) {
+	for segmentIndex := range int64(max(x.largeFiles[tag].lastSegmentIndex, smallFileSegments-1)) + 1 {
+		if slot, ok := x.slots[segmentID{tag, uint32(segmentIndex)}]; ok {
+			x.dropEntry(slot)
+		}
+	}
 }

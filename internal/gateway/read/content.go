@@ -82,11 +82,11 @@ func (c *Content) build(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	needsHash := !c.file.IsHashed.Load()
+	isFetched := false
 	for _, p := range c.pieces {
-		c.CacheHit, needsHash = c.CacheHit && p.source == sourceCache, needsHash || p.source == sourceHolders
+		c.CacheHit, isFetched = c.CacheHit && p.source == sourceCache, isFetched || p.source == sourceHolders
 	}
-	if c.Length < c.FileSize || !needsHash {
+	if c.Length < c.FileSize || !isFetched && (c.file.IsHashed.Load() || c.CacheHit && c.reader.Disk.IsHashed(c.file.ID, chunks)) {
 		return nil
 	}
 	digest := sha256.New()
@@ -99,6 +99,7 @@ func (c *Content) build(ctx context.Context) (err error) {
 func (c *Content) checkHash(digest hash.Hash) error {
 	actual := [32]byte(digest.Sum(nil))
 	if c.file.IsHashed.Store(actual == c.file.SHA256); actual == c.file.SHA256 {
+		c.reader.Disk.SetHashed(c.file.ID, crypt.CoverBytes(0, c.FileSize))
 		return nil
 	}
 	c.reader.Memory.DropFile(c.file.ID, c.FileSize)

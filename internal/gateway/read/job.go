@@ -134,7 +134,7 @@ func (j *job) loadFromHolders(pending []*flight, chunks crypt.ChunkRange) error 
 	return j.reader.Fetcher.Fetch(j.ctx, fetch.Range{
 		Terms: j.request.Terms, File: j.file.File, Cipher: j.cipher, Chunks: chunks, Sink: j,
 		IsNeeded:   func(chunkIndex int64) bool { return j.getFetch(chunkIndex).flight != nil },
-		OnCapacity: func(capacity float64) { j.cost = float32(min(1+scarceCapacity/max(capacity, 1), maxCost)) },
+		OnCapacity: func(capacity float64) { j.cost = computeCost(capacity) },
 	})
 }
 
@@ -187,7 +187,10 @@ func (j *job) storeFlight(f *flight, hasFailed bool) {
 	}
 	disk, key := j.reader.Disk, cache.GetKey(j.file.ID, f.chunks)
 	if !j.isReadAhead && (!hasFailed || j.file.Size <= MaxBufferedBytes) {
-		disk.Offer(key, j.cipher, f.buffer.Data, f.cost)
+		// The reader may have hashed the segment before the disk had it.
+		if disk.Offer(key, j.cipher, f.buffer.Data, f.cost); j.request.Length == j.file.Size && j.file.IsHashed.Load() {
+			disk.SetHashed(j.file.ID, f.chunks)
+		}
 	} else if pin, err := disk.Pin(key, j.cipher, f.buffer.Data, f.cost); err == nil {
 		pin.Release(!f.isDelivered.Load())
 	}

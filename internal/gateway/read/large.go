@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,17 +38,39 @@ type part struct {
 	reservedBytes int64
 }
 
-// buildOnDisk verifies the response, and pins each segment on the disk. It returns only when every load has ended.
-func (c *Content) buildOnDisk(ctx context.Context) (err error) {
+// buildOnDisk verifies the response, and pins each segment on the disk. A whole file is also hashed, unless it consists
+// of segments that this process has hashed before.
+func (c *Content) buildOnDisk(ctx context.Context) error {
 	if c.IsPlayer {
 		c.Length, c.IsPlayer = getFirstPlayerLength(&c.Request), false
 	}
-	r, digest := c.reader, sha256.New()
-	rest := crypt.CoverBytes(c.Offset, c.Length).ExtendTo(cache.SegmentChunks, c.FileSize)
-	if err := c.checkSpace(rest); err != nil {
+	r, chunks := c.reader, crypt.CoverBytes(c.Offset, c.Length).ExtendTo(cache.SegmentChunks, c.FileSize)
+	if err := c.checkSpace(chunks); err != nil {
 		return err
 	}
 	c.cipher = r.Key.NewFileCipher(c.file.ID, c.FileSize)
+	if c.Length < c.FileSize {
+		return c.pinRange(ctx, chunks, nil)
+	}
+	digest := sha256.New()
+	if !r.Disk.IsHashed(c.file.ID, chunks) {
+		if err := c.pinRange(ctx, chunks, digest); err != nil {
+			return err
+		}
+		return c.checkHash(digest)
+	}
+	if err := c.pinRange(ctx, chunks, nil); err != nil || r.Disk.IsHashed(c.file.ID, chunks) {
+		return err
+	}
+	// A segment was damaged or evicted meanwhile, and has been replaced.
+	if _, err := c.WriteTo(digest); err != nil {
+		return err
+	}
+	return c.checkHash(digest)
+}
+
+// pinRange appends the pieces of rest, and passes their bytes to digest unless that is nil. It returns only when every load has ended.
+func (c *Content) pinRange(ctx context.Context, rest crypt.ChunkRange, digest hash.Hash) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for window := []*part(nil); len(window) > 0 || err == nil && rest.First < rest.End; {
@@ -58,7 +81,7 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 				return err
 			}
 			if pool != nil {
-				rest.First, window = next.End, append(window, c.startPart(ctx, next, pool))
+				rest.First, window = next.End, append(window, c.startPart(ctx, next, pool, digest != nil))
 				continue
 			}
 		}
@@ -68,7 +91,7 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 		err = cmp.Or(err, oldest.err)
 		// The parts after a failure are pinned too, for the retry.
 		for _, p := range oldest.pieces {
-			if c.Length == c.FileSize {
+			if digest != nil {
 				digest.Write(p.buffer.Data)
 			}
 			err = cmp.Or(err, c.keepPiece(p))
@@ -79,10 +102,7 @@ func (c *Content) buildOnDisk(ctx context.Context) (err error) {
 			c.permit.AddProgress(oldest.reservedBytes)
 		}
 	}
-	if err != nil || c.Length < c.FileSize {
-		return err
-	}
-	return c.checkHash(digest)
+	return err
 }
 
 // checkSpace refuses a response whose missing segments fit neither on the disk nor in memory. It reserves nothing.
@@ -104,29 +124,53 @@ func (c *Content) checkSpace(chunks crypt.ChunkRange) error {
 }
 
 // startPart takes over the window memory of chunks. Each part is due when a download at the slowest timely rate needs it.
-func (c *Content) startPart(ctx context.Context, chunks crypt.ChunkRange, pool *semaphore.Weighted) *part {
+func (c *Content) startPart(ctx context.Context, chunks crypt.ChunkRange, pool *semaphore.Weighted, needsBytes bool) *part {
 	p := &part{done: make(chan struct{}), pool: pool, reservedBytes: chunks.GetPlainLength(c.FileSize)}
-	loader := &Content{Request: c.Request, FileSize: c.FileSize, reader: c.reader, file: c.file}
+	loader := &Content{Request: c.Request, FileSize: c.FileSize, reader: c.reader, file: c.file, cipher: c.cipher}
 	laterBytes := max(c.Offset+c.Length-chunks.End*crypt.ChunkSize, 0)
 	loader.Deadline = c.Deadline.Add(deadlineBase - c.reader.ComputeDeadline(laterBytes))
 	loader.IsContinuation = c.IsContinuation || chunks.GetPlainOffset()-c.Offset >= windowPartCount*partChunks*crypt.ChunkSize
 	c.reader.StartGoroutine(func() {
 		defer close(p.done)
-		if p.pieces, p.err = loader.appendRange(ctx, nil, chunks); p.err != nil {
-			releaseBuffers(p.pieces)
-			p.pieces = nil
+		if !needsBytes {
+			p.pieces, chunks = loader.pinStoredPrefix(chunks)
 		}
+		loaded, err := loader.appendRange(ctx, nil, chunks)
+		if p.err = err; err != nil {
+			releaseBuffers(loaded)
+			return
+		}
+		p.pieces = append(p.pieces, loaded...)
 	})
 	return p
 }
 
+// pinStoredPrefix authenticates and pins the first segments of chunks, as far as the disk has them, and returns the rest.
+func (c *Content) pinStoredPrefix(chunks crypt.ChunkRange) (pieces []piece, rest crypt.ChunkRange) {
+	for segment := range chunks.SplitAt(cache.SegmentChunks) {
+		key := cache.GetKey(c.file.ID, segment)
+		pin, buffer := c.reader.Disk.GetPinned(key, c.cipher)
+		if buffer == nil {
+			break
+		}
+		buffer.Release()
+		c.reader.Disk.RecordAccess(key)
+		pieces, chunks.First = append(pieces, piece{chunks: segment, pin: pin}), segment.End
+	}
+	return pieces, chunks
+}
+
 // keepPiece moves whole segments from a buffer to the disk. If the disk fails, the rest stays in memory.
 func (c *Content) keepPiece(p piece) error {
+	if p.buffer == nil {
+		c.pieces = append(c.pieces, p)
+		return nil
+	}
 	defer p.buffer.Release()
 	c.CacheHit = c.CacheHit && p.source == sourceCache
 	for segment := range p.chunks.SplitAt(cache.SegmentChunks) {
 		plain := p.buffer.SliceBytes(segment.GetPlainOffset(), cache.SegmentBytes)
-		pin, err := c.reader.Disk.PinOpen(cache.GetKey(c.file.ID, segment), c.cipher, plain, p.cost)
+		pin, err := c.reader.Disk.Pin(cache.GetKey(c.file.ID, segment), c.cipher, plain, p.cost)
 		switch {
 		case err == nil:
 			c.pieces = append(c.pieces, piece{chunks: segment, pin: pin})

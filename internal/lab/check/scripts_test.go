@@ -143,13 +143,13 @@ func readCachedRange(r *scriptedRun) {
 func readDamagedDiskCache(r *scriptedRun) {
 	files := r.storeFiles(2 * scriptedFileCount)
 	r.requireState("cached segments", func() bool {
-		return r.sendRequests(MethodGet, 0, files...) && len(r.listCacheFiles(r.gateways[0])) >= scriptedFileCount/2
+		return r.sendRequests(MethodGet, 0, files...) && len(r.listCachedSegments(r.gateways[0])) >= scriptedFileCount/2
 	})
 	r.runDuring(faultKill, r.gateways[:1], func() {
 		r.sendRequests(MethodDelete, uncachedGatewayIndex, files[:scriptedFileCount]...)
-		for index, path := range r.listCacheFiles(r.gateways[0]) {
+		for index, segment := range r.listCachedSegments(r.gateways[0]) {
 			if index%4 > 0 {
-				r.checkError(flipBit(path, r.random))
+				r.checkError(segment.flipBit(r.random))
 			}
 		}
 	})

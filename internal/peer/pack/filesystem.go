@@ -130,6 +130,8 @@ func (OSFileSystem) ListDirectory(path string) ([]string, error) {
 	return names, err
 }
 
+func (f osFile) PunchHole(offset, length int64) error { return fsutil.PunchHole(f, offset, length) }
+
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -1,7 +1,0 @@
-package pack
-
-import "golang.org/x/sys/unix"
-
-func (f osFile) PunchHole(offset, length int64) error {
-	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
-}
