@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/read"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -84,5 +88,40 @@ func TestFileThatManyGatewaysRequestIsCachedBesideItsOwner(t *testing.T) {
 		if expectRead(t, gateways[0], file, nil) || !expectRead(t, gateways[16], file, nil) {
 			t.Error("expected that only the last of 17 gateways in one second keeps the file")
 		}
+	})
+}
+
+func TestRedirectFollowsTheFetchAndIsNotShared(t *testing.T) {
+	config := Config{CacheBytes: withCache.CacheBytes, OfferRedirect: func(string) string { return "https://owner" }}
+	runSimulation(t, 1, config, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		c.peers[0].readDelay.Store(int64(100 * time.Millisecond))
+		g := c.startForwardingGateway(t, owner)
+		isRedirected := func(file testFile) bool {
+			content, err := g.readContent(t.Context(), file.sha256, &read.Request{Length: -1, RedirectProfile: "api"})
+			if _, isRedirected := errors.AsType[*redirect.Error](err); isRedirected {
+				return true
+			} else if err != nil {
+				t.Errorf("read returned %v; expected content or a redirect", err)
+				return false
+			}
+			content.Close()
+			return false
+		}
+		if file := c.addFile(1, 600_000, 1); !isRedirected(file) || !expectRead(t, owner, file, nil) {
+			t.Error("expected a redirect to an owner that has fetched the file")
+		}
+		if isRedirected(c.addFile(2, 100_000, 1)) || isRedirected(c.addFile(3, maxBufferedBytes+1, 1)) {
+			t.Error("a thumbnail or a file with two owners was redirected")
+		}
+		// The fourth read in a second starts a load that the next one joins.
+		var reads sync.WaitGroup
+		popular := c.addFile(4, 600_000, 1)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		for range 4 {
+			reads.Go(func() { isRedirected(popular) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		expectRead(t, g, popular, nil)
+		reads.Wait()
 	})
 }

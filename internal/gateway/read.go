@@ -87,8 +87,10 @@ func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentReq
 		if err := checkSegment(request, request.FileSize); err != nil {
 			return nil, payload, err
 		}
-		if verdict = g.reader.TriageRequest(request); verdict.IsDeclined || request.Kind == wire.ReadSegmentRequest_KIND_CACHE_QUERY {
+		if verdict = g.reader.TriageRequest(request); verdict.IsDeclined || verdict.RedirectUrl != "" {
 			return verdict, payload, nil
+		} else if verdict.IsPopular {
+			request.RedirectProfile = ""
 		}
 	}
 	file, err := g.resolveFile(ctx, [32]byte(request.Sha256))

@@ -8,8 +8,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // TryLocations calls read with each location of a file, until that succeeds or no other location can be found.
@@ -18,9 +18,6 @@ type TryLocations func(ctx context.Context, read func(File) error) error
 // Read admits a client's request for a range that lies within the file, and returns the verified bytes. This is the only
 // admission of a read: the owners of its blocks only drop it if this gateway permits that.
 func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocations TryLocations) (content *Content, err error) {
-	if err := r.findRedirect(ctx, &file, &request); err != nil {
-		return nil, err
-	}
 	request.IsBulk = !request.IsPlayer && file.Size > MaxBufferedBytes && request.Length >= minBulkBytes
 	request.IsContinuation = (request.IsBulk || request.IsPlayer) && request.Offset > 0
 	needed := request
@@ -49,10 +46,14 @@ func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocati
 			permit.RecordEarlyDrop()
 		}
 	}
-	if permit.Finish(err == nil); err != nil {
+	_, isRedirected := errors.AsType[*redirect.Error](err)
+	if permit.Finish(err == nil || isRedirected); err != nil {
 		permit.Close()
+		return nil, err
 	}
-	return content, err
+	// A segment that the disk damages is loaded again after the response has begun.
+	content.RedirectProfile = ""
+	return content, nil
 }
 
 // admitRequest takes the part of a request that its response must have.
@@ -93,8 +94,8 @@ func (r *Reader) isCached(ctx context.Context, file *File, request *Request, cla
 		if block.First != chunks.First && block.End != chunks.End || r.containsChunks(file, block) {
 			continue
 		}
-		query := &wire.ReadSegmentRequest{Offset: block.GetPlainOffset(), Length: block.GetPlainLength(file.Size)}
-		if r.GetOwner == nil || !r.Admission.IsFull(class) || !r.queryOwner(ctx, file, query).GetIsCached() {
+		query := Request{Offset: block.GetPlainOffset(), Length: block.GetPlainLength(file.Size)}
+		if r.GetOwner == nil || !r.Admission.IsFull(class) || !r.queryOwnerCache(ctx, file, &query) {
 			return false
 		}
 	}

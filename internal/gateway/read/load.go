@@ -96,6 +96,8 @@ func (c *Content) appendBlock(ctx context.Context, pieces []piece, chunks crypt.
 		}
 		isOwned = true
 	}
+	// Other clients' reads can join the flights.
+	request.RedirectProfile = ""
 	return pieces, r.awaitFlights(ctx, r.joinFlights(file, &request, pieces[start:], isOwned, false), pieces[start:])
 }
 

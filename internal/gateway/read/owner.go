@@ -10,6 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -54,13 +55,15 @@ func (r *Reader) askOwner(ctx context.Context, file *File, request *Request) (*c
 		message := encodeRequest(file, request)
 		// A player's read-ahead needs one gateway that keeps what it has fetched.
 		if !request.IsPlayer {
-			r.permitTriage(file, message)
+			r.permitTriage(file, request, message)
 		}
 		response, data, err := wire.ReadSegment.CallWithPayload(ctx, caller, message, nil)
 		length := int64(len(data))
 		switch {
 		case err == nil && response.IsDeclined:
 			return nil, nil
+		case err == nil && response.RedirectUrl != "":
+			return nil, &redirect.Error{PublicURL: response.RedirectUrl}
 		case err == nil && (length == request.Length || request.IsPlayer && length > 0 && length < request.Length):
 			r.ForwardedBytes.Add(float64(length))
 			if response.IsHashed {
@@ -101,6 +104,10 @@ func (r *Reader) ServeSegment(ctx context.Context, file File, message *wire.Read
 		return nil, payload, link.Errorf(link.CodeFull, "%w", err)
 	} else if err != nil {
 		return nil, payload, link.Errorf(link.CodeAborted, "%w", err)
+	}
+	if url := r.offerRedirect(&file, message); url != "" {
+		content.Close()
+		return &wire.ReadSegmentResponse{RedirectUrl: url}, payload, nil
 	}
 	// A forwarded request has all its pieces in memory.
 	for _, p := range content.pieces {

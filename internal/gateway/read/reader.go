@@ -50,7 +50,7 @@ type Request struct {
 	IsForwarded bool
 	// RedirectProfile, if not empty, lets Read end with a *redirect.Error.
 	RedirectProfile string
-	// skipsOwner is set once the owner has failed or declined. Unlike a forwarded request, this one has no other gateway to turn to.
+	// skipsOwner is set once the owner has failed. Unlike a forwarded request, this one has no other gateway to turn to.
 	skipsOwner bool
 	// Read derives Terms from the range.
 	fetch.Terms

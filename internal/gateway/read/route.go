@@ -7,7 +7,6 @@ import (
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
-	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -19,41 +18,26 @@ const (
 	minRedirectBytes = 256 << 10
 )
 
-// findRedirect returns a *redirect.Error if the client should get the file from its owner. That needs a file in the owner's
-// cache: a client that waited there for holders could not be moved to another gateway after a crash.
-func (r *Reader) findRedirect(ctx context.Context, file *File, request *Request) error {
-	if request.RedirectProfile == "" || r.GetOwner == nil || request.Length < minRedirectBytes || file.Size > owner.BlockBytes ||
-		r.containsChunks(file, crypt.CoverBytes(request.Offset, request.Length)) {
-		return nil
-	}
-	query := &wire.ReadSegmentRequest{Offset: request.Offset, Length: request.Length, RedirectProfile: request.RedirectProfile}
-	r.permitTriage(file, query)
-	verdict := r.queryOwner(ctx, file, query)
-	if request.skipsOwner = verdict.GetIsDeclined(); verdict.GetRedirectUrl() != "" {
-		return &redirect.Error{PublicURL: verdict.RedirectUrl}
-	}
-	return nil
-}
-
-// queryOwner completes and sends a query for a range within one block. It returns nil unless another gateway owns that and answers.
-func (r *Reader) queryOwner(ctx context.Context, file *File, query *wire.ReadSegmentRequest) *wire.ReadSegmentResponse {
-	caller := r.GetOwner(owner.ComputeKey(file.SHA256, query.Offset))
+// queryOwnerCache reports whether another gateway owns a range within one block, and has it.
+func (r *Reader) queryOwnerCache(ctx context.Context, file *File, request *Request) bool {
+	caller := r.GetOwner(owner.ComputeKey(file.SHA256, request.Offset))
 	if caller == nil {
-		return nil
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, cacheQueryTimeout)
 	defer cancel()
-	query.Sha256, query.Kind = file.SHA256[:], wire.ReadSegmentRequest_KIND_CACHE_QUERY
-	response, err := wire.ReadSegment.Call(ctx, caller, query)
-	if err != nil {
-		return nil
-	}
-	return response
+	response, err := wire.ReadSegment.Call(ctx, caller, &wire.ReadSegmentRequest{
+		Sha256: file.SHA256[:], Offset: request.Offset, Length: request.Length, Kind: wire.ReadSegmentRequest_KIND_CACHE_QUERY,
+	})
+	return err == nil && response.IsCached
 }
 
-// permitTriage adds what TriageRequest needs to message.
-func (r *Reader) permitTriage(file *File, message *wire.ReadSegmentRequest) {
+// permitTriage adds what TriageRequest needs to the message for request.
+func (r *Reader) permitTriage(file *File, request *Request, message *wire.ReadSegmentRequest) {
 	message.FileSize, message.FetchCost = file.Size, computeCost(r.Fetcher.SumCapacity(file.File))
+	if request.Length >= minRedirectBytes && file.Size <= owner.BlockBytes {
+		message.RedirectProfile = request.RedirectProfile
+	}
 }
 
 // TriageRequest tells another gateway where to get a range that lies within message.FileSize and one block. The answer
@@ -71,10 +55,19 @@ func (r *Reader) TriageRequest(message *wire.ReadSegmentRequest) *wire.ReadSegme
 		for segment := range chunks.SplitAt(cache.SegmentChunks) {
 			r.Disk.RecordAccess(cache.GetKey(file.ID, segment))
 		}
-	case message.RedirectProfile != "" && r.OfferRedirect != nil && r.containsChunks(file, chunks):
-		verdict.RedirectUrl = r.OfferRedirect(message.RedirectProfile)
+	default:
+		verdict.RedirectUrl = r.offerRedirect(file, message)
 	}
 	return verdict
+}
+
+// offerRedirect returns wire.ReadSegmentResponse.RedirectUrl. The range must be cached: a client that waited here for
+// holders could not be moved to another gateway after a crash.
+func (r *Reader) offerRedirect(file *File, message *wire.ReadSegmentRequest) string {
+	if message.RedirectProfile == "" || r.OfferRedirect == nil || !r.containsChunks(file, crypt.CoverBytes(message.Offset, message.Length)) {
+		return ""
+	}
+	return r.OfferRedirect(message.RedirectProfile)
 }
 
 // isWorthServing reports whether this gateway has some of a range, or would cache it. The memory admits every segment at first.

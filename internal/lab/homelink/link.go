@@ -38,7 +38,7 @@ func NewLink(uplinkBytesPerSecond int64, roundTrip time.Duration, lossRate float
 }
 
 // RemoveLimits returns the link without rate limits and loss. It keeps the round trip, because TCP remembers the minimum.
-func (l Link) RemoveLimits() Link { return Link{RoundTrip: l.RoundTrip} }
+func (l Link) RemoveLimits() Link { return Link{RoundTrip: l.RoundTrip, HasLargeMTU: l.HasLargeMTU} }
 
 func (l Link) validate() error {
 	if l.UplinkBytesPerSecond < 0 || l.DownlinkBytesPerSecond < 0 || l.RoundTrip < 0 || !(l.LossRate >= 0 && l.LossRate <= 1) {

@@ -38,6 +38,7 @@ flags from --warmup to --gateway-env. Exits with status 1 after any violation.`,
 	flags.StringVar(&options.Placement, "placement", options.Placement, "when the files are uploaded: day (every three trace hours) or noon (at once)")
 	flags.Float64Var(&options.CappedShare, "capped", options.CappedShare, "share of members with a monthly cap of 200 GB to 1 TB, whose daily budget is nearly spent")
 	flags.StringVar(&options.Uplinks, "uplinks", options.Uplinks, "population of uplinks: tiered or slow")
+	flags.BoolVar(&options.HasLargePackets, "large-packets", false, "let the peers send packets of 32 KB instead of 1,500 bytes")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the trace, links, files and requests")
 	flags.StringVar(&options.Executable, "executable", "", "the holdfast program (default: beside this program, or on PATH)")
 	flags.DurationVar(&options.PreloadDelay, "preload-delay", options.PreloadDelay, "idle time before the preload, in which peers measure their uplinks")

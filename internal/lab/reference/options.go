@@ -46,6 +46,9 @@ type Options struct {
 	Placement string `json:"placement"`
 	// CappedShare of the members have a monthly traffic cap.
 	CappedShare float64 `json:"capped"`
+	// HasLargePackets is homelink.Link.HasLargeMTU for every home. It is off because real links cost a gateway more. Turn it on if the
+	// network between the hosts cannot carry small packets cheaply; see journal/gateway-scaling.md.
+	HasLargePackets bool `json:"large_packets,omitempty"`
 	// Uplinks is trace.UplinksTiered or trace.UplinksSlow.
 	Uplinks  string         `json:"uplinks"`
 	Seed     uint64         `json:"seed"`

@@ -50,6 +50,7 @@ func generatePopulation(options *Options) (*population, error) {
 		if index%lossyLinkInterval == 0 {
 			link.LossRate = highLossRate
 		}
+		link.HasLargeMTU = options.HasLargePackets
 		// The link enforces the rate, and the volunteer sets no limit.
 		m.Spec.UplinkBytesPerSecond = 0
 		p.members = append(p.members, member{Member: m, link: link})

@@ -841,7 +841,7 @@ type ReadSegmentRequest struct {
 	// With file_size, the owner may answer without bytes, and then needs no location. fetch_cost is the file's weight in the disk cache.
 	FileSize  int64   `protobuf:"varint,330,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
 	FetchCost float32 `protobuf:"fixed32,331,opt,name=fetch_cost,json=fetchCost,proto3" json:"fetch_cost,omitempty"`
-	// With KIND_CACHE_QUERY, it asks whether a browser may be sent to the owner. See redirect.GetProfile.
+	// If not empty, the owner may answer with redirect_url. See redirect.GetProfile.
 	RedirectProfile string `protobuf:"bytes,332,opt,name=redirect_profile,json=redirectProfile,proto3" json:"redirect_profile,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -957,7 +957,7 @@ type ReadSegmentResponse struct {
 	IsDeclined bool `protobuf:"varint,330,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	// True if so many gateways ask for the range that they should keep it in their memory.
 	IsPopular bool `protobuf:"varint,331,opt,name=is_popular,json=isPopular,proto3" json:"is_popular,omitempty"`
-	// The owner's public URL, if it has the range and accepts redirect_profile.
+	// The owner's public URL, if it has the range and accepts redirect_profile. There is no payload.
 	RedirectUrl   string `protobuf:"bytes,332,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
