@@ -18,6 +18,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/ballast"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
@@ -67,6 +68,8 @@ type coordinator struct {
 	logStores       selection.Registry
 	upgrader        *upgrade.Upgrader
 	positionReports upgrade.ReportTable
+	// fileLeases and nameLeases grant the leases of all shards in leaders.
+	fileLeases, nameLeases *lease.Server
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
 	// isBootstrapped is set if this process created its replicas, which then cannot be old.
@@ -126,6 +129,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.view = presence.NewView(c.pool, func(peerID uint64) { c.changedPeers.Put(peerID, struct{}{}) })
 	defer c.view.Close()
 	mux := link.NewMux()
+	c.fileLeases, c.nameLeases = lease.StartServer(lease.Files, mux, config.Logger), lease.StartServer(lease.Names, mux, config.Logger)
+	defer c.fileLeases.Close()
+	defer c.nameLeases.Close()
 	c.registerRootMethods(mux)
 	c.registerShardMethods(mux)
 	c.registerOperatorMethods(mux)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -14,12 +15,21 @@ const (
 	// takedownStepTimeout outlasts the lease of an unreachable gateway, and then the wait for its confirmation.
 	takedownStepTimeout = 10 * time.Second
 	maxGatewayAttempts  = 3
+	// sweepInterval is the mean time between a shard's sweeps. One that times out has kept its progress.
+	sweepInterval = 5 * time.Minute
 )
 
 // requestRelease has one gateway remove a shard's released references from their files, which are in other shards. If
-// none does, the gateways' periodic sweep removes them.
+// none does, the next sweep removes them.
 func (c *coordinator) requestRelease(ctx context.Context, shard uint32) {
 	callAnyGateway(ctx, c, wire.ReleaseReferences, &wire.ShardRequest{Shard: shard}, releaseTimeout)
+}
+
+// requestSweeps has one gateway at a time sweep a shard, until ctx ends. A term of any length may have a sweep.
+func (c *coordinator) requestSweeps(ctx context.Context, shard uint32) {
+	for delay := rand.N(sweepInterval); syncutil.Sleep(ctx, delay); delay = sweepInterval/2 + rand.N(sweepInterval) {
+		callAnyGateway(ctx, c, wire.SweepShard, &wire.ShardRequest{Shard: shard}, sweepInterval)
+	}
 }
 
 // requestTakedownStep has one gateway pass a file's takedown to the other shards, and collect the gateways' confirmations.
@@ -30,7 +40,7 @@ func (c *coordinator) requestTakedownStep(ctx context.Context, fileID []byte) {
 // callAnyGateway tries random gateways until one succeeds. timeout bounds each call.
 func callAnyGateway[Request any](ctx context.Context, c *coordinator, method link.Method[Request, wire.Empty], request *Request, timeout time.Duration) {
 	_, root := c.getRoot()
-	addresses := root.Directory.GetGatewayAddresses()
+	addresses := root.Directory.ListAwaitedGateways()
 	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxGatewayAttempts)] {
 		callContext, cancel := context.WithTimeout(ctx, timeout)
 		_, err := method.Call(callContext, c.pool.Get(addresses[index]), request)

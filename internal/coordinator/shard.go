@@ -23,7 +23,6 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.RenewUpload, (*shardleader.Leader).RenewUpload)
 	handleOnLeader(c, mux, wire.ReportCopies, (*shardleader.Leader).ReportCopies)
 	handleOnLeader(c, mux, wire.DeleteFile, (*shardleader.Leader).DeleteFile)
-	handleOnLeader(c, mux, wire.WatchDeletes, (*shardleader.Leader).WatchDeletes)
 	handleOnLeader(c, mux, wire.ListDeadCopies, (*shardleader.Leader).ListDeadCopies)
 	handleOnLeader(c, mux, wire.ListCopies, listCopies)
 	handleOnLeader(c, mux, wire.ApplyName, (*shardleader.Leader).ApplyName)
@@ -33,7 +32,6 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ReadFeed, (*shardleader.Leader).ReadFeed)
 	handleOnLeader(c, mux, wire.InspectDelete, (*shardleader.Leader).InspectDelete)
 	handleOnLeader(c, mux, wire.SyncTakedown, (*shardleader.Leader).SyncTakedown)
-	handleOnLeader(c, mux, wire.WatchNames, (*shardleader.Leader).WatchNames)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
 }
 
@@ -118,9 +116,11 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 		worker.Go(func() { c.runVerifications(ctx, leader) })
 	}
 	c.setLeader(shard, leader)
+	removeFileLeases, removeNameLeases := c.fileLeases.AddTable(shard, leader.GetFileLeases()), c.nameLeases.AddTable(shard, leader.GetNameLeases())
+	worker.Go(func() { c.requestSweeps(ctx, shard) })
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
 	redirecting := make(chan struct{})
-	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); close(redirecting) })
+	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); removeFileLeases(); removeNameLeases(); close(redirecting) })
 	leader.Run(ctx)
 	<-redirecting
 }

@@ -262,7 +262,7 @@ func newMockCluster(peerCount int) *mockCluster {
 	wire.ReadDirectory.Handle(c.leader.mux, func(context.Context, *wire.Empty) (*wire.Directory, error) {
 		return c.GetDirectory(), nil
 	})
-	wire.WatchDeletes.Handle(c.leader.mux, c.watchDeletes)
+	wire.RenewFileLeases.Handle(c.leader.mux, c.renewLeases)
 	wire.DeleteFile.Handle(c.leader.mux, c.deleteFile)
 	wire.GetNames.Handle(c.leader.mux, func(context.Context, *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
 		return &wire.GetNamesResponse{}, nil
@@ -305,7 +305,10 @@ func (c *mockCluster) ListOnlinePeers() (peerIDs []uint64) {
 func (c *mockCluster) GetDirectory() *wire.Directory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &wire.Directory{Epoch: 1, Settings: &wire.Settings{ShardCount: 1}, GatewayAddresses: slices.Sorted(maps.Keys(c.gateways)), GatewayIncarnations: c.incarnations}
+	return &wire.Directory{
+		Epoch: 1, Settings: &wire.Settings{ShardCount: 1}, CoordinatorAddresses: []string{"leader"},
+		GatewayAddresses: slices.Sorted(maps.Keys(c.gateways)), GatewayIncarnations: c.incarnations,
+	}
 }
 
 func (c *mockCluster) getGateway(address string) link.Caller {
@@ -317,8 +320,10 @@ func (c *mockCluster) getGateway(address string) link.Caller {
 func (c *mockCluster) WaitForDirectory(context.Context) (*wire.Directory, error) {
 	return c.GetDirectory(), nil
 }
-func (c *mockCluster) GetLeader(uint32) link.Caller   { return &c.leader }
-func (c *mockCluster) GetLeaderAddress(uint32) string { return "leader" }
+func (c *mockCluster) GetLeader(uint32) link.Caller                  { return &c.leader }
+func (c *mockCluster) GetLeaderAddress(uint32) string                { return "leader" }
+func (c *mockCluster) SetPresumedLeader(uint32, string)              {}
+func (c *mockCluster) GetPolledCoordinator(string, bool) link.Caller { return &c.leader }
 func (c *mockCluster) ListReplicas(uint32) []link.Caller {
 	return []link.Caller{&c.leader, &c.follower}
 }
@@ -342,10 +347,11 @@ func (c *mockCluster) readRecord(id []byte, isFollower bool) *wire.LookupRespons
 	}
 }
 
-func (c *mockCluster) watchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
+// renewLeases gives every shard the same deletes.
+func (c *mockCluster) renewLeases(ctx context.Context, request *wire.RenewLeasesRequest) (*wire.RenewLeasesResponse, error) {
 	c.mutex.Lock()
-	c.confirmedCount = request.DeleteCount
-	shouldWait := !request.Immediate && request.DeleteCount == uint64(len(c.deletes))
+	c.confirmedCount = request.CursorCounts[0]
+	shouldWait := request.CursorIds[0] != 0 && time.Now().Before(c.leaseExpiry) && c.confirmedCount == uint64(len(c.deletes))
 	c.mutex.Unlock()
 	if shouldWait {
 		select {
@@ -360,9 +366,14 @@ func (c *mockCluster) watchDeletes(ctx context.Context, request *wire.WatchDelet
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.leaseExpiry = time.Now().Add(mockLease)
-	response := &wire.WatchDeletesResponse{Epoch: 1, DeleteCount: uint64(len(c.deletes)), DropAll: request.Epoch != 1, LeaseMs: mockLease.Milliseconds()}
-	if !response.DropAll {
-		response.Files = c.deletes[request.DeleteCount:]
+	response := &wire.RenewLeasesResponse{ClockId: rand.Uint64(), LeaseMs: mockLease.Milliseconds()}
+	for shard, cursorID := range request.CursorIds {
+		update := &wire.LeaseUpdate{Shard: uint32(shard), CursorId: 1, CursorCount: uint64(len(c.deletes)), DropAll: cursorID == 0}
+		if !update.DropAll {
+			update.Files = c.deletes[request.CursorCounts[shard]:]
+		}
+		response.Updates = append(response.Updates, update)
+		response.RenewedShards, response.StartOffsetsNs = append(response.RenewedShards, uint32(shard)), append(response.StartOffsetsNs, 0)
 	}
 	return response, nil
 }

@@ -8,12 +8,8 @@ import (
 // Lease is a holder's record of a permission that expires. The zero value has expired. It is safe for concurrent use.
 type Lease struct{ expiry atomic.Pointer[time.Time] }
 
-// Renew sets the expiry, which must derive from time.Now, and reports whether an earlier one had passed.
-func (l *Lease) Renew(expiry time.Time) (hadLapsed bool) {
-	hadLapsed = l.expiry.Load() != nil && !l.IsValid()
-	l.expiry.Store(&expiry)
-	return hadLapsed
-}
+// Renew sets the expiry, which must be zero or derive from time.Now.
+func (l *Lease) Renew(expiry time.Time) { l.expiry.Store(&expiry) }
 
 // IsValid reports whether the lease is valid now.
 func (l *Lease) IsValid() bool { return l.IsValidAt(time.Now()) }

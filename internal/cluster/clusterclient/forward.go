@@ -3,7 +3,9 @@ package clusterclient
 import (
 	"context"
 	"math"
+	"slices"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/liveness"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -19,17 +21,47 @@ func (c *Client) GetCoordinator(groupID uint32, address string) link.Caller {
 		if !link.IsTransportError(err) {
 			return response, err
 		}
-		for _, isResponsive := range []bool{true, false} {
-			for _, voter := range g.listVoters() {
-				if follower := c.getMember(voter); voter != address && follower.IsResponsive() == isResponsive {
-					if forwarded := g.forwardCall(ctx, follower.Call, &wire.ForwardToLeaderRequest{LeaderAddress: address, MayBeFollower: true}, request); forwarded.isFinal() {
-						return forwarded.response, forwarded.err
-					}
-				}
+		if forwarded := g.callThroughAnyVoter(ctx, address, request); forwarded.isFinal() {
+			return forwarded.response, forwarded.err
+		}
+		return response, err
+	})
+}
+
+// GetPolledCoordinator is GetCoordinator for long polls, which would make the coordinator's monitor probe it continuously. Only with
+// mayForward does a call go through another coordinator.
+func (c *Client) GetPolledCoordinator(address string, mayForward bool) link.Caller {
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (response link.Response, err error) {
+		m := c.getMember(address)
+		if err = errNotForwarded; !mayForward || !m.IsProbeLate() {
+			if response, err = c.options.Pool.Get(address).Call(ctx, request); liveness.IsResponse(err) {
+				return response, err
+			}
+			m.ReportFailure()
+		}
+		groupID := slices.IndexFunc(c.GetDirectory().GetGroups(), func(members *wire.GroupMembers) bool { return slices.Contains(members.Voters, address) })
+		if mayForward && groupID >= 0 && ctx.Err() == nil {
+			// The call shows nothing about the group's leader, so it gets a group of its own.
+			if forwarded := (&group{client: c, id: uint32(groupID)}).callThroughAnyVoter(ctx, address, request); forwarded.isFinal() {
+				return forwarded.response, forwarded.err
 			}
 		}
 		return response, err
 	})
+}
+
+// callThroughAnyVoter tries the responsive voters first.
+func (g *group) callThroughAnyVoter(ctx context.Context, address string, request link.Request) result {
+	for _, isResponsive := range []bool{true, false} {
+		for _, voter := range g.listVoters() {
+			if follower := g.client.getMember(voter); voter != address && follower.IsResponsive() == isResponsive {
+				if forwarded := g.forwardCall(ctx, follower.Call, &wire.ForwardToLeaderRequest{LeaderAddress: address, MayBeFollower: true}, request); forwarded.isFinal() {
+					return forwarded
+				}
+			}
+		}
+	}
+	return result{err: errNotForwarded}
 }
 
 // callThroughFollower asks follower to forward request to the leader at leaderAddress. Only the leader's own response

@@ -40,6 +40,13 @@ func (c *Client) GetLeaderAddress(groupID uint32) string {
 	return ""
 }
 
+// SetPresumedLeader records that the coordinator at address has answered as a group's leader.
+func (c *Client) SetPresumedLeader(groupID uint32, address string) {
+	if c.GetLeaderAddress(groupID) != address {
+		c.getGroup(groupID).leader.Store(c.getMember(address))
+	}
+}
+
 // ListReplicas returns a caller for each of a group's voters, the presumed leader first.
 func (c *Client) ListReplicas(groupID uint32) []link.Caller {
 	g := c.getGroup(groupID)

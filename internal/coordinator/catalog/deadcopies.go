@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -14,65 +15,83 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// ListDeadCopies returns a page of at most limit tombstones: of the requested recent deletes, then of the dead generations whose
-// removal a holder has not confirmed, and then of the bounds of deletes by hash. A cursor is a key of one of those tables.
+// deadCopyIndex has, by volume ID, the dead generations whose removal a holder has not confirmed. It omits the volumes without any.
+type deadCopyIndex map[uint64]seqset.Set
+
+func newDeadCopyIndex(volumes map[uint64]*Volume) deadCopyIndex {
+	index := deadCopyIndex{}
+	for id, volume := range volumes {
+		index.putVolume(id, volume)
+	}
+	return index
+}
+
+// putVolume takes nil for a purged volume.
+func (x deadCopyIndex) putVolume(id uint64, volume *Volume) {
+	var unremoved seqset.Set
+	for index := 0; volume != nil && index < len(volume.Holders); index++ {
+		unremoved = unremoved.Union(volume.Holders[index].Unremoved)
+	}
+	if !unremoved.IsEmpty() {
+		unremoved = unremoved.Intersect(volume.ListDead())
+	}
+	if unremoved.IsEmpty() {
+		delete(x, id)
+	} else {
+		x[id] = unremoved
+	}
+}
+
+// deadCopyBytesPerEntry is the share of a page's bytes that each unit of its limit adds.
+const deadCopyBytesPerEntry = 128
+
+// ListDeadCopies returns a page of at most limit entries: the tombstones of the requested recent deletes, then the volumes with dead generations whose
+// removal a holder has not confirmed, and then the bounds of deletes by hash. A cursor is a key of one of those tables.
 func (s *Shard) ListDeadCopies(reader pebble.Reader, request *wire.ListDeadCopiesRequest, limit int) (*wire.ListDeadCopiesResponse, error) {
 	cursor, deleteCount := request.Cursor, s.GetMeta().DeleteCount
 	if recentCount := min(request.RecentDeleteCount, deleteCount, deleteLogLength); len(cursor) == 0 && recentCount > 0 {
 		cursor = makeKey(prefixDelete, deleteCount-recentCount)
 	} else if len(cursor) == 0 {
-		cursor = makeKey(prefixManifest, 0, 0)
+		cursor = makeKey(prefixVolume, 0)
 	}
 	page := &wire.ListDeadCopiesResponse{}
 	switch {
 	case cursor[0] == prefixDelete && len(cursor) == len(makeKey(prefixDelete, 0)):
 		return page, s.listRecentDeletes(reader, binary.BigEndian.Uint64(cursor[1:]), limit, page)
-	case cursor[0] == prefixManifest && len(cursor) == len(makeKey(prefixManifest, 0, 0)):
-		err := s.listUnremoved(reader, binary.BigEndian.Uint64(cursor[1:]), binary.BigEndian.Uint64(cursor[9:]), limit, page)
-		if err != nil || page.NextCursor != nil {
-			return page, err
+	case cursor[0] == prefixVolume && len(cursor) == len(makeKey(prefixVolume, 0)):
+		if s.listUnremoved(binary.BigEndian.Uint64(cursor[1:]), limit, page); page.NextCursor != nil {
+			return page, nil
 		}
 		cursor = makeKey(prefixHashDelete)
 	case cursor[0] != prefixHashDelete:
 		return nil, link.Errorf(link.CodeInvalid, "cursor is %x; expected a next_cursor", cursor)
 	}
-	return page, s.listDeleteBounds(reader, cursor, limit, page)
+	return page, s.listDeleteBounds(reader, cursor, limit-len(page.VolumeIds), page)
 }
 
-func (s *Shard) listUnremoved(reader pebble.Reader, firstVolumeID, firstGeneration uint64, limit int, page *wire.ListDeadCopiesResponse) error {
-	volumeIDs, err := ListVolumeIDs(reader, firstVolumeID, limit+1)
-	if err != nil {
-		return err
+func (s *Shard) listUnremoved(firstVolumeID uint64, limit int, page *wire.ListDeadCopiesResponse) {
+	type entry struct {
+		volumeID    uint64
+		generations seqset.Set
 	}
-	for index, volumeID := range volumeIDs {
-		if index == limit {
-			page.NextCursor = makeKey(prefixManifest, volumeID, 0)
-			return nil
-		}
-		var unremoved seqset.Set
-		if volume := s.GetVolume(volumeID); volume != nil {
-			for _, holder := range volume.Holders {
-				unremoved = unremoved.Union(holder.Unremoved)
-			}
-			unremoved = unremoved.Intersect(volume.ListDead())
-		}
-		for generation := range unremoved.All() {
-			if volumeID == firstVolumeID && generation < firstGeneration {
-				continue
-			}
-			if len(page.Tombstones) == limit {
-				page.NextCursor = makeKey(prefixManifest, volumeID, generation)
-				return nil
-			}
-			// The database can be a batch ahead of the volume, and have purged the entry.
-			if entry, err := ReadManifestEntry(reader, volumeID, generation); err == nil {
-				page.Tombstones = append(page.Tombstones, &wire.Tombstone{Epoch: s.GetMeta().Epoch, FileId: entry.FileId, VolumeId: volumeID, Generation: generation})
-			} else if !errors.Is(err, pebble.ErrNotFound) {
-				return err
-			}
+	var entries []entry
+	s.mutex.RLock()
+	for volumeID, generations := range s.deadCopies {
+		if volumeID >= firstVolumeID {
+			entries = append(entries, entry{volumeID, generations})
 		}
 	}
-	return nil
+	s.mutex.RUnlock()
+	slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.volumeID, right.volumeID) })
+	byteCount := 0
+	for index, next := range entries {
+		if index == limit || byteCount > limit*deadCopyBytesPerEntry {
+			page.NextCursor = makeKey(prefixVolume, next.volumeID)
+			return
+		}
+		page.VolumeIds, page.DeadGenerations = append(page.VolumeIds, next.volumeID), append(page.DeadGenerations, []byte(next.generations))
+		byteCount += len(next.generations)
+	}
 }
 
 func (s *Shard) listDeleteBounds(reader pebble.Reader, firstKey []byte, limit int, page *wire.ListDeadCopiesResponse) error {

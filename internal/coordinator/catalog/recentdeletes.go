@@ -23,7 +23,7 @@ func (s *Shard) listRecentDeletes(reader pebble.Reader, afterCount uint64, limit
 			})
 		}
 	}
-	if page.NextCursor = makeKey(prefixManifest, 0, 0); lastCount < meta.DeleteCount {
+	if page.NextCursor = makeKey(prefixVolume, 0); lastCount < meta.DeleteCount {
 		page.NextCursor = makeKey(prefixDelete, lastCount)
 	}
 	return nil

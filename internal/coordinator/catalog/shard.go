@@ -30,6 +30,7 @@ type Shard struct {
 	volumes       map[uint64]*Volume
 	purgedVolumes seqset.Set
 	volumeLog     volumeLog
+	deadCopies    deadCopyIndex
 	onChange      func(id uint64, volume *Volume)
 }
 
@@ -56,7 +57,7 @@ func reject(code link.Code, format string, args ...any) Result {
 }
 
 // NewShard returns a shard without state, to be filled by Load.
-func NewShard() *Shard { return &Shard{nextVolumes: map[uint64]*Volume{}} }
+func NewShard() *Shard { return &Shard{nextVolumes: map[uint64]*Volume{}, deadCopies: deadCopyIndex{}} }
 
 // SeedShard writes the initial state of a new shard.
 func SeedShard(batch *pebble.Batch, shard uint32, directory *wire.Directory) error {
@@ -96,7 +97,7 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
-	s.volumeLog = newVolumeLog()
+	s.volumeLog, s.deadCopies = newVolumeLog(), newDeadCopyIndex(volumes)
 	return nil
 }
 
@@ -183,6 +184,7 @@ func (s *Shard) Publish() {
 		if s.volumes[id] = volume; volume == nil {
 			delete(s.volumes, id)
 		}
+		s.deadCopies.putVolume(id, volume)
 		if s.volumeLog.addChange(id); s.onChange != nil {
 			s.onChange(id, volume)
 		}

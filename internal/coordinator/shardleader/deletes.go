@@ -3,8 +3,7 @@ package shardleader
 import (
 	"context"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -16,7 +15,24 @@ type deleteService struct {
 	*shardAccess
 	term *leaderTerm
 
-	leases *leaseTable
+	leases *lease.Table
+}
+
+func newDeleteService(access *shardAccess, term *leaderTerm) *deleteService {
+	feed := deleteFeed{shard: access.Shard, viewer: access.Group, cursorID: term.leaseID}
+	return &deleteService{shardAccess: access, term: term, leases: lease.NewTable(lease.Files, feed, term.confirmTerm)}
+}
+
+// GetFileLeases returns the table that the coordinator's lease.Server needs.
+func (d *deleteService) GetFileLeases() *lease.Table { return d.leases }
+
+// waitForGateways returns once no gateway has a lease that lacks one of the deletes so far.
+func (d *deleteService) waitForGateways(ctx context.Context) error {
+	deleteCount := d.Shard.GetMeta().DeleteCount
+	if deleteCount == 0 {
+		return nil
+	}
+	return d.leases.WaitForAll(ctx, lease.Cursor{ID: d.term.leaseID, Count: deleteCount})
 }
 
 // removeReference removes a reference to a file, and the file with its last reference. It does not wait for gateways.
@@ -42,40 +58,8 @@ func (d *deleteService) DeleteFile(ctx context.Context, request *wire.DeleteFile
 		return nil, err
 	}
 	// A retry finds nothing to delete, but the first attempt's delete may still be on its way to the gateways.
-	if deleteCount := d.Shard.GetMeta().DeleteCount; deleteCount > 0 {
-		err = d.leases.waitForGateways(ctx, deleteCount)
-	}
-	if err != nil {
+	if err := d.waitForGateways(ctx); err != nil {
 		return nil, err
 	}
 	return response, d.describeUnrecordedCopies(ctx, request, response)
-}
-
-// WatchDeletes passes deletes to a gateway and renews its lease.
-func (d *deleteService) WatchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
-	meta := d.Shard.GetMeta()
-	isCursorValid := request.Epoch == meta.Epoch && request.DeleteCount <= meta.DeleteCount
-	if isCursorValid {
-		deleted := d.leases.confirm(request.GatewayId, request.DeleteCount)
-		if !request.Immediate && request.DeleteCount == d.Shard.GetMeta().DeleteCount {
-			waitForRevocation(ctx, deleted, leaseRenewInterval)
-		}
-	}
-	if err := d.Group.ConfirmLeadership(ctx); err != nil {
-		return nil, err
-	}
-	// The lease is recorded before the count is read, so each delete is in this response or waits for this lease.
-	d.leases.renew(request.GatewayId)
-	response := &wire.WatchDeletesResponse{
-		Epoch: meta.Epoch, DeleteCount: d.Shard.GetMeta().DeleteCount, DropAll: true, LeaseMs: leaseDuration.Milliseconds(),
-		TombstoneVersion: d.term.termID,
-	}
-	if !isCursorValid || response.DeleteCount-request.DeleteCount > maxListedDeletes {
-		return response, nil
-	}
-	return response, d.Group.View(func(reader pebble.Reader) error {
-		files, isComplete, err := catalog.ListDeletes(reader, request.DeleteCount, response.DeleteCount)
-		response.Files, response.DropAll = files, !isComplete
-		return err
-	})
 }

@@ -84,8 +84,8 @@ func New(config Config) *Leader {
 	term := &leaderTerm{shardAccess: access, leaseID: rand.Uint64() | 1, hasStarted: make(chan struct{}), proposals: semaphore.NewWeighted(math.MaxInt64)}
 	parts := newSharedParts(access, term)
 	term.termID = max(access.random.Uint64(), 1)
-	names := &nameService{shardAccess: access, term: term, names: newNameLeases(term.leaseID), retentionClock: newRetentionClock(config.Shard)}
-	deletes := &deleteService{shardAccess: access, term: term, leases: newLeaseTable(leaseDuration)}
+	names := &nameService{shardAccess: access, term: term, names: newNameLeases(term.confirmTerm), retentionClock: newRetentionClock(config.Shard)}
+	deletes := newDeleteService(access, term)
 	checks := &checkService{shardAccess: access, peerClient: parts.peerClient, copier: parts.copier, history: parts.history}
 	maintenance := newMaintenance(access, parts)
 	return &Leader{

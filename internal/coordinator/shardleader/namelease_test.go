@@ -3,18 +3,23 @@ package shardleader
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -23,12 +28,17 @@ import (
 
 const testBucket = "bucket"
 
+var coordinatorAddresses = []string{"first", "second"}
+
 // nameCluster connects gateways' name stores to a leader, with random delays in the network and in Raft.
 type nameCluster struct {
 	*simulation
-	mux        *link.Mux
-	stopTerm   func()
-	goroutines sync.WaitGroup
+	mux *link.Mux
+	// The terms alternate at random between the coordinators, each of which has a lease server on its mux.
+	coordinators map[string]*link.Mux
+	leaseServers map[string]*lease.Server
+	stopTerm     func()
+	goroutines   sync.WaitGroup
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -40,7 +50,12 @@ func startNameCluster(s *simulation, seed uint64, maxDelay time.Duration) *nameC
 	s.stopLeader()
 	c := &nameCluster{simulation: s, mux: link.NewMux(), random: rand.New(rand.NewPCG(seed, 0)), maxDelay: maxDelay, stopTerm: func() {}}
 	handleOnLatestLeader(c, wire.GetNames, (*Leader).GetNames)
-	handleOnLatestLeader(c, wire.WatchNames, (*Leader).WatchNames)
+	c.coordinators, c.leaseServers = map[string]*link.Mux{}, map[string]*lease.Server{}
+	for _, address := range coordinatorAddresses {
+		c.coordinators[address] = link.NewMux()
+		c.leaseServers[address] = lease.StartServer(lease.Names, c.coordinators[address], slog.New(slog.DiscardHandler))
+		s.t.Cleanup(c.leaseServers[address].Close)
+	}
 	c.startTerm()
 	s.stopLeader = func() { c.stopTerm(); c.goroutines.Wait() }
 	_, err := s.leader.Load().ApplyName(s.t.Context(), &wire.ApplyNameRequest{Command: &wire.NameCommand{Command: &wire.NameCommand_SetBucket{
@@ -68,6 +83,10 @@ func (c *nameCluster) startTerm() {
 	var ctx context.Context
 	ctx, c.stopTerm = context.WithCancel(c.t.Context())
 	c.goroutines.Go(func() { leader.Run(ctx) })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A deposed leader's table stays in the other server, as it does behind a partition.
+	c.leaseServers[coordinatorAddresses[c.random.IntN(len(coordinatorAddresses))]].AddTable(0, leader.GetNameLeases())
 }
 
 func (c *nameCluster) sleepRandomly(ctx context.Context) {
@@ -119,26 +138,46 @@ type nameGateway struct {
 	store         *names.Store
 	cluster       *nameCluster
 	isPartitioned atomic.Bool
+	// revokedCount counts the names in the responses to this gateway.
+	revokedCount atomic.Int64
 }
 
 func (c *nameCluster) startGateway() *nameGateway {
 	g := &nameGateway{cluster: c}
-	g.store = names.New(names.Config{Cluster: g, CacheBytes: 1 << 20})
+	g.store = names.New(names.Config{Cluster: g, CacheBytes: 64 << 10})
 	c.t.Cleanup(g.store.Close)
 	return g
 }
 
-func (g *nameGateway) WaitForDirectory(context.Context) (*wire.Directory, error) {
-	return &wire.Directory{Settings: g.cluster.settings}, nil
+func (g *nameGateway) GetDirectory() *wire.Directory {
+	return &wire.Directory{Settings: g.cluster.settings, CoordinatorAddresses: coordinatorAddresses}
 }
 
-func (g *nameGateway) GetLeader(uint32) link.Caller {
+func (g *nameGateway) WaitForDirectory(context.Context) (*wire.Directory, error) {
+	return g.GetDirectory(), nil
+}
+
+func (g *nameGateway) SetPresumedLeader(uint32, string) {}
+
+func (g *nameGateway) GetLeader(uint32) link.Caller { return g.connect(g.cluster.mux) }
+
+func (g *nameGateway) GetPolledCoordinator(address string, _ bool) link.Caller {
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		response, err := g.connect(g.cluster.coordinators[address]).Call(ctx, request)
+		if answer := (&wire.RenewLeasesResponse{}); proto.Unmarshal(response.Header, answer) == nil && len(answer.Updates) > 0 {
+			g.revokedCount.Add(int64(len(answer.Updates[0].Names)))
+		}
+		return response, err
+	})
+}
+
+func (g *nameGateway) connect(mux *link.Mux) link.Caller {
 	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
 		if g.cluster.sleepRandomly(ctx); g.isPartitioned.Load() {
 			return link.Response{}, errors.New("the gateway is partitioned")
 		}
 		defer g.cluster.sleepRandomly(ctx)
-		return g.cluster.mux.Call(ctx, request)
+		return mux.Call(ctx, request)
 	})
 }
 
@@ -172,15 +211,17 @@ var registerModel = porcupine.Model{
 	},
 }
 
+var nameSeedCount = flag.Uint64("name-seed-count", 4, "number of seeds of TestCachedNamesAreLinearizable")
+
 func TestCachedNamesAreLinearizable(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range *nameSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) { checkNameHistory(s, seed) })
 		})
 	}
 }
 
-// checkNameHistory reads one key through three gateways while it changes, leaders change and gateways are partitioned.
+// checkNameHistory reads one key through three gateways while it changes, leaders change, filters overflow and gateways are partitioned.
 func checkNameHistory(s *simulation, seed uint64) {
 	const duration = 2 * time.Minute
 	c, startTime := startNameCluster(s, seed, 300*time.Millisecond), time.Now()
@@ -232,6 +273,18 @@ func checkNameHistory(s *simulation, seed uint64) {
 		})
 	}
 	repeat(5*time.Second, func(*rand.Rand) *porcupine.Operation { c.startTerm(); return nil })
+	// The reads of other names fill a gateway's filter.
+	repeat(time.Second, func(random *rand.Rand) *porcupine.Operation {
+		leases := c.leader.Load().names
+		leases.mutex.Lock()
+		defer leases.mutex.Unlock()
+		for _, reader := range leases.readers {
+			if reader.keyCount = reader.capacity; random.IntN(2) == 0 {
+				reader.addKeys([][]byte{[]byte("other")})
+			}
+		}
+		return nil
+	})
 	workers.Wait()
 	if hitCount.Load() < int64(len(history)/4) {
 		s.t.Errorf("%d of %d operations were cache hits; expected a quarter", hitCount.Load(), len(history))
@@ -248,7 +301,7 @@ func TestOnlyOverwritesWaitForNameLeases(t *testing.T) {
 		expectChange := func(key, situation string, expectsWait bool) {
 			startTime := time.Now()
 			s.require(c.changeObject(key, situation))
-			if elapsed := time.Since(startTime); (elapsed > nameRenewInterval/10) != expectsWait || elapsed > nameLeaseDuration*5/4 {
+			if elapsed := time.Since(startTime); (elapsed > lease.Names.RenewInterval/10) != expectsWait || elapsed > lease.Names.Duration*5/4 {
 				t.Errorf("%s took %v of fake time; expected a wait for a lease to be %v", situation, elapsed, expectsWait)
 			}
 		}
@@ -257,17 +310,19 @@ func TestOnlyOverwritesWaitForNameLeases(t *testing.T) {
 		g.fillCache("key")
 		expectChange("key", "an overwrite with a responsive gateway", false)
 		g.fillCache("key")
+		expectChange("unread", "a creation", false)
 		g.isPartitioned.Store(true)
-		time.Sleep(nameRenewInterval)
+		time.Sleep(lease.Names.RenewInterval)
 		expectChange("other", "a creation with a partitioned gateway", false)
+		expectChange("unread", "an overwrite of a name that the partitioned gateway has not read", false)
 		expectChange("key", "an overwrite with a partitioned gateway", true)
-		// The revocation of key leaves the leader's list before the gateway returns.
+		// The first revocations of key leave the leader's list before the gateway returns.
 		for range maxListedNames {
-			expectChange("other", "an overwrite after the lease has ended", false)
+			expectChange("key", "an overwrite after the lease has ended", false)
 		}
 		g.isPartitioned.Store(false)
 		g.fillCache("other")
-		if entityTag, _, err := g.readEntityTag("key"); entityTag != "an overwrite with a partitioned gateway" {
+		if entityTag, _, err := g.readEntityTag("key"); entityTag != "an overwrite after the lease has ended" {
 			t.Errorf("the gateway returned %q, %v; expected the latest object", entityTag, err)
 		}
 	})
@@ -278,15 +333,62 @@ func TestNameIsUncacheableDuringConcurrentCreations(t *testing.T) {
 	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		c := startNameCluster(s, 1, 0)
 		leases, keys := c.leader.Load().names, [][]byte{wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, testBucket, "key")}
-		before := leases.getCursor(keys)
+		request := &wire.RenewLeasesRequest{GatewayId: 1}
+		before := leases.GetCursor(request)
+		leases.recordReads(request.GatewayId, keys)
 		_, finishSlowChange := leases.beginChange(string(keys[0]))
 		s.require(c.changeObject("key", "first"))
-		if cursor := leases.getCursor(keys); cursor != nil {
+		if cursor := leases.recordReads(request.GatewayId, keys); cursor != nil {
 			t.Errorf("the cursor is %v during a change; expected none", cursor)
 		}
 		finishSlowChange()
-		if revoked := leases.listRevocations(before).Names; len(revoked) != 1 || revoked[0].Key != "key" {
+		update, err := leases.ListChanges(request, before)
+		s.require(err)
+		if revoked := update.Names; len(revoked) != 1 || revoked[0].Key != "key" {
 			t.Errorf("a read that began before both changes is followed by the revocations %v; expected key", revoked)
+		}
+	})
+}
+
+func TestChangeIsRevokedOnlyWhereItsNameWasRead(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		c := startNameCluster(s, 1, 0)
+		reader, other := c.startGateway(), c.startGateway()
+		for key, g := range map[string]*nameGateway{"key": reader, "other": other} {
+			s.require(c.changeObject(key, "first"))
+			if entityTag, _, err := other.readEntityTag("absent"); entityTag != "" || err != nil {
+				t.Fatalf("an absent key has the entity tag %q and the error %v", entityTag, err)
+			}
+			g.fillCache(key)
+		}
+		for _, key := range []string{"key", "absent", "absent"} {
+			s.require(c.changeObject(key, "second"))
+		}
+		if readerCount, otherCount := reader.revokedCount.Load(), other.revokedCount.Load(); readerCount != 1 || otherCount != 0 {
+			t.Errorf("the reader of the name got %d revocations and the other gateway %d; expected 1 and 0", readerCount, otherCount)
+		}
+	})
+}
+
+func TestChangeAwaitsGatewayThatHasNotAcknowledgedResetOfItsFilter(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		c := startNameCluster(s, 1, 0)
+		g := c.startGateway()
+		s.require(c.changeObject("key", "first"))
+		time.Sleep(lease.Names.GetMaxWait())
+		g.fillCache("key")
+		g.isPartitioned.Store(true)
+		time.Sleep(lease.Names.RenewInterval)
+		leases := c.leader.Load().names
+		leases.mutex.Lock()
+		gatewayID := slices.Collect(maps.Keys(leases.readers))[0]
+		leases.mutex.Unlock()
+		for index := range 2 * minFilterCapacity {
+			leases.recordReads(gatewayID, [][]byte{fmt.Append(nil, index)})
+		}
+		s.require(c.changeObject("key", "second"))
+		if entityTag, _, _ := g.readEntityTag("key"); entityTag == "first" {
+			t.Error("the gateway returned the replaced object")
 		}
 	})
 }

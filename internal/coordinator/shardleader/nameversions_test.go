@@ -14,7 +14,7 @@ func TestEachVersionIsDistinguishableFromEarlierOnes(t *testing.T) {
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	rapid.Check(t, func(t *rapid.T) {
-		versions, stored := &newNameLeases(1).versions, &wire.ObjectRecord{}
+		versions, stored := &newNameLeases(nil).versions, &wire.ObjectRecord{}
 		var latestSecond int64
 		// Each operation lists its remaining steps. A step returns false while it is blocked.
 		var operations [][]func() bool

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 )
 
 // slowCommitGroup commits an appended command after commitDelay even if its context ends, as Raft does.
@@ -48,18 +50,19 @@ func TestOverwriteInFlightIsVisibleAfterLeaderIsReplacedInTerm(t *testing.T) {
 			var ctx context.Context
 			ctx, c.stopTerm = context.WithCancel(s.t.Context())
 			c.goroutines.Go(func() { leader.Run(ctx) })
+			c.leaseServers[coordinatorAddresses[0]].AddTable(0, leader.GetNameLeases())
 		}
 		replaceLeader()
 		s.require(c.changeObject("key", "old"))
 		g.fillCache("key")
-		time.Sleep(2 * nameLeaseDuration)
+		time.Sleep(2 * lease.Names.Duration)
 
 		group.commitDelay.Store(int64(commitDelay))
 		go func() { _ = c.changeObject("key", "new") }() // Either result allows the change to be committed.
 		time.Sleep(commitDelay / 10)
 		group.commitDelay.Store(0)
 		replaceLeader()
-		time.Sleep(nameLeaseDuration)
+		time.Sleep(lease.Names.Duration)
 		g.fillCache("key")
 		time.Sleep(commitDelay)
 		if entityTag, _, err := g.readEntityTag("key"); entityTag != "new" {

@@ -26,7 +26,7 @@ const (
 type takedownService struct {
 	*shardAccess
 	nameService *nameService
-	fileLeases  *leaseTable
+	deletes     *deleteService
 
 	// hasNames and needsGateway have an element after a command that has left a record with that field set.
 	hasNames, needsGateway chan struct{}
@@ -34,7 +34,7 @@ type takedownService struct {
 
 func newTakedownService(names *nameService, deletes *deleteService) *takedownService {
 	return &takedownService{
-		shardAccess: names.shardAccess, nameService: names, fileLeases: deletes.leases,
+		shardAccess: names.shardAccess, nameService: names, deletes: deletes,
 		hasNames: make(chan struct{}, 1), needsGateway: make(chan struct{}, 1),
 	}
 }
@@ -49,7 +49,7 @@ func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTa
 	response, err := readCurrentState(ctx, s.Group, request.BlockedFileId, s.describeTakedown)
 	// The command's first attempt may have been another request's, and its delete still be on its way to the gateways.
 	if err == nil && len(response.Tombstones) > 0 && response.Record.Takedown.Stage == wire.Takedown_STAGE_STARTED {
-		err = s.fileLeases.waitForGateways(ctx, s.Shard.GetMeta().DeleteCount)
+		err = s.deletes.waitForGateways(ctx)
 	}
 	return response, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ type leaderTerm struct {
 
 	// termID is random, and identifies this Leader in the catalog.
 	termID uint64
-	// leaseID identifies this Leader in name leases and deadlines. Unlike termID, it does not depend on Config.Seed.
+	// leaseID identifies this Leader in leases and deadlines. Unlike termID, it does not depend on Config.Seed.
 	leaseID uint64
 	// ctx is the context of Run, and is set before hasStarted is closed.
 	ctx        context.Context
@@ -49,6 +50,20 @@ func (t *leaderTerm) waitForTerm() context.Context {
 	<-t.hasStarted
 	return t.ctx
 }
+
+// confirmTerm returns nil only if no later Leader of the shard existed when it was called.
+func (t *leaderTerm) confirmTerm(ctx context.Context) error {
+	if err := t.Group.ConfirmLeadership(ctx); err != nil {
+		return err
+	}
+	// The replica may lead again in a later term, whose changes do not wait for this term's leases.
+	if t.waitForTerm().Err() != nil {
+		return newTermEndedError()
+	}
+	return nil
+}
+
+func newTermEndedError() error { return link.Errorf(link.CodeNotLeader, "the leader's term has ended") }
 
 // proposeInTerm waits until the outcome is known or the Raft term ends, because a changed object must stay uncacheable for that long.
 func (t *leaderTerm) proposeInTerm(command *catalogpb.ShardCommand) (catalog.Result, error) {

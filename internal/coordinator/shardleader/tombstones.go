@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	deadCopiesPageSize = 8192
+	deadCopiesPageSize = 32768
 	// pendingUploadTimeout is how long a delete lets a concurrent upload of its file finish.
 	pendingUploadTimeout      = time.Second
 	pendingUploadPollInterval = 10 * time.Millisecond
 )
 
-// ListDeadCopies returns a page of the tombstones of every dead generation that a peer may still have.
+// ListDeadCopies returns a page of the dead generations that a peer may still have.
 func (d *deleteService) ListDeadCopies(ctx context.Context, request *wire.ListDeadCopiesRequest) (page *wire.ListDeadCopiesResponse, err error) {
 	if err := d.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err

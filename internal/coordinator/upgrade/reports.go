@@ -31,7 +31,7 @@ type receivedReport struct {
 // RecordRequest keeps the report of a refused request, if it has one.
 func (t *ReportTable) RecordRequest(request link.Request) {
 	fields := &wire.PositionReportFields{}
-	if request.Method == wire.WatchDeletes.ID && proto.Unmarshal(request.Header, fields) == nil && fields.Report != nil {
+	if request.Method == wire.OutdatedLeaseMethodID && proto.Unmarshal(request.Header, fields) == nil && fields.Report != nil {
 		t.reports.Store(reportKey{fields.Report.Shard, fields.Report.GatewayAddress}, receivedReport{fields.Report, time.Now()})
 	}
 }

@@ -146,7 +146,7 @@ func TestHolderOnOldDiskRevivesNoFileAtRestartedGateway(t *testing.T) {
 	g.deleteFile(deleted)
 	c.WaitUntil(func() error {
 		page, err := wire.ListDeadCopies.Call(t.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), &wire.ListDeadCopiesRequest{})
-		if err == nil && len(page.Tombstones) > 0 {
+		if err == nil && len(page.Tombstones)+len(page.VolumeIds) > 0 {
 			err = fmt.Errorf("the shard lists %v", page)
 		}
 		return err

@@ -71,7 +71,7 @@ func (g *outdatedGateway) startReports(position *wire.HistoryPosition) {
 		header := mustSucceed(proto.Marshal(&wire.PositionReportFields{Report: &wire.PositionReport{Shard: shard, GatewayAddress: g.address, Position: position}}))(g.T)
 		g.workers.Go(func() {
 			for syncutil.Sleep(g.ctx, 100*time.Millisecond) {
-				_, _ = coordinator.Call(g.ctx, link.Request{Method: wire.WatchDeletes.ID, Header: header})
+				_, _ = coordinator.Call(g.ctx, link.Request{Method: wire.OutdatedLeaseMethodID, Header: header})
 			}
 		})
 	}

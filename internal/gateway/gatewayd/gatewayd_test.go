@@ -74,8 +74,14 @@ func newFakeCoordinator(directory *atomic.Pointer[wire.Directory]) *link.Mux {
 		return updated, nil
 	})
 	wire.ReadDirectory.Handle(mux, func(context.Context, *wire.Empty) (*wire.Directory, error) { return directory.Load(), nil })
-	wire.WatchDeletes.Handle(mux, func(context.Context, *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
-		return &wire.WatchDeletesResponse{Epoch: directory.Load().Epoch}, nil
+	wire.RenewFileLeases.Handle(mux, func(_ context.Context, request *wire.RenewLeasesRequest) (*wire.RenewLeasesResponse, error) {
+		time.Sleep(10 * time.Millisecond)
+		response := &wire.RenewLeasesResponse{StartOffsetsNs: make([]int64, len(request.CursorIds))}
+		for shard := range request.CursorIds {
+			response.RenewedShards = append(response.RenewedShards, uint32(shard))
+			response.Updates = append(response.Updates, &wire.LeaseUpdate{Shard: uint32(shard), CursorId: 1})
+		}
+		return response, nil
 	})
 	wire.ListDeadCopies.Handle(mux, func(context.Context, *wire.ListDeadCopiesRequest) (*wire.ListDeadCopiesResponse, error) {
 		return &wire.ListDeadCopiesResponse{}, nil

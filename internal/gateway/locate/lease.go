@@ -1,25 +1,17 @@
 package locate
 
 import (
-	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locationindex"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
-)
-
-const (
-	// watchTimeout exceeds the leader's one-second long poll.
-	watchTimeout          = 2500 * time.Millisecond
-	immediateWatchTimeout = time.Second
-	watchRetryInterval    = 100 * time.Millisecond
 )
 
 // shard is a Resolver's state for one catalog shard.
@@ -27,17 +19,17 @@ type shard struct {
 	resolver *Resolver
 	index    uint32
 
-	lease syncutil.Lease
+	lease *lease.Holding
 	// cacheVersion increases when the shard's cached locations are all dropped.
 	cacheVersion atomic.Uint64
-	// isLeaderUnreachable is set while requests for a new lease fail, and hasRenewalFailed also after a failed renewal.
-	isLeaderUnreachable, hasRenewalFailed atomic.Bool
 
 	tombstones *tombstoneTable
 	// renewed has an element after a renewal of the lease.
 	renewed chan struct{}
 	// isLoaded is set after the first load of the tombstones, and needsLoad when they may have become incomplete.
 	isLoaded, needsLoad atomic.Bool
+	// loadTime is when the last load ended, or nil.
+	loadTime atomic.Pointer[time.Time]
 	// gapCount counts the renewals that omitted deletes. A load has followed the first loadedGapCount of them.
 	gapCount, loadedGapCount atomic.Uint64
 
@@ -48,16 +40,15 @@ type shard struct {
 
 	// mutex orders cache fills with deletes.
 	mutex sync.Mutex
-	// epoch, deleteCount and tombstoneVersion are those of the last wire.WatchDeletesResponse. epoch is zero before the first.
-	epoch                         uint32
-	deleteCount, tombstoneVersion uint64
-	recentDeletes                 recentDeletes
-	lookups                       map[lookupKey]*pendingLookup
+	// cursorID and deleteCount are those of the last wire.LeaseUpdate. cursorID is zero before the first.
+	cursorID, deleteCount uint64
+	recentDeletes         recentDeletes
+	lookups               map[lookupKey]*pendingLookup
 }
 
 func newShard(r *Resolver, index uint32) *shard {
 	s := &shard{
-		resolver: r, index: index, lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1),
+		resolver: r, index: index, lease: r.leases.GetHolding(index), lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1),
 		tombstones: newTombstoneTable(retainedTombstoneCount / uint64(r.registration.ShardCount)),
 	}
 	b := &s.indexLookups
@@ -75,49 +66,21 @@ func (s *shard) hasLease() bool { return s.hasLeaseAt(time.Now()) }
 func (s *shard) hasLeaseAt(now time.Time) bool { return s.lease.IsValidAt(now) }
 
 // isInOutage reports whether the lease has ended and cannot be renewed.
-func (s *shard) isInOutage() bool { return s.hasRenewalFailed.Load() && !s.hasLease() }
+func (s *shard) isInOutage() bool { return s.lease.HasFailed() && !s.hasLease() }
 
-// watchDeletes applies the shard's deletes and renews the lease until the Resolver closes.
-func (s *shard) watchDeletes() {
-	r, gatewayID := s.resolver, rand.Uint64()
-	for r.ctx.Err() == nil {
-		// Only this goroutine writes epoch and deleteCount.
-		request := &wire.WatchDeletesRequest{
-			Shard: s.index, GatewayId: gatewayID, Epoch: s.epoch, DeleteCount: s.deleteCount, Immediate: !s.hasLease(),
-		}
-		timeout := watchTimeout
-		if request.Immediate {
-			timeout = immediateWatchTimeout
-		}
-		ctx, cancel := context.WithTimeout(r.ctx, timeout)
-		sentAt := time.Now()
-		answer, err := wire.WatchDeletes.Call(ctx, s.getLeader(), request)
-		cancel()
-		if err == nil {
-			err = r.checkEpoch(answer.Epoch)
-		}
-		if s.hasRenewalFailed.Store(err != nil); err == nil {
-			s.applyDeletes(answer)
-			if s.lease.Renew(sentAt.Add(time.Duration(answer.LeaseMs) * time.Millisecond)) {
-				r.config.Metrics.LeaseLapses.Inc()
-			}
-			syncutil.Notify(s.renewed)
-			if s.isLeaderUnreachable.Swap(false) {
-				r.config.Logger.Info("shard leader is reachable", "shard", s.index)
-			}
-		} else if request.Immediate && r.ctx.Err() == nil && !s.isLeaderUnreachable.Swap(true) {
-			r.config.Logger.Warn("shard leader is unreachable", "shard", s.index, "error", err)
-		}
-		if err != nil || (answer.LeaseMs <= 0 && len(answer.Files) == 0) {
-			syncutil.Sleep(r.ctx, watchRetryInterval)
-		}
-	}
+func (r *Resolver) newLeaseClient() *lease.Client {
+	return lease.NewClient(lease.ClientConfig{
+		Kind: lease.Files, Cluster: r.config.Cluster, ShardCount: r.registration.ShardCount, Epoch: r.registration.Epoch,
+		ApplyUpdate: func(update *wire.LeaseUpdate) { r.shards[update.Shard].applyDeletes(update) },
+		OnRenewal:   func(index uint32) { syncutil.Notify(r.shards[index].renewed) },
+		Lapses:      r.config.Metrics.LeaseLapses, Logger: r.config.Logger,
+	})
 }
 
-func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
+func (s *shard) applyDeletes(answer *wire.LeaseUpdate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shouldDropAll := answer.DropAll || answer.Epoch != s.epoch || answer.DeleteCount < s.deleteCount
+	shouldDropAll := answer.DropAll || s.cursorID == 0 || answer.CursorCount < s.deleteCount
 	for _, deleted := range answer.Files {
 		id, err := crypt.ParseFileID(deleted.File.GetFileId())
 		if err != nil {
@@ -125,18 +88,18 @@ func (s *shard) applyDeletes(answer *wire.WatchDeletesResponse) {
 			continue
 		}
 		s.tombstones.add(id, tombstone{volumeID: deleted.VolumeId, generation: deleted.File.GetGeneration()})
-		s.recentDeletes.addDelete(id, answer.DeleteCount)
+		s.recentDeletes.addDelete(id, answer.CursorCount)
 		s.resolver.dropFile(id)
 	}
 	if shouldDropAll {
-		s.recentDeletes = recentDeletes{firstCount: answer.DeleteCount}
+		s.recentDeletes = recentDeletes{firstCount: answer.CursorCount}
 		s.gapCount.Add(1)
 		s.cacheVersion.Add(1)
 	}
-	if shouldDropAll || answer.TombstoneVersion != s.tombstoneVersion {
+	if shouldDropAll || answer.CursorId != s.cursorID {
 		s.needsLoad.Store(true)
 	}
-	s.epoch, s.deleteCount, s.tombstoneVersion = answer.Epoch, answer.DeleteCount, answer.TombstoneVersion
+	s.cursorID, s.deleteCount = answer.CursorId, answer.CursorCount
 }
 
 // isDeleted reports whether a tombstone covers a location. It does not cover a later upload of the same content.
@@ -146,10 +109,17 @@ func (s *shard) isDeleted(file *Location) bool {
 
 // getCachedLocation returns a location that no applied delete has invalidated, or nil.
 func (s *shard) getCachedLocation(id crypt.FileID) *Location {
-	if file := s.resolver.cache.getLocation(id); file != nil && file.cacheVersion == s.cacheVersion.Load() {
+	if file := s.resolver.cache.getLocation(id); file != nil && file.cacheVersion == s.cacheVersion.Load() && (file.IsFromCatalog || !s.predatesLoad(file)) {
 		return file
 	}
 	return nil
+}
+
+// predatesLoad reports whether a load may have had a location's generation as dead. A load names no file, so it cannot drop the
+// location, and a later one omits the generation once its holders have removed it.
+func (s *shard) predatesLoad(file *Location) bool {
+	loadTime := s.loadTime.Load()
+	return loadTime != nil && !file.createdAt.After(*loadTime)
 }
 
 // reflectsDeletes reports whether a catalog answer reflects every delete that this gateway has applied.
@@ -163,7 +133,7 @@ func (s *shard) reflectsDeletes(file *Location) bool {
 func (s *shard) mayPredateDelete(file *Location) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return file.IsFromCatalog && file != s.getCachedLocation(file.ID) && (s.epoch == 0 || !s.reflectsDeletes(file))
+	return file.IsFromCatalog && file != s.getCachedLocation(file.ID) && (s.cursorID == 0 || !s.reflectsDeletes(file))
 }
 
 // isCurrent reports whether a catalog answer reflects every delete that has been acknowledged so far.

@@ -2,6 +2,8 @@ package locate
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -32,7 +34,7 @@ func (s *shard) waitForLoad(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, loadWaitTimeout)
 	defer cancel()
 	for !s.isLoaded.Load() {
-		if s.isLeaderUnreachable.Load() || !syncutil.Sleep(ctx, statePollInterval) {
+		if s.isInOutage() || !syncutil.Sleep(ctx, statePollInterval) {
 			return false
 		}
 	}
@@ -63,8 +65,9 @@ func (s *shard) keepTombstonesLoaded() {
 		if !s.isLoaded.Swap(true) {
 			s.resolver.loadedShardCount.Add(1)
 		}
-		additionCount, fileCount := s.tombstones.getCounts()
-		reloadTime, reloadAdditionCount = time.Now().Add(reloadInterval), additionCount+max(fileCount, s.tombstones.retainedCount)
+		additionCount, entryCount := s.tombstones.getCounts()
+		// The random part keeps the gateways that a failover has made load together from doing so again.
+		reloadTime, reloadAdditionCount = time.Now().Add(reloadInterval/2+rand.N(reloadInterval/2)), additionCount+max(entryCount, s.tombstones.retainedCount)
 	}
 }
 
@@ -75,20 +78,22 @@ func (s *shard) loadTombstones() error {
 	if followsGap {
 		request.RecentDeleteCount = s.tombstones.retainedCount
 	}
+	loaded := deadCopies{}
 	s.tombstones.beginLoad()
 	for isFirst := true; isFirst || len(request.Cursor) > 0; isFirst = false {
 		ctx, cancel := context.WithTimeout(s.resolver.ctx, loadPageTimeout)
 		page, err := wire.ListDeadCopies.Call(ctx, s.getLeader(), request)
 		cancel()
 		if err == nil {
-			err = s.resolver.addTombstones(page.Tombstones)
+			err = errors.Join(s.resolver.addTombstones(page.Tombstones), loaded.addPage(page))
 		}
 		if err != nil {
 			return err
 		}
 		request.Cursor = page.NextCursor
 	}
-	if s.tombstones.finishLoad(); followsGap {
+	s.tombstones.finishLoad(loaded)
+	if s.loadTime.Store(new(time.Now())); followsGap {
 		// A search during the gap may have found a deleted file that its holders have removed since, so that the load omits it.
 		s.cacheVersion.Add(1)
 		s.loadedGapCount.Store(gapCount)

@@ -145,7 +145,7 @@ func (s *shard) resolveWithoutCatalog(key lookupKey, file *Location, isAbsentFro
 	}
 	switch {
 	// A reachable leader gives no answer for the files that an accepted loss has forgotten, which do exist.
-	case file == nil && isAbsentFromIndex && key.mode == lookupFast && s.hasRenewalFailed.Load():
+	case file == nil && isAbsentFromIndex && key.mode == lookupFast && s.lease.HasFailed():
 		file = r.pacedLocator.locateFile(s, key, new(atomic.Bool))
 	case file == nil || s.isDeleted(file) || s.mayPredateDelete(file):
 		file = r.searchPeers(s, key)
@@ -262,10 +262,10 @@ func (q *catalogQuery) isBetterFallback(file *Location) bool {
 }
 
 func (q *catalogQuery) getTimeout() time.Duration {
-	isOutage := q.shard.isLeaderUnreachable.Load()
+	isOutage := q.shard.isInOutage()
 	hasFallback := q.hasFallback()
 	switch {
-	case hasFallback && q.shard.isInOutage():
+	case hasFallback && isOutage:
 		return 0
 	case hasFallback:
 		return confirmationTimeout

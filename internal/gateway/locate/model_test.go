@@ -2,6 +2,7 @@ package locate
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -44,22 +46,20 @@ type model struct {
 	deletes        []*wire.LocatedFile
 	truncatedCount uint64
 	copies         []*wire.LocatedFile
-	leases         map[uint64]modelLeaseState
-}
-
-type modelLeaseState struct {
-	expiry      time.Time
-	deleteCount uint64
+	leases         *lease.Table
+	leaseServer    *lease.Server
+	termID         uint64
 }
 
 func newModel(seed uint64) *model {
 	m := &model{
 		leader: link.NewMux(), replica: link.NewMux(), holder: link.NewMux(), random: rand.New(rand.NewPCG(seed, 1)),
-		current: catalogState{liveGenerations: map[crypt.FileID]uint64{}}, leases: map[uint64]modelLeaseState{},
+		current: catalogState{liveGenerations: map[crypt.FileID]uint64{}},
 	}
 	m.handleLookups(m.leader, &m.current)
 	m.handleLookups(m.replica, &m.replicated)
-	wire.WatchDeletes.Handle(m.leader, m.watchDeletes)
+	m.leaseServer = lease.StartServer(lease.Files, m.leader, slog.New(slog.DiscardHandler))
+	m.beginTerm()
 	wire.ListDeadCopies.Handle(m.leader, m.listDeadCopies)
 	wire.ListChangedVolumes.Handle(m.leader, m.listVolume)
 	wire.ListVolumeFiles.Handle(m.leader, m.listFiles)
@@ -124,21 +124,47 @@ func (m *model) handleLookups(mux *link.Mux, state *catalogState) {
 	})
 }
 
-func (m *model) watchDeletes(ctx context.Context, request *wire.WatchDeletesRequest) (*wire.WatchDeletesResponse, error) {
-	m.update(func() {
-		m.leases[request.GatewayId] = modelLeaseState{m.leases[request.GatewayId].expiry, request.DeleteCount}
-	})
-	if !request.Immediate {
-		syncutil.Sleep(ctx, modelLease/8)
-	}
+// beginTerm replaces the table of leases, as an election does.
+func (m *model) beginTerm() {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.leases[request.GatewayId] = modelLeaseState{time.Now().Add(modelLease), request.DeleteCount}
-	response := &wire.WatchDeletesResponse{Epoch: modelEpoch, DeleteCount: m.current.deleteCount, LeaseMs: modelLease.Milliseconds()}
-	if response.DropAll = request.Epoch != modelEpoch || request.DeleteCount < m.truncatedCount; !response.DropAll {
-		response.Files = slices.Clone(m.deletes[request.DeleteCount:])
+	m.termID++
+	source := modelTerm{m, m.termID}
+	table := lease.NewTable(lease.Files, source, source.confirmTerm)
+	m.leases = table
+	m.mutex.Unlock()
+	m.leaseServer.AddTable(0, table)
+}
+
+// modelTerm is the lease.Source of one term.
+type modelTerm struct {
+	*model
+	id uint64
+}
+
+func (t modelTerm) confirmTerm(ctx context.Context) (err error) {
+	t.delayMessage(ctx)
+	t.update(func() {
+		if t.termID != t.id {
+			err = errRefused
+		}
+	})
+	return err
+}
+
+func (t modelTerm) GetCursor(*wire.RenewLeasesRequest) lease.Cursor {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return lease.Cursor{ID: t.id, Count: t.current.deleteCount}
+}
+
+func (t modelTerm) ListChanges(_ *wire.RenewLeasesRequest, after lease.Cursor) (*wire.LeaseUpdate, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	update := &wire.LeaseUpdate{CursorId: t.id, CursorCount: t.current.deleteCount, DropAll: after.ID == 0 || after.Count < t.truncatedCount}
+	if !update.DropAll {
+		update.Files = slices.Clone(t.deletes[after.Count:])
 	}
-	return response, nil
+	return update, nil
 }
 
 // listVolume sometimes answers as a deposed leader would.
@@ -180,13 +206,13 @@ func (m *model) listDeadCopies(context.Context, *wire.ListDeadCopiesRequest) (*w
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	page := &wire.ListDeadCopiesResponse{}
+	var dead seqset.Set
 	for _, stored := range m.copies {
 		if m.isDead(stored) {
-			page.Tombstones = append(page.Tombstones, &wire.Tombstone{FileId: stored.File.FileId, VolumeId: modelVolumeID, Generation: stored.File.Generation})
+			dead = dead.Union(seqset.Of(stored.File.Generation))
 		}
 	}
-	return page, nil
+	return &wire.ListDeadCopiesResponse{VolumeIds: []uint64{modelVolumeID}, DeadGenerations: [][]byte{[]byte(dead)}}, nil
 }
 
 func (m *model) fetchChunk(ctx context.Context, chunks fetch.Range) error {
@@ -211,16 +237,12 @@ func (m *model) setLiveGeneration(id crypt.FileID, generation uint64) {
 	m.current.liveGenerations[id] = generation
 }
 
-// waitForLeases returns once every current lease has ended or includes the deletes so far.
+// waitForLeases returns once every current lease has ended or includes the deletes so far. After an election, the gateway repeats its call.
 func (m *model) waitForLeases(ctx context.Context) {
-	m.mutex.Lock()
-	leases, deleteCount := maps.Clone(m.leases), m.current.deleteCount
-	m.mutex.Unlock()
-	for len(leases) > 0 && syncutil.Sleep(ctx, 20*time.Millisecond) {
-		m.update(func() {
-			maps.DeleteFunc(leases, func(gatewayID uint64, earlier modelLeaseState) bool {
-				return time.Now().After(earlier.expiry) || m.leases[gatewayID].deleteCount >= deleteCount
-			})
-		})
+	for isCurrent := false; !isCurrent && ctx.Err() == nil; {
+		var table *lease.Table
+		var cursor lease.Cursor
+		m.update(func() { table, cursor = m.leases, lease.Cursor{ID: m.termID, Count: m.current.deleteCount} })
+		isCurrent = table.WaitForAll(ctx, cursor) == nil && modelTerm{m, cursor.ID}.confirmTerm(ctx) == nil
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -55,7 +56,7 @@ type Peers interface {
 
 // Cluster reaches the coordinators. *clusterclient.Client implements it.
 type Cluster interface {
-	GetDirectory() *wire.Directory
+	lease.Cluster
 	GetLeader(groupID uint32) link.Caller
 	GetLeaderAddress(groupID uint32) string
 	// ListReplicas returns comparable values.
@@ -106,6 +107,7 @@ type Resolver struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 
+	leases                             *lease.Client
 	shards                             []*shard
 	loadedShardCount                   atomic.Uint32
 	cache                              *locationCache
@@ -120,14 +122,15 @@ type Resolver struct {
 func Start(ctx context.Context, config Config, registration Registration) *Resolver {
 	r := &Resolver{config: config, registration: registration, cache: newLocationCache(config.CacheBytes)}
 	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.leases = r.newLeaseClient()
 	for index := range registration.ShardCount {
 		r.shards = append(r.shards, newShard(r, index))
 	}
 	r.locator, r.slowLocator, r.pacedLocator = startLocator(r, fastSearch), startLocator(r, slowSearch), startLocator(r, pacedSearch)
 	r.otherGateways = newTombstoneExchange(r)
 	r.freeIndexBytes.Store(config.IndexBytes)
+	config.StartGoroutine(func() { r.leases.Run(r.ctx) })
 	for _, s := range r.shards {
-		config.StartGoroutine(s.watchDeletes)
 		config.StartGoroutine(s.keepTombstonesLoaded)
 		if config.IndexBytes > 0 {
 			config.StartGoroutine(s.keepIndexUpdated)
@@ -150,7 +153,7 @@ func (r *Resolver) CountLeases() int64 { return r.countShards((*shard).hasLease)
 
 // CountReachableShards returns the number of shards with a valid lease whose latest renewal succeeded.
 func (r *Resolver) CountReachableShards() int64 {
-	return r.countShards(func(s *shard) bool { return s.hasLease() && !s.hasRenewalFailed.Load() })
+	return r.countShards(func(s *shard) bool { return s.hasLease() && !s.lease.HasFailed() })
 }
 
 // CountConfirmedShards returns the number of shards for which Resolve answers.

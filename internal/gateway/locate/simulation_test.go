@@ -45,9 +45,11 @@ type simulatedGateway struct {
 	leader, replica, holder, tombstoneServer           link.Caller
 }
 
-func (g *simulatedGateway) GetDirectory() *wire.Directory  { return g.simulation.directory.Load() }
-func (g *simulatedGateway) GetLeader(uint32) link.Caller   { return g.leader }
-func (g *simulatedGateway) GetLeaderAddress(uint32) string { return "leader" }
+func (g *simulatedGateway) GetDirectory() *wire.Directory                 { return g.simulation.directory.Load() }
+func (g *simulatedGateway) GetLeader(uint32) link.Caller                  { return g.leader }
+func (g *simulatedGateway) GetLeaderAddress(uint32) string                { return "leader" }
+func (g *simulatedGateway) SetPresumedLeader(uint32, string)              {}
+func (g *simulatedGateway) GetPolledCoordinator(string, bool) link.Caller { return g.leader }
 func (g *simulatedGateway) ListReplicas(uint32) []link.Caller {
 	return []link.Caller{g.leader, g.replica}
 }
@@ -187,7 +189,7 @@ func (s *simulation) checkRead(g *simulatedGateway, file *simulatedFile) {
 }
 
 func (s *simulation) runStep(random *rand.Rand, g *simulatedGateway, file *simulatedFile) {
-	switch action := random.IntN(40); {
+	switch action := random.IntN(41); {
 	case action < 3:
 		s.uploadFile(file)
 	case action < 8:
@@ -208,6 +210,8 @@ func (s *simulation) runStep(random *rand.Rand, g *simulatedGateway, file *simul
 		s.stopGateway(g, random.IntN(2) == 0)
 	case action < 35:
 		s.refusesLoads.Store(random.IntN(4) == 0)
+	case action < 36:
+		s.beginTerm()
 	case g.resolver.Load() == nil:
 		s.restartGateway(g)
 	}
@@ -217,10 +221,11 @@ func runSimulation(t *testing.T, seed uint64, counts *outcomeCounts, run func(*s
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		s := &simulation{model: newModel(seed), t: t, ctx: ctx, counts: counts, gateways: map[string]*simulatedGateway{}, cacheBytes: 64 * locationEntryBytes}
-		s.directory.Store(&wire.Directory{Epoch: modelEpoch})
+		s.directory.Store(&wire.Directory{Epoch: modelEpoch, CoordinatorAddresses: []string{"leader"}})
 		run(s)
 		cancel()
 		s.tasks.Wait()
+		s.leaseServer.Close()
 		for _, g := range s.gateways {
 			s.stopGateway(g, false)
 		}

@@ -1,10 +1,12 @@
 package locate
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -37,7 +39,24 @@ type tombstoneEntry struct {
 	sequence, loadNumber uint64
 }
 
-// tombstoneTable has the dead generations of one shard that peers or stale replicas may still have.
+// deadCopies has, by volume ID, the dead generations that some holder has not removed. It needs no file ID, so the deletes of one
+// volume share a few bytes.
+type deadCopies map[uint64]seqset.Set
+
+func (d deadCopies) addPage(page *wire.ListDeadCopiesResponse) (err error) {
+	if len(page.VolumeIds) != len(page.DeadGenerations) {
+		return fmt.Errorf("a page has %d volume_ids and %d dead_generations; expected equal numbers", len(page.VolumeIds), len(page.DeadGenerations))
+	}
+	for index, volumeID := range page.VolumeIds {
+		if d[volumeID], err = seqset.Parse(page.DeadGenerations[index]); err != nil {
+			return fmt.Errorf("dead generations of volume %016x: %w", volumeID, err)
+		}
+	}
+	return nil
+}
+
+// tombstoneTable has the dead generations of one shard that peers or stale replicas may still have: those of the last load, and by file
+// ID the later and the latest ones.
 type tombstoneTable struct {
 	// retainedCount is the number of latest tombstones that stay although every holder has confirmed its removal. They cover a
 	// holder that returns with an old disk.
@@ -45,6 +64,7 @@ type tombstoneTable struct {
 
 	mutex                    sync.RWMutex
 	entries                  map[crypt.FileID][]tombstoneEntry
+	loaded                   deadCopies
 	additionCount, loadCount uint64
 }
 
@@ -75,7 +95,7 @@ func (t *tombstoneTable) add(id crypt.FileID, added tombstone) bool {
 func (t *tombstoneTable) covers(id crypt.FileID, volumeID, generation uint64) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.ContainsFunc(t.entries[id], func(entry tombstoneEntry) bool { return entry.covers(volumeID, generation) })
+	return t.loaded[volumeID].Contains(generation) || slices.ContainsFunc(t.entries[id], func(entry tombstoneEntry) bool { return entry.covers(volumeID, generation) })
 }
 
 func (t *tombstoneTable) appendMessages(messages []*wire.Tombstone, id crypt.FileID) []*wire.Tombstone {
@@ -87,11 +107,11 @@ func (t *tombstoneTable) appendMessages(messages []*wire.Tombstone, id crypt.Fil
 	return messages
 }
 
-// getCounts returns the number of additions so far, and the number of files with a tombstone.
-func (t *tombstoneTable) getCounts() (additionCount, fileCount uint64) {
+// getCounts returns the number of additions so far, and the number of files and volumes in the table.
+func (t *tombstoneTable) getCounts() (additionCount, entryCount uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.additionCount, uint64(len(t.entries))
+	return t.additionCount, uint64(len(t.entries) + len(t.loaded))
 }
 
 // beginLoad precedes the first page of a load. Loads do not overlap.
@@ -101,10 +121,12 @@ func (t *tombstoneTable) beginLoad() {
 	t.loadCount++
 }
 
-// finishLoad follows the last page. It evicts the tombstones that have not arrived since beginLoad, except the latest.
-func (t *tombstoneTable) finishLoad() {
+// finishLoad follows the last page. It evicts the tombstones that have not arrived since beginLoad, except the latest. Their deletes
+// preceded the load, so loaded covers them unless every holder has removed its copy.
+func (t *tombstoneTable) finishLoad(loaded deadCopies) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.loaded = loaded
 	for id, entries := range t.entries {
 		if t.entries[id] = slices.DeleteFunc(entries, func(entry tombstoneEntry) bool {
 			return entry.loadNumber < t.loadCount && entry.sequence+t.retainedCount <= t.additionCount

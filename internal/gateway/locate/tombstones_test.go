@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
 func TestTombstoneCoversEarlierGenerationsOfItsVolumeAndBoundThoseOfAll(t *testing.T) {
@@ -35,7 +36,10 @@ func TestLoadEvictsOnlyOldTombstonesThatItOmits(t *testing.T) {
 	table.beginLoad()
 	table.beginLoad()
 	table.add(crypt.FileID{0}, added)
-	table.finishLoad()
+	table.finishLoad(deadCopies{2: seqset.Of(4)})
+	if !table.covers(crypt.FileID{99}, 2, 4) || table.covers(crypt.FileID{99}, 2, 3) || table.covers(crypt.FileID{99}, 3, 4) {
+		t.Error("expected the load to cover exactly generation 4 of volume 2, of any file")
+	}
 	for index := range byte(fileCount) {
 		if actual, expected := table.covers(crypt.FileID{index}, 1, 1), index == 0 || index >= fileCount-retainedCount; actual != expected {
 			t.Errorf("covers is %t for file %d; expected %t", actual, index, expected)

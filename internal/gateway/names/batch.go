@@ -20,6 +20,12 @@ const (
 	maxReadBatchDelay = 10 * time.Millisecond
 )
 
+// readRequest is a key to read. The leader revokes its object at this gateway only if isCached is set.
+type readRequest struct {
+	key      string
+	isCached bool
+}
+
 type readResult struct {
 	value []byte
 	// cursor is nil if the value must not be cached.
@@ -35,7 +41,11 @@ func (s *shard) readRecord(ctx context.Context, key []byte, record proto.Message
 }
 
 func (s *shard) readValue(ctx context.Context, key []byte) readResult {
-	result, ok := s.reads.Load(ctx, string(key))
+	return s.loadValue(ctx, readRequest{key: string(key)})
+}
+
+func (s *shard) loadValue(ctx context.Context, request readRequest) readResult {
+	result, ok := s.reads.Load(ctx, request)
 	if !ok {
 		result.err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
 	}
@@ -49,10 +59,13 @@ func (r readResult) decodeInto(record proto.Message) (isFound bool, err error) {
 	return true, decodeRecord(r.value, record)
 }
 
-func (s *shard) readValues(ctx context.Context, keys []string) []readResult {
+// readValues takes a nil cache if no key is cached.
+func (s *shard) readValues(ctx context.Context, cache *objectCache, keys []readRequest) []readResult {
 	request, results := &wire.GetNamesRequest{Shard: s.index, Keys: make([][]byte, len(keys))}, make([]readResult, len(keys))
 	for index, key := range keys {
-		request.Keys[index] = []byte(key)
+		if request.Keys[index] = []byte(key.key); key.isCached {
+			request.GatewayId, request.CachedIndexes = cache.leases.GetGatewayID(), append(request.CachedIndexes, uint32(index))
+		}
 	}
 	response, err := callShard(ctx, s, wire.GetNames, request)
 	if err == nil && len(response.Values) != len(keys) {

@@ -2,24 +2,22 @@ package names
 
 import (
 	"testing"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // Package shardleader tests the whole protocol.
 func TestOnlyAnswersAtCurrentCursorsAreCached(t *testing.T) {
-	store, shard := New(Config{CacheBytes: 1 << 20}), &shard{hasReads: make(chan struct{})}
-	defer store.Close()
-	store.applyRevocations(&shard.lease, &wire.WatchNamesResponse{Cursor: &wire.NameCursor{TermId: 7, RevocationCount: 3}, DropAll: true})
-	shard.lease.Renew(time.Now().Add(time.Hour))
+	cache := newObjectCache(Config{CacheBytes: 1 << 20}, 1, nil)
+	defer cache.entries.StopAllGoroutines()
+	cache.applyRevocations(&wire.LeaseUpdate{CursorId: 7, CursorCount: 3, DropAll: true})
 	for cursor, isExpected := range map[*wire.NameCursor]bool{
-		{TermId: 7, RevocationCount: 3}: true, {TermId: 7, RevocationCount: 4}: true,
-		{TermId: 7, RevocationCount: 2}: false, {TermId: 5, RevocationCount: 4}: false, nil: false,
+		{SequenceId: 7, RevocationCount: 3}: true, {SequenceId: 7, RevocationCount: 4}: true,
+		{SequenceId: 7, RevocationCount: 2}: false, {SequenceId: 5, RevocationCount: 4}: false, nil: false,
 	} {
 		name := Name{"bucket", cursor.String()}
-		store.cacheObject(shard, name, &Object{}, cursor)
-		if isCached := store.getCachedObject(name) != nil; isCached != isExpected {
+		cache.putObject(0, name, &Object{}, cursor)
+		if _, isCached := cache.entries.GetIfPresent(name); isCached != isExpected {
 			t.Errorf("an object read at cursor %v is cached: %v; expected %v", cursor, isCached, isExpected)
 		}
 	}

@@ -123,8 +123,8 @@ type Store struct {
 	goroutines           sync.WaitGroup
 	readers              goroutine.Pool
 	lookups, leaseLapses prometheus.Counter
-	// cache is nil if it is disabled.
-	cache      *objectCache
+	// cache is nil if it is disabled, and before shards is set.
+	cache      atomic.Pointer[objectCache]
 	shardsOnce sync.Once
 	shards     atomic.Pointer[[]*shard]
 	// knownBuckets has the buckets that existed when CheckName last asked.
@@ -135,7 +135,7 @@ type Store struct {
 	reservations   reservationTable
 }
 
-// New returns a Store, which releases references and expires multipart uploads in the background until Close.
+// New returns a Store, which releases references and renews its leases in the background until Close.
 func New(config Config) *Store {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{config: config}
@@ -146,10 +146,6 @@ func New(config Config) *Store {
 	s.leaseLapses = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "holdfast_gateway_name_lease_lapses_total", Help: "Renewals of a shard's lease on names that came after its end.",
 	})
-	if config.CacheBytes > 0 {
-		s.cache = newObjectCache(config.CacheBytes)
-	}
-	s.goroutines.Go(s.sweepPeriodically)
 	return s
 }
 
@@ -159,19 +155,13 @@ func (s *Store) Close() {
 	s.shardsOnce.Do(func() { s.shards.Store(&[]*shard{}) })
 	s.goroutines.Wait()
 	s.readers.Close()
-	if s.cache != nil {
-		s.cache.StopAllGoroutines()
-	}
 }
 
 // shard is the connection to one catalog shard's leader.
 type shard struct {
 	index  uint32
 	leader link.Caller
-	reads  batch.Batcher[string, readResult]
-	lease  nameLease
-	// hasReads is closed at the first read of an object.
-	hasReads chan struct{}
+	reads  batch.Batcher[readRequest, readResult]
 	// released has an element when the shard has references to release.
 	released chan struct{}
 	// cancellations has the changes that the gateway has abandoned.
@@ -199,19 +189,22 @@ func (s *Store) startShards(shardCount uint32) {
 	for index := range shardCount {
 		shards[index] = &shard{
 			index: index, leader: s.config.Cluster.GetLeader(wire.GetShardGroup(index)),
-			hasReads: make(chan struct{}), released: make(chan struct{}, 1), cancellations: make(chan *wire.FileReference, maxQueuedCancellations),
-			reads: batch.Batcher[string, readResult]{
-				Call: func(keys []string) []readResult {
+			released: make(chan struct{}, 1), cancellations: make(chan *wire.FileReference, maxQueuedCancellations),
+			reads: batch.Batcher[readRequest, readResult]{
+				Call: func(keys []readRequest) []readResult {
 					s.lookups.Add(float64(len(keys)))
-					return shards[index].readValues(s.ctx, keys)
+					return shards[index].readValues(s.ctx, s.cache.Load(), keys)
 				},
 				Go: s.readers.Go, MaxSize: maxReadBatchSize, MaxDelay: maxReadBatchDelay,
 			},
 		}
 	}
+	if s.config.CacheBytes > 0 && shardCount > 0 {
+		s.cache.Store(newObjectCache(s.config, shardCount, s.leaseLapses))
+		s.goroutines.Go(func() { s.cache.Load().run(s.ctx) })
+	}
 	s.shards.Store(&shards)
 	for _, shard := range shards {
-		s.goroutines.Go(func() { s.watchNames(shard) })
 		s.goroutines.Go(func() { s.releaseOnDemand(shard) })
 		s.goroutines.Go(func() { s.sendCancellations(shard) })
 	}

@@ -32,14 +32,15 @@ func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
 	if err := checkAccess(ctx, auth.ActionRead, name); err != nil {
 		return nil, err
 	}
-	if cached := s.getCachedObject(name); cached != nil {
+	if cached := s.cache.Load().getObject(name); cached != nil {
 		return cached, nil
 	}
 	shard, err := s.findShard(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	object, result := &Object{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key))
+	cache, key := s.cache.Load(), wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key)
+	object, result := &Object{}, shard.loadValue(ctx, readRequest{key: string(key), isCached: cache != nil})
 	found, err := result.decodeInto(object)
 	if err == nil && !found {
 		err = s.explainAbsence(ctx, shard, name.Bucket, fmt.Errorf("%w: %v", ErrNoObject, name))
@@ -47,7 +48,7 @@ func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.cacheObject(shard, name, object, result.cursor)
+	cache.putObject(shard.index, name, object, result.cursor)
 	return object, nil
 }
 

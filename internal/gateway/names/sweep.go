@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -19,21 +18,10 @@ const (
 	referenceTimeout = time.Hour
 	// UploadTimeout is the time without a new part after which a multipart upload is aborted.
 	UploadTimeout = 7 * 24 * time.Hour
-	// sweepInterval is the mean time between one gateway's sweeps. Concurrent sweeps are harmless.
-	sweepInterval = 5 * time.Minute
 	// releaseInterval is the least time between two batches of released references.
 	releaseInterval      = 50 * time.Millisecond
 	releaseRetryInterval = 10 * time.Second
 )
-
-func (s *Store) sweepPeriodically() {
-	for syncutil.Sleep(s.ctx, sweepInterval/2+rand.N(sweepInterval)) {
-		now := time.Now()
-		if err := s.Sweep(s.ctx, now.Add(-referenceTimeout), now.Add(-UploadTimeout)); err != nil && s.ctx.Err() == nil {
-			s.config.Logger.Warn("the sweep of names is incomplete", "error", err)
-		}
-	}
-}
 
 func (s *Store) releaseOnDemand(shard *shard) {
 	var retry <-chan time.Time
@@ -55,35 +43,51 @@ func (s *Store) releaseOnDemand(shard *shard) {
 	}
 }
 
-// RegisterHandlers lets a shard's leader have the references of its expired versions released, and its takedowns finished.
+// RegisterHandlers lets a shard's leader have its shard swept, the references of its expired versions released, and its takedowns finished.
 func (s *Store) RegisterHandlers(mux *link.Mux) {
 	wire.AdvanceTakedown.Handle(mux, s.serveTakedownStep)
-	wire.ReleaseReferences.Handle(mux, func(ctx context.Context, request *wire.ShardRequest) (*wire.Empty, error) {
+	s.handleShardTask(mux, wire.ReleaseReferences, s.releaseReferences)
+	s.handleShardTask(mux, wire.SweepShard, func(ctx context.Context, shard *shard) error {
+		now := time.Now()
+		err := s.sweepShard(ctx, shard, now.Add(-referenceTimeout), now.Add(-UploadTimeout))
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("the sweep of names is incomplete", "shard", shard.index, "error", err)
+		}
+		return err
+	})
+}
+
+func (s *Store) handleShardTask(mux *link.Mux, method link.Method[wire.ShardRequest, wire.Empty], run func(context.Context, *shard) error) {
+	method.Handle(mux, func(ctx context.Context, request *wire.ShardRequest) (*wire.Empty, error) {
 		shards, err := s.listShards(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if int(request.Shard) >= len(shards) {
+		if int64(request.Shard) >= int64(len(shards)) {
 			return nil, link.Errorf(link.CodeInvalid, "shard is %d; expected less than %d", request.Shard, len(shards))
 		}
-		return &wire.Empty{}, s.releaseReferences(ctx, shards[request.Shard])
+		return &wire.Empty{}, run(ctx, shards[request.Shard])
 	})
 }
 
 // Sweep aborts the multipart uploads that are idle since uploadCutoff and the changes that began before
-// referenceCutoff, and removes the references that no name uses.
+// referenceCutoff, and removes the references that no name uses. Concurrent sweeps are harmless.
 func (s *Store) Sweep(ctx context.Context, referenceCutoff, uploadCutoff time.Time) error {
 	shards, err := s.listShards(ctx)
 	for _, shard := range shards {
-		// Raising the abort time drops the shard's record of old changes. The shard refuses a time in its future, which
-		// shows that this gateway's clock is ahead and would expire active uploads.
-		_, shardErr := shard.abortReferences(ctx, referenceCutoff, nil)
-		if shardErr == nil {
-			shardErr = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, shards, shard, referenceCutoff))
-		}
-		err = errors.Join(err, shardErr, s.releaseReferences(ctx, shard))
+		err = errors.Join(err, s.sweepShard(ctx, shard, referenceCutoff, uploadCutoff))
 	}
 	return err
+}
+
+func (s *Store) sweepShard(ctx context.Context, shard *shard, referenceCutoff, uploadCutoff time.Time) error {
+	// Raising the abort time drops the shard's record of old changes. The shard refuses a time in its future, which
+	// shows that this gateway's clock is ahead and would expire active uploads.
+	_, err := shard.abortReferences(ctx, referenceCutoff, nil)
+	if err == nil {
+		err = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, *s.shards.Load(), shard, referenceCutoff))
+	}
+	return errors.Join(err, s.releaseReferences(ctx, shard))
 }
 
 func (s *Store) expireUploads(ctx context.Context, shard *shard, cutoff time.Time) error {

@@ -253,7 +253,7 @@ func (x *FindTombstonesResponse) GetTombstones() []*Tombstone {
 	return nil
 }
 
-// ListDeadCopiesRequest reads a page of the tombstones of every dead generation that a peer may still have.
+// ListDeadCopiesRequest reads a page of the dead generations that a peer may still have, the latest deletes and the bounds of deletes by hash.
 type ListDeadCopiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -320,9 +320,12 @@ type ListDeadCopiesResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Tombstones []*Tombstone           `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Empty after the last page.
-	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Some volumes, and for each the set of dead generations whose removal a holder has not confirmed.
+	VolumeIds       []uint64 `protobuf:"fixed64,360,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	DeadGenerations [][]byte `protobuf:"bytes,361,rep,name=dead_generations,json=deadGenerations,proto3" json:"dead_generations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListDeadCopiesResponse) Reset() {
@@ -369,6 +372,20 @@ func (x *ListDeadCopiesResponse) GetNextCursor() []byte {
 	return nil
 }
 
+func (x *ListDeadCopiesResponse) GetVolumeIds() []uint64 {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
+func (x *ListDeadCopiesResponse) GetDeadGenerations() [][]byte {
+	if x != nil {
+		return x.DeadGenerations
+	}
+	return nil
+}
+
 var File_wire_confirm_proto protoreflect.FileDescriptor
 
 const file_wire_confirm_proto_rawDesc = "" +
@@ -397,13 +414,16 @@ const file_wire_confirm_proto_rawDesc = "" +
 	"\x15ListDeadCopiesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12/\n" +
-	"\x13recent_delete_count\x18\x8c\x01 \x01(\x04R\x11recentDeleteCount\"s\n" +
+	"\x13recent_delete_count\x18\x8c\x01 \x01(\x04R\x11recentDeleteCount\"\xbf\x01\n" +
 	"\x16ListDeadCopiesResponse\x128\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
 	"tombstones\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursorB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"nextCursor\x12\x1e\n" +
+	"\n" +
+	"volume_ids\x18\xe8\x02 \x03(\x06R\tvolumeIds\x12*\n" +
+	"\x10dead_generations\x18\xe9\x02 \x03(\fR\x0fdeadGenerationsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_confirm_proto_rawDescOnce sync.Once

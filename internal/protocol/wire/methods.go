@@ -61,7 +61,6 @@ var (
 	RenewUpload    = link.Method[GenerationRequest, Empty]{ID: 103, Name: "RenewUpload"}
 	ReportCopies   = link.Method[ReportCopiesRequest, Empty]{ID: 104, Name: "ReportCopies"}
 	DeleteFile     = link.Method[DeleteFileRequest, DeleteFileResponse]{ID: 105, Name: "DeleteFile"}
-	WatchDeletes   = link.Method[WatchDeletesRequest, WatchDeletesResponse]{ID: 106, Name: "WatchDeletes"}
 	ListCopies     = link.Method[LookupRequest, ListCopiesResponse]{ID: 107, Name: "ListCopies"}
 	GetShardStatus = link.Method[ShardRequest, ShardStatus]{ID: 108, Name: "GetShardStatus"}
 	LookupBatch    = link.Method[LookupBatchRequest, LookupBatchResponse]{ID: 115, Name: "LookupBatch"}
@@ -91,10 +90,9 @@ var (
 
 // Methods that a shard's leader serves for names.
 var (
-	ApplyName  = link.Method[ApplyNameRequest, NameResult]{ID: 150, Name: "ApplyName"}
-	GetNames   = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
-	ScanNames  = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
-	WatchNames = link.Method[WatchNamesRequest, WatchNamesResponse]{ID: 153, Name: "WatchNames"}
+	ApplyName = link.Method[ApplyNameRequest, NameResult]{ID: 150, Name: "ApplyName"}
+	GetNames  = link.Method[GetNamesRequest, GetNamesResponse]{ID: 151, Name: "GetNames"}
+	ScanNames = link.Method[ScanNamesRequest, ScanNamesResponse]{ID: 152, Name: "ScanNames"}
 )
 
 // Methods for monitoring. Any coordinator serves the pages, a gateway GetPeerReads and GetGatewayStatus, and a shard's leader the rest.

@@ -2251,7 +2251,10 @@ type GetNamesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Each key starts with its NameTable.
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The gateway of RenewLeasesRequest, and the indexes of the keys whose objects it is going to cache.
+	GatewayId     uint64   `protobuf:"fixed64,360,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	CachedIndexes []uint32 `protobuf:"varint,361,rep,packed,name=cached_indexes,json=cachedIndexes,proto3" json:"cached_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2300,11 +2303,25 @@ func (x *GetNamesRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *GetNamesRequest) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+func (x *GetNamesRequest) GetCachedIndexes() []uint32 {
+	if x != nil {
+		return x.CachedIndexes
+	}
+	return nil
+}
+
 type GetNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded record for each key; empty when there is none.
 	Values [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	// A gateway may cache the objects unless it has applied a later cursor. Absent while one of them is being changed.
+	// A gateway may cache the objects of cached_indexes unless it has applied a later cursor. Absent while one of them is being changed.
 	Cursor *NameCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The basis of a change's deadline.
 	LeaderTime *LeaderTime `protobuf:"bytes,3,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
@@ -2521,11 +2538,11 @@ func (x *ScanNamesResponse) GetIsTruncated() bool {
 	return false
 }
 
-// NameCursor is a position in a leader's sequence of revoked names.
+// NameCursor is a position in the sequence of names that a leader has revoked at one gateway.
 type NameCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random and not zero for each term.
-	TermId          uint64 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	// Random and not zero for each sequence.
+	SequenceId      uint64 `protobuf:"fixed64,1,opt,name=sequence_id,json=sequenceId,proto3" json:"sequence_id,omitempty"`
 	RevocationCount uint64 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2561,9 +2578,9 @@ func (*NameCursor) Descriptor() ([]byte, []int) {
 	return file_wire_names_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *NameCursor) GetTermId() uint64 {
+func (x *NameCursor) GetSequenceId() uint64 {
 	if x != nil {
-		return x.TermId
+		return x.SequenceId
 	}
 	return 0
 }
@@ -2573,201 +2590,6 @@ func (x *NameCursor) GetRevocationCount() uint64 {
 		return x.RevocationCount
 	}
 	return 0
-}
-
-// WatchNamesRequest confirms that the gateway has dropped the names before cursor from its cache, waits briefly for
-// more, and renews the gateway's lease on its other names.
-type WatchNamesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Random for each start of the gateway.
-	GatewayId uint64      `protobuf:"fixed64,2,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
-	Cursor    *NameCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// True answers without waiting; a gateway without a lease sets it.
-	Immediate     bool `protobuf:"varint,4,opt,name=immediate,proto3" json:"immediate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WatchNamesRequest) Reset() {
-	*x = WatchNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchNamesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchNamesRequest) ProtoMessage() {}
-
-func (x *WatchNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchNamesRequest.ProtoReflect.Descriptor instead.
-func (*WatchNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *WatchNamesRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *WatchNamesRequest) GetGatewayId() uint64 {
-	if x != nil {
-		return x.GatewayId
-	}
-	return 0
-}
-
-func (x *WatchNamesRequest) GetCursor() *NameCursor {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-func (x *WatchNamesRequest) GetImmediate() bool {
-	if x != nil {
-		return x.Immediate
-	}
-	return false
-}
-
-type WatchNamesResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Cursor *NameCursor            `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The names between the two cursors.
-	Names []*RevokedName `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	// True when they cannot be listed: the gateway drops all of this shard's names.
-	DropAll bool `protobuf:"varint,3,opt,name=drop_all,json=dropAll,proto3" json:"drop_all,omitempty"`
-	// Counted from when the gateway sent the request, and valid once it has applied this response.
-	LeaseMs       int64 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WatchNamesResponse) Reset() {
-	*x = WatchNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchNamesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchNamesResponse) ProtoMessage() {}
-
-func (x *WatchNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchNamesResponse.ProtoReflect.Descriptor instead.
-func (*WatchNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *WatchNamesResponse) GetCursor() *NameCursor {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-func (x *WatchNamesResponse) GetNames() []*RevokedName {
-	if x != nil {
-		return x.Names
-	}
-	return nil
-}
-
-func (x *WatchNamesResponse) GetDropAll() bool {
-	if x != nil {
-		return x.DropAll
-	}
-	return false
-}
-
-func (x *WatchNamesResponse) GetLeaseMs() int64 {
-	if x != nil {
-		return x.LeaseMs
-	}
-	return 0
-}
-
-type RevokedName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokedName) Reset() {
-	*x = RevokedName{}
-	mi := &file_wire_names_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokedName) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokedName) ProtoMessage() {}
-
-func (x *RevokedName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokedName.ProtoReflect.Descriptor instead.
-func (*RevokedName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *RevokedName) GetBucket() string {
-	if x != nil {
-		return x.Bucket
-	}
-	return ""
-}
-
-func (x *RevokedName) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
 }
 
 var File_wire_names_proto protoreflect.FileDescriptor
@@ -2987,10 +2809,13 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"d\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
-	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\";\n" +
+	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\"\x83\x01\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xcc\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1e\n" +
+	"\n" +
+	"gateway_id\x18\xe8\x02 \x01(\x06R\tgatewayId\x12&\n" +
+	"\x0ecached_indexes\x18\xe9\x02 \x03(\rR\rcachedIndexes\"\xcc\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
@@ -3007,25 +2832,12 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncatedJ\x04\b\x04\x10\x05\"P\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncatedJ\x04\b\x04\x10\x05\"X\n" +
 	"\n" +
-	"NameCursor\x12\x17\n" +
-	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x99\x01\n" +
-	"\x11WatchNamesRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
-	"\n" +
-	"gateway_id\x18\x02 \x01(\x06R\tgatewayId\x121\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12\x1c\n" +
-	"\timmediate\x18\x04 \x01(\bR\timmediate\"\xaf\x01\n" +
-	"\x12WatchNamesResponse\x121\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x120\n" +
-	"\x05names\x18\x02 \x03(\v2\x1a.holdfast.wire.RevokedNameR\x05names\x12\x19\n" +
-	"\bdrop_all\x18\x03 \x01(\bR\adropAll\x12\x19\n" +
-	"\blease_ms\x18\x04 \x01(\x03R\aleaseMs\"7\n" +
-	"\vRevokedName\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key*\xa9\x03\n" +
+	"NameCursor\x12\x1f\n" +
+	"\vsequence_id\x18\x01 \x01(\x06R\n" +
+	"sequenceId\x12)\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xa9\x03\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
@@ -3057,7 +2869,7 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_names_proto_goTypes = []any{
 	(NameTable)(0),             // 0: holdfast.wire.NameTable
 	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
@@ -3088,16 +2900,13 @@ var file_wire_names_proto_goTypes = []any{
 	(*ScanNamesRequest)(nil),   // 26: holdfast.wire.ScanNamesRequest
 	(*ScanNamesResponse)(nil),  // 27: holdfast.wire.ScanNamesResponse
 	(*NameCursor)(nil),         // 28: holdfast.wire.NameCursor
-	(*WatchNamesRequest)(nil),  // 29: holdfast.wire.WatchNamesRequest
-	(*WatchNamesResponse)(nil), // 30: holdfast.wire.WatchNamesResponse
-	(*RevokedName)(nil),        // 31: holdfast.wire.RevokedName
-	(*VersionRetention)(nil),   // 32: holdfast.wire.VersionRetention
-	(*PurgeVersions)(nil),      // 33: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),     // 34: holdfast.wire.ExpireVersions
-	(*ExtendNameIndex)(nil),    // 35: holdfast.wire.ExtendNameIndex
-	(*SetTakedown)(nil),        // 36: holdfast.wire.SetTakedown
-	(*RemoveBlockedNames)(nil), // 37: holdfast.wire.RemoveBlockedNames
-	(*RestoredVersion)(nil),    // 38: holdfast.wire.RestoredVersion
+	(*VersionRetention)(nil),   // 29: holdfast.wire.VersionRetention
+	(*PurgeVersions)(nil),      // 30: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),     // 31: holdfast.wire.ExpireVersions
+	(*ExtendNameIndex)(nil),    // 32: holdfast.wire.ExtendNameIndex
+	(*SetTakedown)(nil),        // 33: holdfast.wire.SetTakedown
+	(*RemoveBlockedNames)(nil), // 34: holdfast.wire.RemoveBlockedNames
+	(*RestoredVersion)(nil),    // 35: holdfast.wire.RestoredVersion
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3106,7 +2915,7 @@ var file_wire_names_proto_depIdxs = []int32{
 	7,  // 3: holdfast.wire.BucketSettings.tags:type_name -> holdfast.wire.Tag
 	9,  // 4: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 5: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	32, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	29, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
 	7,  // 7: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
 	9,  // 8: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 9: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
@@ -3117,11 +2926,11 @@ var file_wire_names_proto_depIdxs = []int32{
 	20, // 14: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
 	21, // 15: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
 	12, // 16: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	33, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
-	34, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	35, // 19: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
-	36, // 20: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
-	37, // 21: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
+	30, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	31, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	32, // 19: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
+	33, // 20: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
+	34, // 21: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
 	4,  // 22: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
 	16, // 23: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
 	2,  // 24: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
@@ -3129,7 +2938,7 @@ var file_wire_names_proto_depIdxs = []int32{
 	11, // 26: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
 	19, // 27: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
 	16, // 28: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	38, // 29: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	35, // 29: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
 	12, // 30: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
 	12, // 31: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
 	12, // 32: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
@@ -3141,14 +2950,11 @@ var file_wire_names_proto_depIdxs = []int32{
 	13, // 38: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
 	28, // 39: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
 	16, // 40: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	28, // 41: holdfast.wire.WatchNamesRequest.cursor:type_name -> holdfast.wire.NameCursor
-	28, // 42: holdfast.wire.WatchNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	31, // 43: holdfast.wire.WatchNamesResponse.names:type_name -> holdfast.wire.RevokedName
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -3181,7 +2987,7 @@ func file_wire_names_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

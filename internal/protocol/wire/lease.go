@@ -1,0 +1,15 @@
+package wire
+
+import "github.com/selwyn-commons/holdfast/internal/protocol/link"
+
+// Every coordinator serves these, for the shards that it leads.
+var (
+	RenewFileLeases = link.Method[RenewLeasesRequest, RenewLeasesResponse]{ID: 660, Name: "RenewFileLeases"}
+	RenewNameLeases = link.Method[RenewLeasesRequest, RenewLeasesResponse]{ID: 661, Name: "RenewNameLeases"}
+)
+
+// SweepShard asks a gateway to abort a shard's abandoned uploads and changes, and to remove its unused references.
+var SweepShard = link.Method[ShardRequest, Empty]{ID: 662, Name: "SweepShard"}
+
+// OutdatedLeaseMethodID is the method with which the gateways of earlier releases renew a lease, and report their positions.
+const OutdatedLeaseMethodID = 106
