@@ -104,10 +104,9 @@ func (n *nameService) stampProposal(change *wire.ChangeName) {
 
 // GetNames reads records of the name tables linearizably.
 func (n *nameService) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
-	cursor := n.names.getCursor(request.Keys)
 	response, err := readCurrentState(ctx, n.Group, request.Keys, catalog.GetNames)
 	if err == nil {
-		response.Cursor, response.LeaderTime = cursor, n.term.readClock()
+		response.LeaderTime, err = n.term.readClock(), n.permitCaching(request, response)
 	}
 	return response, err
 }

@@ -1285,174 +1285,6 @@ func (x *DeleteFileResponse) GetIsPendingDead() bool {
 	return false
 }
 
-// WatchDeletesRequest confirms that the gateway has dropped the shard's first delete_count deleted files, waits up
-// to a second for more, and renews the gateway's lease.
-type WatchDeletesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Random for each start of the gateway.
-	GatewayId   uint64 `protobuf:"fixed64,2,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
-	Epoch       uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	DeleteCount uint64 `protobuf:"varint,4,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
-	// True answers without waiting; a gateway without a lease sets it.
-	Immediate     bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WatchDeletesRequest) Reset() {
-	*x = WatchDeletesRequest{}
-	mi := &file_wire_shard_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchDeletesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchDeletesRequest) ProtoMessage() {}
-
-func (x *WatchDeletesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchDeletesRequest.ProtoReflect.Descriptor instead.
-func (*WatchDeletesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *WatchDeletesRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *WatchDeletesRequest) GetGatewayId() uint64 {
-	if x != nil {
-		return x.GatewayId
-	}
-	return 0
-}
-
-func (x *WatchDeletesRequest) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *WatchDeletesRequest) GetDeleteCount() uint64 {
-	if x != nil {
-		return x.DeleteCount
-	}
-	return 0
-}
-
-func (x *WatchDeletesRequest) GetImmediate() bool {
-	if x != nil {
-		return x.Immediate
-	}
-	return false
-}
-
-type WatchDeletesResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Epoch       uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	DeleteCount uint64                 `protobuf:"varint,2,opt,name=delete_count,json=deleteCount,proto3" json:"delete_count,omitempty"`
-	// The deleted generations.
-	Files []*LocatedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	// True when the deletes cannot be listed: the gateway drops everything that it cached from this shard.
-	DropAll bool `protobuf:"varint,4,opt,name=drop_all,json=dropAll,proto3" json:"drop_all,omitempty"`
-	// Counted from when the gateway sent the request, and valid once it has applied this response.
-	LeaseMs int64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	// It changes with each term and rollback, and whenever holdfast recover changes the shard or an upload recovers a copy. Tombstones may then be missing or wrong.
-	TombstoneVersion uint64 `protobuf:"fixed64,60,opt,name=tombstone_version,json=tombstoneVersion,proto3" json:"tombstone_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *WatchDeletesResponse) Reset() {
-	*x = WatchDeletesResponse{}
-	mi := &file_wire_shard_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchDeletesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchDeletesResponse) ProtoMessage() {}
-
-func (x *WatchDeletesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchDeletesResponse.ProtoReflect.Descriptor instead.
-func (*WatchDeletesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *WatchDeletesResponse) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *WatchDeletesResponse) GetDeleteCount() uint64 {
-	if x != nil {
-		return x.DeleteCount
-	}
-	return 0
-}
-
-func (x *WatchDeletesResponse) GetFiles() []*LocatedFile {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-func (x *WatchDeletesResponse) GetDropAll() bool {
-	if x != nil {
-		return x.DropAll
-	}
-	return false
-}
-
-func (x *WatchDeletesResponse) GetLeaseMs() int64 {
-	if x != nil {
-		return x.LeaseMs
-	}
-	return 0
-}
-
-func (x *WatchDeletesResponse) GetTombstoneVersion() uint64 {
-	if x != nil {
-		return x.TombstoneVersion
-	}
-	return 0
-}
-
 type ListCopiesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Found  bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -1465,7 +1297,7 @@ type ListCopiesResponse struct {
 
 func (x *ListCopiesResponse) Reset() {
 	*x = ListCopiesResponse{}
-	mi := &file_wire_shard_proto_msgTypes[17]
+	mi := &file_wire_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1309,7 @@ func (x *ListCopiesResponse) String() string {
 func (*ListCopiesResponse) ProtoMessage() {}
 
 func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[17]
+	mi := &file_wire_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1322,7 @@ func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{17}
+	return file_wire_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCopiesResponse) GetFound() bool {
@@ -1527,7 +1359,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_wire_shard_proto_msgTypes[18]
+	mi := &file_wire_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1371,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[18]
+	mi := &file_wire_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1384,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{18}
+	return file_wire_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copy) GetPeerId() uint64 {
@@ -1592,7 +1424,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_wire_shard_proto_msgTypes[19]
+	mi := &file_wire_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1436,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[19]
+	mi := &file_wire_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1449,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{19}
+	return file_wire_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardRequest) GetShard() uint32 {
@@ -1672,7 +1504,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wire_shard_proto_msgTypes[20]
+	mi := &file_wire_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1516,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[20]
+	mi := &file_wire_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1529,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{20}
+	return file_wire_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardStatus) GetFileCount() int64 {
@@ -1977,21 +1809,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +
 	"isRepeated\x12=\n" +
 	"\fdelete_bound\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\vdeleteBound\x12&\n" +
-	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"\xa7\x01\n" +
-	"\x13WatchDeletesRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
-	"\n" +
-	"gateway_id\x18\x02 \x01(\x06R\tgatewayId\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12!\n" +
-	"\fdelete_count\x18\x04 \x01(\x04R\vdeleteCount\x12\x1c\n" +
-	"\timmediate\x18\x05 \x01(\bR\timmediateJ\x04\b(\x10)\"\xea\x01\n" +
-	"\x14WatchDeletesResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12!\n" +
-	"\fdelete_count\x18\x02 \x01(\x04R\vdeleteCount\x120\n" +
-	"\x05files\x18\x03 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\x12\x19\n" +
-	"\bdrop_all\x18\x04 \x01(\bR\adropAll\x12\x19\n" +
-	"\blease_ms\x18\x05 \x01(\x03R\aleaseMs\x12+\n" +
-	"\x11tombstone_version\x18< \x01(\x06R\x10tombstoneVersionJ\x04\b(\x10)\"v\n" +
+	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"v\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
 	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\x12\x1d\n" +
@@ -2046,7 +1864,7 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_shard_proto_goTypes = []any{
 	(CopyReport_Kind)(0),         // 0: holdfast.wire.CopyReport.Kind
 	(*LookupRequest)(nil),        // 1: holdfast.wire.LookupRequest
@@ -2064,34 +1882,30 @@ var file_wire_shard_proto_goTypes = []any{
 	(*CopyReport)(nil),           // 13: holdfast.wire.CopyReport
 	(*DeleteFileRequest)(nil),    // 14: holdfast.wire.DeleteFileRequest
 	(*DeleteFileResponse)(nil),   // 15: holdfast.wire.DeleteFileResponse
-	(*WatchDeletesRequest)(nil),  // 16: holdfast.wire.WatchDeletesRequest
-	(*WatchDeletesResponse)(nil), // 17: holdfast.wire.WatchDeletesResponse
-	(*ListCopiesResponse)(nil),   // 18: holdfast.wire.ListCopiesResponse
-	(*Copy)(nil),                 // 19: holdfast.wire.Copy
-	(*ShardRequest)(nil),         // 20: holdfast.wire.ShardRequest
-	(*ShardStatus)(nil),          // 21: holdfast.wire.ShardStatus
-	(*FileEntry)(nil),            // 22: holdfast.wire.FileEntry
-	(*LeaderTime)(nil),           // 23: holdfast.wire.LeaderTime
-	(*LocatedFile)(nil),          // 24: holdfast.wire.LocatedFile
+	(*ListCopiesResponse)(nil),   // 16: holdfast.wire.ListCopiesResponse
+	(*Copy)(nil),                 // 17: holdfast.wire.Copy
+	(*ShardRequest)(nil),         // 18: holdfast.wire.ShardRequest
+	(*ShardStatus)(nil),          // 19: holdfast.wire.ShardStatus
+	(*FileEntry)(nil),            // 20: holdfast.wire.FileEntry
+	(*LeaderTime)(nil),           // 21: holdfast.wire.LeaderTime
 }
 var file_wire_shard_proto_depIdxs = []int32{
-	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
+	20, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
 	5,  // 1: holdfast.wire.LookupResponse.deleted:type_name -> holdfast.wire.FileVersion
 	5,  // 2: holdfast.wire.LookupResponse.pending:type_name -> holdfast.wire.FileVersion
 	8,  // 3: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
 	13, // 4: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
 	0,  // 5: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
 	5,  // 6: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	23, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
+	21, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
 	5,  // 8: holdfast.wire.DeleteFileRequest.pending:type_name -> holdfast.wire.FileVersion
 	5,  // 9: holdfast.wire.DeleteFileResponse.delete_bound:type_name -> holdfast.wire.FileVersion
-	24, // 10: holdfast.wire.WatchDeletesResponse.files:type_name -> holdfast.wire.LocatedFile
-	19, // 11: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 10: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -2107,7 +1921,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
