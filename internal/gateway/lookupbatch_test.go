@@ -20,7 +20,7 @@ type shardedCluster struct {
 }
 
 func (c *shardedCluster) GetDirectory() *wire.Directory {
-	return &wire.Directory{Settings: &wire.Settings{ShardCount: testShardCount}}
+	return &wire.Directory{Settings: &wire.Settings{ShardCount: testShardCount}, CoordinatorAddresses: []string{"leader"}}
 }
 
 func (c *shardedCluster) WaitForDirectory(context.Context) (*wire.Directory, error) {
