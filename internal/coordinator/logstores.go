@@ -14,7 +14,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const storeSelectionInterval = 100 * time.Millisecond
+const (
+	// A choice costs a hash for each store, so a group that has all of its stores chooses only in one of settledSelectionRatio rounds.
+	storeSelectionInterval = 100 * time.Millisecond
+	settledSelectionRatio  = 20
+)
 
 func (c *coordinator) registerLogStoreMethods(mux *link.Mux) {
 	logstore.AnnounceMethod.Handle(mux, c.recordAnnouncement)
@@ -84,21 +88,33 @@ func (c *coordinator) listFilledStores(groupID uint32) (addresses []string) {
 
 // selectLogStores keeps each group that this coordinator leads on the best stores, until ctx ends.
 func (c *coordinator) selectLogStores(ctx context.Context) error {
-	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {
+	for round := uint32(0); syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)); round++ {
 		_, root := c.getRoot()
 		if root.Directory != nil {
 			c.logStores.SetGateways(root.Directory.GatewayAddresses, time.Now())
 		}
 		for _, group := range c.host.ListGroups() {
-			group.SetStores(c.chooseLogStores(ctx, group), root.Directory.GetSettings().GetIsTrial())
+			if status := group.GetStatus(); !isSettled(status) || (round+group.ID())%settledSelectionRatio == 0 {
+				group.SetStores(c.chooseLogStores(ctx, group, status), root.Directory.GetSettings().GetIsTrial())
+			}
 		}
 	}
 	return nil
 }
 
+// isSettled reports whether a replica leads a group that has the most stores, all of which work.
+func isSettled(status consensus.Status) bool {
+	for _, progress := range status.StoreProgress {
+		if progress.Err != nil {
+			return false
+		}
+	}
+	return status.IsLeader && len(status.Stores) == logstore.MaxStoreCount && len(status.OldStores) == 0 && len(status.StoreProgress) == len(status.Stores)
+}
+
 // chooseLogStores returns nil on a follower, whose choice would be out of date by its election.
-func (c *coordinator) chooseLogStores(ctx context.Context, replica *consensus.Group) []string {
-	groupID, status := replica.ID(), replica.GetStatus()
+func (c *coordinator) chooseLogStores(ctx context.Context, replica *consensus.Group, status consensus.Status) []string {
+	groupID := replica.ID()
 	if status.Leader != c.config.AdvertiseAddress || len(status.Stores) == 0 && !c.mayChooseFirstStores(ctx, replica) {
 		return nil
 	}

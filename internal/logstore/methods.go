@@ -11,7 +11,7 @@ import (
 var (
 	FenceMethod        = link.Method[logstorepb.FenceRequest, logstorepb.Result]{ID: 320, Name: "LogFence"}
 	AppendMethod       = link.Method[logstorepb.AppendRequest, logstorepb.Result]{ID: 321, Name: "LogAppend"}
-	ConfirmMethod      = link.Method[logstorepb.ConfirmRequest, logstorepb.Result]{ID: 322, Name: "LogConfirm"}
+	ConfirmMethod      = link.Method[logstorepb.ConfirmBatchRequest, logstorepb.ConfirmBatchResponse]{ID: 322, Name: "LogConfirm"}
 	InstallMethod      = link.Method[logstorepb.InstallRequest, logstorepb.Result]{ID: 323, Name: "LogInstall"}
 	ReportMethod       = link.Method[logstorepb.ReportRequest, logstorepb.ReportResponse]{ID: 324, Name: "LogReport"}
 	ReadEntriesMethod  = link.Method[logstorepb.ReadEntriesRequest, logstorepb.ReadEntriesResponse]{ID: 325, Name: "LogReadEntries"}

@@ -28,6 +28,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -77,6 +78,7 @@ type Host struct {
 	config    Config
 	cache     *blockCache
 	transport *transport
+	confirmer *replicator.Confirmer
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -123,6 +125,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.transport = &transport{host: h, lanes: map[laneKey]*lane{}}
+	h.confirmer = replicator.NewConfirmer(h.ctx, config.Pool, func(run func()) { h.startGoroutine(run) })
 	if err := h.openGroups(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

@@ -21,7 +21,7 @@ import (
 const (
 	// A healthy member has been heard within, and has applied what was committed before, this many heartbeats.
 	maxLagHeartbeats = 5
-	maxLag           = maxLagHeartbeats * heartbeatTicks * tickInterval
+	maxLag           = maxLagHeartbeats * heartbeatInterval
 
 	firstTransferDelay = time.Second
 	// transferRetryInterval is long because proposals wait for an election timeout when a transfer fails.

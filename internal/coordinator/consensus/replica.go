@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
@@ -28,14 +27,16 @@ const (
 // replica is the state of a Group that only its Raft loop may use.
 type replica struct {
 	*Group
-	address    string
-	memberID   uint64
-	node       *raft.RawNode
-	log        *raftLog
-	softState  raft.SoftState
-	tickCount  uint64
-	contacts   map[uint64]*contact
-	goroutines sync.WaitGroup
+	address   string
+	memberID  uint64
+	node      *raft.RawNode
+	log       *raftLog
+	softState raft.SoftState
+	tickCount uint64
+	// dueTickCount is the number of ticks that the running timer stands for.
+	dueTickCount int
+	contacts     map[uint64]*contact
+	goroutines   sync.WaitGroup
 
 	writer  worker[writeTask, error]
 	applier worker[applyTask, applyResult]
@@ -120,6 +121,7 @@ func (r *replica) runLoop() (err error) {
 	}()
 	r.writer.start(&r.goroutines, r.writeLog)
 	r.applier.start(&r.goroutines, r.applyEntries)
+	r.dueTickCount = 1
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
 	r.startAttemptIfDue()
@@ -128,8 +130,7 @@ func (r *replica) runLoop() (err error) {
 		case <-r.ctx.Done():
 			return nil
 		case <-timer.C:
-			timer.Reset(syncutil.GetTimeToTick(tickInterval))
-			r.handleTick()
+			timer.Reset(r.handleTimer())
 		case <-r.wakeup:
 		case <-r.storeWakeup:
 			err = r.handleStoreProgress()
@@ -183,28 +184,6 @@ func (r *replica) stop() {
 	close(r.writer.batches)
 	close(r.applier.batches)
 	r.goroutines.Wait()
-}
-
-func (r *replica) handleTick() {
-	r.tickCount++
-	// A sole voter needs no message to win an election, so only withholding ticks keeps it from leading.
-	if r.member.IsComplete || r.member.IsSurveyed && len(r.log.getRaftMembership().GetVoters()) > 1 {
-		r.node.Tick()
-	} else if r.member.IsSurveyed {
-		// Raft ignores vote requests until electionTicks after the leader's last message, so its clock must still advance.
-		r.node.TickQuiesced()
-	}
-	r.watchLeader()
-	r.startAttemptIfDue()
-	if r.tickCount%heartbeatTicks == 0 {
-		r.checkStorage()
-		r.checkStoreAccess()
-		r.campaignAtStart()
-		r.requestReadIndex()
-		r.reconcileMembership()
-		r.compactLog()
-		r.expireStagedSnapshot()
-	}
 }
 
 // processReady hands Raft's output to the transport and the workers. Afterwards r.log and r.softState are current.

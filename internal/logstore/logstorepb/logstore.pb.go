@@ -774,6 +774,95 @@ func (x *ConfirmRequest) GetAuthority() *Authority {
 	return nil
 }
 
+// ConfirmBatchRequest has the confirmations of all groups that one coordinator leads. The response has a result for each.
+type ConfirmBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*ConfirmRequest      `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmBatchRequest) Reset() {
+	*x = ConfirmBatchRequest{}
+	mi := &file_logstore_logstore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmBatchRequest) ProtoMessage() {}
+
+func (x *ConfirmBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_logstore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmBatchRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmBatchRequest) Descriptor() ([]byte, []int) {
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ConfirmBatchRequest) GetRequests() []*ConfirmRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type ConfirmBatchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmBatchResponse) Reset() {
+	*x = ConfirmBatchResponse{}
+	mi := &file_logstore_logstore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmBatchResponse) ProtoMessage() {}
+
+func (x *ConfirmBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_logstore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmBatchResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmBatchResponse) Descriptor() ([]byte, []int) {
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ConfirmBatchResponse) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // AppendRequest is accepted once the store has synced the sender's history through the last of entries, or through
 // previous if there are none. Requests may overlap, repeat and arrive in any order.
 type AppendRequest struct {
@@ -791,7 +880,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[9]
+	mi := &file_logstore_logstore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +892,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[9]
+	mi := &file_logstore_logstore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +905,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{9}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppendRequest) GetGroupId() uint32 {
@@ -879,7 +968,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[10]
+	mi := &file_logstore_logstore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +980,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[10]
+	mi := &file_logstore_logstore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +993,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{10}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InstallRequest) GetGroupId() uint32 {
@@ -966,7 +1055,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[11]
+	mi := &file_logstore_logstore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1067,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[11]
+	mi := &file_logstore_logstore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1080,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{11}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportRequest) GetGroupIds() []uint32 {
@@ -1011,7 +1100,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[12]
+	mi := &file_logstore_logstore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1112,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[12]
+	mi := &file_logstore_logstore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1125,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{12}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportResponse) GetStates() map[uint32]*State {
@@ -1057,7 +1146,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[13]
+	mi := &file_logstore_logstore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1158,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[13]
+	mi := &file_logstore_logstore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1171,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{13}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadEntriesRequest) GetGroupId() uint32 {
@@ -1109,7 +1198,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[14]
+	mi := &file_logstore_logstore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1210,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[14]
+	mi := &file_logstore_logstore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1223,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{14}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -1157,7 +1246,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[15]
+	mi := &file_logstore_logstore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1258,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[15]
+	mi := &file_logstore_logstore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1271,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{15}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadSnapshotRequest) GetGroupId() uint32 {
@@ -1217,7 +1306,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[16]
+	mi := &file_logstore_logstore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1318,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[16]
+	mi := &file_logstore_logstore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1331,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{16}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadSnapshotResponse) GetNextOffset() uint64 {
@@ -1319,7 +1408,11 @@ const file_logstore_logstore_proto_rawDesc = "" +
 	"\x0fobserved_ballot\x18\x05 \x01(\x04R\x0eobservedBallot\"g\n" +
 	"\x0eConfirmRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
-	"\tauthority\x18\x02 \x01(\v2\x1c.holdfast.logstore.AuthorityR\tauthority\"\x91\x02\n" +
+	"\tauthority\x18\x02 \x01(\v2\x1c.holdfast.logstore.AuthorityR\tauthority\"T\n" +
+	"\x13ConfirmBatchRequest\x12=\n" +
+	"\brequests\x18\x01 \x03(\v2!.holdfast.logstore.ConfirmRequestR\brequests\"K\n" +
+	"\x14ConfirmBatchResponse\x123\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.holdfast.logstore.ResultR\aresults\"\x91\x02\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
 	"\tauthority\x18\x02 \x01(\v2\x1c.holdfast.logstore.AuthorityR\tauthority\x127\n" +
@@ -1377,7 +1470,7 @@ func file_logstore_logstore_proto_rawDescGZIP() []byte {
 }
 
 var file_logstore_logstore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logstore_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_logstore_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_logstore_logstore_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: holdfast.logstore.Outcome
 	(*Position)(nil),             // 1: holdfast.logstore.Position
@@ -1389,15 +1482,17 @@ var file_logstore_logstore_proto_goTypes = []any{
 	(*Result)(nil),               // 7: holdfast.logstore.Result
 	(*FenceRequest)(nil),         // 8: holdfast.logstore.FenceRequest
 	(*ConfirmRequest)(nil),       // 9: holdfast.logstore.ConfirmRequest
-	(*AppendRequest)(nil),        // 10: holdfast.logstore.AppendRequest
-	(*InstallRequest)(nil),       // 11: holdfast.logstore.InstallRequest
-	(*ReportRequest)(nil),        // 12: holdfast.logstore.ReportRequest
-	(*ReportResponse)(nil),       // 13: holdfast.logstore.ReportResponse
-	(*ReadEntriesRequest)(nil),   // 14: holdfast.logstore.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),  // 15: holdfast.logstore.ReadEntriesResponse
-	(*ReadSnapshotRequest)(nil),  // 16: holdfast.logstore.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil), // 17: holdfast.logstore.ReadSnapshotResponse
-	nil,                          // 18: holdfast.logstore.ReportResponse.StatesEntry
+	(*ConfirmBatchRequest)(nil),  // 10: holdfast.logstore.ConfirmBatchRequest
+	(*ConfirmBatchResponse)(nil), // 11: holdfast.logstore.ConfirmBatchResponse
+	(*AppendRequest)(nil),        // 12: holdfast.logstore.AppendRequest
+	(*InstallRequest)(nil),       // 13: holdfast.logstore.InstallRequest
+	(*ReportRequest)(nil),        // 14: holdfast.logstore.ReportRequest
+	(*ReportResponse)(nil),       // 15: holdfast.logstore.ReportResponse
+	(*ReadEntriesRequest)(nil),   // 16: holdfast.logstore.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),  // 17: holdfast.logstore.ReadEntriesResponse
+	(*ReadSnapshotRequest)(nil),  // 18: holdfast.logstore.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil), // 19: holdfast.logstore.ReadSnapshotResponse
+	nil,                          // 20: holdfast.logstore.ReportResponse.StatesEntry
 }
 var file_logstore_logstore_proto_depIdxs = []int32{
 	2,  // 0: holdfast.logstore.Entry.configuration:type_name -> holdfast.logstore.Configuration
@@ -1410,21 +1505,23 @@ var file_logstore_logstore_proto_depIdxs = []int32{
 	0,  // 7: holdfast.logstore.Result.outcome:type_name -> holdfast.logstore.Outcome
 	6,  // 8: holdfast.logstore.Result.state:type_name -> holdfast.logstore.State
 	4,  // 9: holdfast.logstore.ConfirmRequest.authority:type_name -> holdfast.logstore.Authority
-	4,  // 10: holdfast.logstore.AppendRequest.authority:type_name -> holdfast.logstore.Authority
-	1,  // 11: holdfast.logstore.AppendRequest.previous:type_name -> holdfast.logstore.Position
-	3,  // 12: holdfast.logstore.AppendRequest.entries:type_name -> holdfast.logstore.Entry
-	4,  // 13: holdfast.logstore.InstallRequest.authority:type_name -> holdfast.logstore.Authority
-	5,  // 14: holdfast.logstore.InstallRequest.snapshot:type_name -> holdfast.logstore.Snapshot
-	18, // 15: holdfast.logstore.ReportResponse.states:type_name -> holdfast.logstore.ReportResponse.StatesEntry
-	1,  // 16: holdfast.logstore.ReadEntriesRequest.previous:type_name -> holdfast.logstore.Position
-	3,  // 17: holdfast.logstore.ReadEntriesResponse.entries:type_name -> holdfast.logstore.Entry
-	1,  // 18: holdfast.logstore.ReadSnapshotRequest.position:type_name -> holdfast.logstore.Position
-	6,  // 19: holdfast.logstore.ReportResponse.StatesEntry.value:type_name -> holdfast.logstore.State
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 10: holdfast.logstore.ConfirmBatchRequest.requests:type_name -> holdfast.logstore.ConfirmRequest
+	7,  // 11: holdfast.logstore.ConfirmBatchResponse.results:type_name -> holdfast.logstore.Result
+	4,  // 12: holdfast.logstore.AppendRequest.authority:type_name -> holdfast.logstore.Authority
+	1,  // 13: holdfast.logstore.AppendRequest.previous:type_name -> holdfast.logstore.Position
+	3,  // 14: holdfast.logstore.AppendRequest.entries:type_name -> holdfast.logstore.Entry
+	4,  // 15: holdfast.logstore.InstallRequest.authority:type_name -> holdfast.logstore.Authority
+	5,  // 16: holdfast.logstore.InstallRequest.snapshot:type_name -> holdfast.logstore.Snapshot
+	20, // 17: holdfast.logstore.ReportResponse.states:type_name -> holdfast.logstore.ReportResponse.StatesEntry
+	1,  // 18: holdfast.logstore.ReadEntriesRequest.previous:type_name -> holdfast.logstore.Position
+	3,  // 19: holdfast.logstore.ReadEntriesResponse.entries:type_name -> holdfast.logstore.Entry
+	1,  // 20: holdfast.logstore.ReadSnapshotRequest.position:type_name -> holdfast.logstore.Position
+	6,  // 21: holdfast.logstore.ReportResponse.StatesEntry.value:type_name -> holdfast.logstore.State
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_logstore_logstore_proto_init() }
@@ -1438,7 +1535,7 @@ func file_logstore_logstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_logstore_proto_rawDesc), len(file_logstore_logstore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

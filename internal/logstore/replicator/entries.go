@@ -37,6 +37,8 @@ func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
 	defer probeTimer.Stop()
 	results := make(chan appendResult, maxInflightAppends)
 	var isCompacting atomic.Bool
+	// probedState is the store's state if its last answer was to a probe, and left nothing to do.
+	var probedState *logstorepb.State
 	for sentIndex, sentBytes, inflightCount := matchedIndex, 0, 0; ; {
 		isProbeDue := false
 		select {
@@ -44,10 +46,18 @@ func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
 			return ctx.Err()
 		case <-s.commitAdvanced:
 		case <-probeTimer.C:
-			isProbeDue = inflightCount == 0
+			// A confirmation that found the store unchanged has shown what a probe would.
+			if confirmed := s.confirmedState.Swap(nil); probedState != nil && proto.Equal(confirmed, probedState) {
+				probeTimer.Reset(probeInterval)
+			} else {
+				isProbeDue = inflightCount == 0
+			}
 		case result := <-results:
 			if result.err != nil {
 				return result.err
+			}
+			if probedState = nil; result.endIndex == matchedIndex && !s.isSnapshotDue(result.state) {
+				probedState = result.state
 			}
 			inflightCount, matchedIndex = inflightCount-1, max(matchedIndex, result.endIndex)
 			probeTimer.Reset(probeInterval)
@@ -90,7 +100,7 @@ func (s *sender) buildAppendRequest(ctx context.Context, afterIndex uint64) (*lo
 func (s *sender) sendAppendRequest(ctx context.Context, request *logstorepb.AppendRequest) appendResult {
 	result, err := callStore(ctx, s, logstore.AppendMethod, request)
 	if err == nil {
-		err = s.checkResult(result)
+		err = s.checkResult(result, 0)
 	}
 	if err != nil {
 		return appendResult{err: err}

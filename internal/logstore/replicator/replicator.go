@@ -1,6 +1,6 @@
 // Package replicator sends a Raft leader's committed entries to its group's log stores.
 //
-// It reports facts about each store, from which the leader computes quorums. Each store has its own goroutines and
+// It reports facts about each store, from which the leader computes quorums. Each store has its own goroutine and
 // reads the leader's log by itself, so a slow one delays no other, and nothing is queued for it.
 package replicator
 
@@ -54,6 +54,7 @@ type Config struct {
 	GroupID   uint32
 	Authority *logstorepb.Authority
 	Pool      Pool
+	Confirmer *Confirmer
 	Logger    *slog.Logger
 	Source    Source
 	// Notify is called after a Progress has changed. It must not block.
@@ -103,10 +104,15 @@ func New(config Config) *Replicator {
 func (r *Replicator) SetStores(addresses []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.senders, func(address string, _ *sender) bool { return !slices.Contains(addresses, address) })
+	maps.DeleteFunc(r.senders, func(address string, s *sender) bool {
+		s.isStopped.Store(!slices.Contains(addresses, address))
+		return s.isStopped.Load()
+	})
 	for _, address := range addresses {
 		if r.senders[address] == nil {
-			r.senders[address] = newSender(r, address)
+			if r.senders[address] = newSender(r, address); r.round.Load() > 0 {
+				r.config.Confirmer.addSender(r.senders[address])
+			}
 		}
 	}
 	syncutil.Notify(r.storesChanged)
@@ -132,7 +138,7 @@ func (r *Replicator) Confirm(round uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.senders {
-		syncutil.Notify(s.roundAdvanced)
+		r.config.Confirmer.addSender(s)
 	}
 }
 
@@ -151,6 +157,7 @@ func (r *Replicator) GetProgress() map[string]Progress {
 func (r *Replicator) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
+	defer r.stopSenders()
 	cancelBySender := map[*sender]context.CancelFunc{}
 	for {
 		select {
@@ -170,9 +177,16 @@ func (r *Replicator) Run(ctx context.Context) {
 				senderCtx, cancel := context.WithCancel(ctx)
 				cancelBySender[s] = cancel
 				goroutines.Go(func() { s.replicateLog(senderCtx) })
-				goroutines.Go(func() { s.confirmRounds(senderCtx) })
 			}
 		}
 		r.mutex.Unlock()
+	}
+}
+
+func (r *Replicator) stopSenders() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.senders {
+		s.isStopped.Store(true)
 	}
 }

@@ -84,13 +84,14 @@ type testLeader struct {
 
 func startLeader(t *testing.T, stores testStores, ballot uint64, history logstoretest.History, appliedIndex uint64) *testLeader {
 	l := &testLeader{t: t, history: history, stateIndex: appliedIndex}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
 	l.Replicator = New(Config{
+		Confirmer: NewConfirmer(ctx, stores, func(run func()) { go run() }),
 		Authority: &logstorepb.Authority{Ballot: ballot}, Pool: stores, Logger: slog.New(slog.DiscardHandler), Source: l, Notify: func() {}, MinSnapshotIntervalBytes: 1,
 	})
 	l.SetStores(slices.Collect(maps.Keys(stores)))
 	l.Advance(uint64(len(history)-1), appliedIndex)
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
 	running.Go(func() { l.Run(ctx) })
 	l.stop = func() { cancel(); running.Wait() }
 	t.Cleanup(l.stop)
@@ -218,5 +219,29 @@ func TestNewBallotReplacesOnlyAnUnappliedTail(t *testing.T) {
 	testutil.WaitUntil(t, "the conflict is reported", func() bool { return third.GetProgress()["a"].Conflict != nil })
 	if last := stores.getState(t, "a").Last; !logstore.IsSamePosition(last, history[7].Position) || third.GetProgress()["a"].SyncedIndex != 0 {
 		t.Errorf("the store ends at %v, and the progress is %+v", last, third.GetProgress())
+	}
+}
+
+func TestGroupsOfOneHostShareConfirmations(t *testing.T) {
+	const groupCount = 20
+	stores := openStores(t, "a")
+	first := startLeader(t, stores, 1, initialHistory, 1)
+	first.waitForIndex("a", 12)
+	callCount, release := stores.holdAnswers("a", logstore.ConfirmMethod.ID)
+	first.Confirm(1)
+	testutil.WaitUntil(t, "the store has confirmed", func() bool { return callCount.Load() == 1 })
+	var others []*Replicator
+	for range groupCount {
+		other := New(first.config)
+		other.SetStores([]string{"a"})
+		other.Confirm(1)
+		others = append(others, other)
+	}
+	close(release)
+	for _, other := range others {
+		testutil.WaitUntil(t, "the round is confirmed", func() bool { return other.GetProgress()["a"].ConfirmedRound == 1 })
+	}
+	if callCount.Load() != 2 {
+		t.Errorf("the store got %d calls; expected one, and one more for the %d leaders that waited for it", callCount.Load(), groupCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -28,16 +29,20 @@ var (
 // sender replicates to one store.
 type sender struct {
 	*Replicator
-	address                       string
-	logger                        *slog.Logger
-	commitAdvanced, roundAdvanced chan struct{}
-	progress                      Progress
+	address        string
+	logger         *slog.Logger
+	commitAdvanced chan struct{}
+	progress       Progress
+	// isQueued is set while the sender waits for the Confirmer's next call, or for a retry. isStopped is set once its store is no longer used.
+	isQueued, isStopped atomic.Bool
+	// confirmedState is the store's state at its last confirmation. The next probe clears it.
+	confirmedState atomic.Pointer[logstorepb.State]
 }
 
 func newSender(r *Replicator, address string) *sender {
 	return &sender{
 		Replicator: r, address: address, logger: r.config.Logger.With("log_store", address),
-		commitAdvanced: make(chan struct{}, 1), roundAdvanced: make(chan struct{}, 1),
+		commitAdvanced: make(chan struct{}, 1),
 	}
 }
 
@@ -68,12 +73,13 @@ func (s *sender) updateProgress(update func(*Progress)) {
 	}
 }
 
-// checkResult records what an answer shows about the store, and returns nil if the request was accepted.
-func (s *sender) checkResult(result *logstorepb.Result) (err error) {
+// checkResult records what an answer shows about the store, and returns nil if the request was accepted. round is 0 unless it was a confirmation.
+func (s *sender) checkResult(result *logstorepb.Result, round uint64) (err error) {
 	s.updateProgress(func(progress *Progress) {
 		progress.HeardAt = time.Now()
 		switch result.Outcome {
 		case logstore.Accepted:
+			progress.ConfirmedRound = max(progress.ConfirmedRound, round)
 		case logstore.Superseded:
 			progress.HigherBallot = max(progress.HigherBallot, result.State.GetBallot())
 			err = fmt.Errorf("the store has ballot %#x, which supersedes %#x", result.State.GetBallot(), s.config.Authority.GetBallot())
@@ -135,25 +141,4 @@ func (s *sender) findStartIndex(ctx context.Context) (uint64, error) {
 		return 0, errNeedsSnapshot
 	}
 	return min(state.Applied.Index, s.commitIndex.Load()), nil
-}
-
-// confirmRounds has its own calls, so that a read never waits for the sync of an append.
-func (s *sender) confirmRounds(ctx context.Context) {
-	request := &logstorepb.ConfirmRequest{GroupId: s.config.GroupID, Authority: s.config.Authority}
-	for confirmedRound := uint64(0); ctx.Err() == nil; {
-		round := s.round.Load()
-		if round == confirmedRound {
-			select {
-			case <-ctx.Done():
-			case <-s.roundAdvanced:
-			}
-			continue
-		}
-		if result, err := callStore(ctx, s, logstore.ConfirmMethod, request); err != nil || s.checkResult(result) != nil {
-			syncutil.Sleep(ctx, retryDelay)
-			continue
-		}
-		confirmedRound = round
-		s.updateProgress(func(progress *Progress) { progress.ConfirmedRound = round })
-	}
 }

@@ -77,7 +77,7 @@ func (s *sender) sendSnapshot(ctx context.Context, prepare func(snapshotIndex ui
 		result, _, err := logstore.InstallMethod.CallWithPayload(callCtx, store, request, payload)
 		cancel()
 		if err == nil {
-			err = s.checkResult(result)
+			err = s.checkResult(result, 0)
 		}
 		if err != nil {
 			return err

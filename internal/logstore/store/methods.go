@@ -11,7 +11,7 @@ import (
 func (s *Store) registerMethods(mux *link.Mux) {
 	handleMethod(s, mux, logstore.FenceMethod, (*database).raiseBallot)
 	handleMethod(s, mux, logstore.AppendMethod, (*database).appendEntries)
-	handleMethod(s, mux, logstore.ConfirmMethod, (*database).confirmBallot)
+	handleMethod(s, mux, logstore.ConfirmMethod, (*database).confirmBallots)
 	handleMethod(s, mux, logstore.ReportMethod, (*database).reportStates)
 	handleMethod(s, mux, logstore.ReadEntriesMethod, (*database).readEntries)
 	handleMethodWithPayload(s, mux, logstore.InstallMethod, (*database).receiveChunk)
@@ -51,9 +51,13 @@ func (d *database) appendEntries(ctx context.Context, request *logstorepb.Append
 	})
 }
 
-// confirmBallot waits for no sync: a fence that is being synced has not been answered.
-func (d *database) confirmBallot(_ context.Context, request *logstorepb.ConfirmRequest) (*logstorepb.Result, error) {
-	return logstore.DecideConfirm(d.getStates()[request.GroupId], request).GetResult(), nil
+// confirmBallots waits for no sync: a fence that is being synced has not been answered.
+func (d *database) confirmBallots(_ context.Context, batch *logstorepb.ConfirmBatchRequest) (*logstorepb.ConfirmBatchResponse, error) {
+	states, response := d.getStates(), &logstorepb.ConfirmBatchResponse{}
+	for _, request := range batch.Requests {
+		response.Results = append(response.Results, logstore.DecideConfirm(states[request.GroupId], request).GetResult())
+	}
+	return response, nil
 }
 
 func (d *database) reportStates(_ context.Context, request *logstorepb.ReportRequest) (*logstorepb.ReportResponse, error) {
