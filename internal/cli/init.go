@@ -44,7 +44,7 @@ with copies of it, and bootstraps them. An interrupted init can be run again; a 
 	flags.StringSliceVar(&f.coordinatorAddresses, "coordinators", nil, "advertised host:port of each coordinator; required for a new cluster file")
 	flags.DurationVar(&f.timeout, "timeout", 30*time.Minute, "how long to wait for the coordinators")
 	flags.BoolVar(&f.isTrial, "trial", false, "create a trial cluster, whose nodes may all share one computer, for files that need not be safe (or "+trialVariable+"=1)")
-	f.settings = cliutil.AddSettingsFlags(flags, wire.NewDefaultSettings())
+	f.settings = cliutil.AddSettingsFlags(flags, wire.NewArchiveSettings())
 	cliutil.RequireFlags(command, "cluster-file")
 	return command
 }
@@ -105,7 +105,7 @@ func (f *initFlags) prepareClusterFile(command *cobra.Command) (*identity.Cluste
 	if err := checkDialAddresses("--coordinators", clusterFile.CoordinatorAddresses...); err != nil {
 		return nil, nil, err
 	}
-	settings := wire.NewDefaultSettings()
+	settings := wire.NewArchiveSettings()
 	settings.ReplicaCount = wire.ChooseReplicaCount(len(clusterFile.CoordinatorAddresses))
 	if err := cmp.Or(cliutil.ApplyRetentionVariable(settings), f.settings.Apply(settings)); err != nil {
 		return nil, nil, err

@@ -14,7 +14,15 @@ const (
 	minVolumeBytes       = 4 << 10
 )
 
-// NewDefaultSettings returns the settings of a production cluster with one replica per shard.
+// NewArchiveSettings is NewDefaultSettings for a cluster that may grow. Shards cannot be added later, and these hold a billion named
+// files at 12 million each. They divide evenly among 3, 4, 6, 7 or 12 coordinators.
+func NewArchiveSettings() *Settings {
+	settings := NewDefaultSettings()
+	settings.ShardCount = 84
+	return settings
+}
+
+// NewDefaultSettings returns the settings of a small production cluster with one replica per shard.
 func NewDefaultSettings() *Settings {
 	return &Settings{
 		ShardCount:          4,
