@@ -19,8 +19,9 @@ type partitionedCluster struct {
 	connection mockNode
 }
 
-func (c *partitionedCluster) GetLeader(uint32) link.Caller      { return &c.connection }
-func (c *partitionedCluster) ListReplicas(uint32) []link.Caller { return nil }
+func (c *partitionedCluster) GetLeader(uint32) link.Caller                  { return &c.connection }
+func (c *partitionedCluster) ListReplicas(uint32) []link.Caller             { return nil }
+func (c *partitionedCluster) GetPolledCoordinator(string, bool) link.Caller { return &c.connection }
 
 func (c *mockCluster) addClaimedFile() testFile {
 	file := c.addFile(1, 100, 1)
