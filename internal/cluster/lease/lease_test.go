@@ -263,6 +263,25 @@ func TestConvertedTimeIsNotLateBeyondTheMargin(t *testing.T) {
 	}
 }
 
+func TestCursorAndLeaseComeFromOneLeader(t *testing.T) {
+	c := NewClient(ClientConfig{Kind: Names, Cluster: &testGateway{}, ShardCount: 1, ApplyUpdate: func(*wire.LeaseUpdate) {}})
+	apply := func(request *wire.RenewLeasesRequest, cursorID uint64, isRenewed bool) {
+		response := &wire.RenewLeasesResponse{LeaseMs: time.Hour.Milliseconds(), Updates: []*wire.LeaseUpdate{{CursorId: cursorID}}}
+		if isRenewed {
+			response.RenewedShards, response.StartOffsetsNs = []uint32{0}, []int64{0}
+		}
+		testutil.RequireNoError(t, c.applyResponse(&stream{}, request, time.Now(), response))
+	}
+	holding, first := c.GetHolding(0), c.buildRequest(&stream{})
+	apply(first, 2, true)
+	if apply(first, 1, true); holding.cursor.ID != 2 || !holding.IsValid() {
+		t.Errorf("after a late response, the cursor is %v and the lease is valid: %t; expected the ID 2 and true", holding.cursor, holding.IsValid())
+	}
+	if apply(c.buildRequest(&stream{}), 3, false); holding.IsValid() {
+		t.Error("the lease of one leader is valid with the cursor of another")
+	}
+}
+
 func FuzzApplyResponse(f *testing.F) {
 	seed, _ := proto.Marshal(&wire.RenewLeasesResponse{RenewedShards: []uint32{1}, StartOffsetsNs: []int64{0}, Updates: []*wire.LeaseUpdate{{Shard: 2}}})
 	f.Add(seed)

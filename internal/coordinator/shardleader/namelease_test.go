@@ -138,6 +138,8 @@ type nameGateway struct {
 	store         *names.Store
 	cluster       *nameCluster
 	isPartitioned atomic.Bool
+	// cutOffAddress is a coordinator whose leases this gateway cannot renew, or nil.
+	cutOffAddress atomic.Pointer[string]
 	// revokedCount counts the names in the responses to this gateway.
 	revokedCount atomic.Int64
 }
@@ -163,6 +165,9 @@ func (g *nameGateway) GetLeader(uint32) link.Caller { return g.connect(g.cluster
 
 func (g *nameGateway) GetPolledCoordinator(address string, _ bool) link.Caller {
 	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if cutOff := g.cutOffAddress.Load(); cutOff != nil && *cutOff == address {
+			return link.Response{}, errors.New("the coordinator is cut off")
+		}
 		response, err := g.connect(g.cluster.coordinators[address]).Call(ctx, request)
 		if answer := (&wire.RenewLeasesResponse{}); proto.Unmarshal(response.Header, answer) == nil && len(answer.Updates) > 0 {
 			g.revokedCount.Add(int64(len(answer.Updates[0].Names)))
@@ -263,6 +268,12 @@ func checkNameHistory(s *simulation, seed uint64) {
 			g.isPartitioned.Store(false)
 			return nil
 		})
+		repeat(10*time.Second, func(random *rand.Rand) *porcupine.Operation {
+			g.cutOffAddress.Store(&coordinatorAddresses[random.IntN(len(coordinatorAddresses))])
+			time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+			g.cutOffAddress.Store(nil)
+			return nil
+		})
 		repeat(1500*time.Millisecond, func(random *rand.Rand) *porcupine.Operation {
 			entityTag := []string{"", fmt.Sprint(random.Uint64())}[min(random.IntN(3), 1)]
 			// This group applies no command that returns an error.
@@ -274,7 +285,7 @@ func checkNameHistory(s *simulation, seed uint64) {
 	}
 	repeat(5*time.Second, func(*rand.Rand) *porcupine.Operation { c.startTerm(); return nil })
 	// The reads of other names fill a gateway's filter.
-	repeat(time.Second, func(random *rand.Rand) *porcupine.Operation {
+	repeat(2*time.Second, func(random *rand.Rand) *porcupine.Operation {
 		leases := c.leader.Load().names
 		leases.mutex.Lock()
 		defer leases.mutex.Unlock()
@@ -389,6 +400,24 @@ func TestChangeAwaitsGatewayThatHasNotAcknowledgedResetOfItsFilter(t *testing.T)
 		s.require(c.changeObject("key", "second"))
 		if entityTag, _, _ := g.readEntityTag("key"); entityTag == "first" {
 			t.Error("the gateway returned the replaced object")
+		}
+	})
+}
+
+// A change between the first read and the record of its reader revokes nothing.
+func TestCacheableValueIsReadAfterItsReaderIsRecorded(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		c := startNameCluster(s, 1, 0)
+		leader, request := c.leader.Load(), &wire.GetNamesRequest{Keys: [][]byte{wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, testBucket, "key")}}
+		s.require(c.changeObject("key", "first"))
+		response, err := leader.GetNames(t.Context(), request)
+		s.require(errors.Join(err, c.changeObject("key", "second")))
+		request.GatewayId, request.CachedIndexes = 1, []uint32{0}
+		leader.names.GetCursor(&wire.RenewLeasesRequest{GatewayId: request.GatewayId})
+		object := &wire.ObjectRecord{}
+		s.require(errors.Join(leader.permitCaching(request, response), proto.Unmarshal(response.Values[0], object)))
+		if response.Cursor == nil || object.EntityTag != "second" {
+			t.Errorf("the response has the entity tag %q at cursor %v; expected second, and a cursor", object.EntityTag, response.Cursor)
 		}
 	})
 }
