@@ -410,7 +410,7 @@ func TestCacheableValueIsReadAfterItsReaderIsRecorded(t *testing.T) {
 		c := startNameCluster(s, 1, 0)
 		leader, request := c.leader.Load(), &wire.GetNamesRequest{Keys: [][]byte{wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, testBucket, "key")}}
 		s.require(c.changeObject("key", "first"))
-		response, err := leader.GetNames(t.Context(), request)
+		response, err := leader.GetNames(s.t.Context(), request)
 		s.require(errors.Join(err, c.changeObject("key", "second")))
 		request.GatewayId, request.CachedIndexes = 1, []uint32{0}
 		leader.names.GetCursor(&wire.RenewLeasesRequest{GatewayId: request.GatewayId})

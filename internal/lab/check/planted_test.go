@@ -155,7 +155,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/list.go", "if err := group.Wait(); err != nil {\n\t\treturn nil, false, err", "if err := group.Wait(); err != nil {\nreturn nil, false, nil"},
 	}},
 	{"NameCacheOutlivesLease", RuleNameOrder, smallCluster, readNamesAtCutOffGateway, []SourceEdit{
-		{"internal/gateway/names/cache.go", "!entry.lease.IsValid() ||", ""},
+		{"internal/gateway/names/cache.go", "!entry.shard.lease.IsValid() ||", ""},
 	}},
 	{"PageRepeatsKey", RuleListing, smallCluster, listPages, []SourceEdit{
 		{"internal/gateway/names/list.go", `options.After+"\x00", attachObject`, "options.After, attachObject"},
