@@ -73,6 +73,9 @@ The wrong guess was that distrust would reveal a peer that is connected but serv
 A peer now becomes healthy only by returning a chunk. One that had copies at its offer and has none afterwards fails too. The other 6 of the 36 became healthy, as the rule allows for a peer without copies;
 22 of the 200 had none. A good release has not run to its end on this many real peers.
 
+The stopped processes were ended after a minute by a SIGHUP of unknown origin, so that case was repeated on three peers: the frozen program was killed, and its predecessor served, after 214 s.
+A program that never connects was given up after three trials of 3 minutes.
+
 The coordinators push offers. Polling would have woken idle peers, and still needed a server to decide.
 
 ## 32-bit ARM

@@ -68,8 +68,11 @@ func TestPeerReturnsToPreviousProgramThroughoutTrial(t *testing.T) {
 	}
 	restartPeer := func() { c.Require(errors.Join(c.StopNode(node.Name), c.StartNode(node.Name))) }
 
+	// No build may delay the test while a trial runs.
+	releases := []string{p.copyRelease("v1.1.0"), p.copyRelease("v1.2.0"), p.copyRelease("v1.3.0")}
+
 	// A trial continues after a restart, which needs no offer. Opting out ends it.
-	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.1.0"), longSoakTime)
+	p.publishRelease(c, cliutil.ExitSuccess, releases[0], longSoakTime)
 	waitForProgram("v1.1.0", true)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "updates", "pause")
 	restartPeer()
@@ -81,14 +84,14 @@ func TestPeerReturnsToPreviousProgramThroughoutTrial(t *testing.T) {
 	waitForProgram("v1.1.0", true)
 
 	// A later release replaces the one on trial, and crashes after it has served.
-	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.2.0"), longSoakTime)
+	p.publishRelease(c, cliutil.ExitSuccess, releases[1], longSoakTime)
 	waitForProgram("v1.2.0", true)
 	killProcesses(c, filepath.Join(programDirectory, ".holdfast-update-"+getPeerStatus(c, node.Name).PeerID))
 	waitForProgram("v1.0.0", false)
 	waitForRollout(c, `"state":"stopped"`, "signal: killed")
 
 	// The next one fails only at a later start.
-	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.3.0"), longSoakTime)
+	p.publishRelease(c, cliutil.ExitSuccess, releases[2], longSoakTime)
 	waitForProgram("v1.3.0", true)
 	setFatalArgument(t, programDirectory, "peer")
 	restartPeer()
