@@ -133,6 +133,9 @@ func newCoordinatorCommand() *cobra.Command {
 				return err
 			}
 			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			if !command.Flags().Changed("indexed-files") {
+				config.IndexedFiles = coordinator.ChooseIndexedFiles()
+			}
 			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger = logger
 				err := coordinator.Run(ctx, config)
@@ -146,7 +149,7 @@ func newCoordinatorCommand() *cobra.Command {
 	server.addFlags(command)
 	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics and /healthz without authentication (default: off)")
 	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", coordinator.DefaultIndexedFiles,
-		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk")
+		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk. The default is lowered to a quarter of the memory")
 	command.Flags().Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes",
 		"size of the cache of the catalog's blocks, which can take twice that memory; 0 selects an eighth of the memory")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,

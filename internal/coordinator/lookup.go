@@ -17,13 +17,19 @@ import (
 )
 
 const (
-	// DefaultIndexedFiles is the default of Config.IndexedFiles. It covers a coordinator's share of 200 million files,
+	// DefaultIndexedFiles is the highest result of ChooseIndexedFiles. It covers a coordinator's share of 200 million files,
 	// with two of six coordinators down.
 	DefaultIndexedFiles = 50_000_000
+	indexedFileBytes    = 100
 	indexSweepInterval  = time.Second
 	// typicalHolderCount sizes buffers.
 	typicalHolderCount = 12
 )
+
+// ChooseIndexedFiles returns the default of Config.IndexedFiles, which takes at most a quarter of the memory.
+func ChooseIndexedFiles() int64 {
+	return min(consensus.GetMemoryBytes()/4/indexedFileBytes, DefaultIndexedFiles)
+}
 
 // lookUpFile answers from the local replica when it is confirmed and has the file, and otherwise from the catalog's current state.
 func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -22,8 +23,8 @@ const (
 	memTablesPerReplica = 2
 )
 
-// ChooseCacheBytes returns the default of Config.CacheBytes, from the memory of the machine or the lower limit of the process's cgroup.
-func ChooseCacheBytes() int64 {
+// GetMemoryBytes returns the memory of the machine, or the limit of the process's cgroup if that is lower.
+func GetMemoryBytes() int64 {
 	memoryBytes, err := memlimit.FromSystem()
 	if err != nil {
 		memoryBytes = unknownMemoryBytes
@@ -32,8 +33,11 @@ func ChooseCacheBytes() int64 {
 		memoryBytes = min(memoryBytes, limit)
 	}
 	// The last bound is for an address space of 32 bits.
-	return max(int64(min(memoryBytes, uint64(^uint(0)>>1))/memoryDivisor), MinCacheBytes)
+	return int64(min(memoryBytes, math.MaxInt))
 }
+
+// chooseCacheBytes returns the default of Config.CacheBytes.
+func chooseCacheBytes() int64 { return max(GetMemoryBytes()/memoryDivisor, MinCacheBytes) }
 
 // blockCache is the cache that a host's replicas share.
 type blockCache struct {

@@ -53,7 +53,7 @@ type Config struct {
 	Directory, Address string
 	Pool               *link.Pool
 	Logger             *slog.Logger
-	// CacheBytes is the size of the block cache that all replicas share, without their memory tables. The default is the result of ChooseCacheBytes.
+	// CacheBytes is the size of the block cache that all replicas share, without their memory tables. The default is an eighth of the memory.
 	CacheBytes int64
 	// TrustDisk lets the replicas found on disk cold-start without the log stores. If the disks are old, commands are lost.
 	TrustDisk bool
@@ -107,7 +107,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		return nil, errors.New("consensus: Pool and NewStateMachine are required")
 	}
 	if config.CacheBytes == 0 {
-		config.CacheBytes = ChooseCacheBytes()
+		config.CacheBytes = chooseCacheBytes()
 	}
 	if config.CacheBytes < MinCacheBytes {
 		return nil, fmt.Errorf("cache-bytes is %d; expected at least %d", config.CacheBytes, MinCacheBytes)

@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
@@ -66,15 +68,19 @@ const importChunkBytes = 1 << 20
 // ImportRecords stages, as one import, the state machine's keys and values that produce writes in key order.
 func (h *Host) ImportRecords(groupID uint32, importID uint64, produce func(write func(key, value []byte) error) error) error {
 	var chunk Chunk
+	// One chunk is staged while the next is produced.
+	imports, ctx := errgroup.WithContext(context.Background())
+	imports.SetLimit(1)
 	err := produce(func(key, value []byte) error {
 		if chunk.Records = protowire.AppendBytes(protowire.AppendBytes(chunk.Records, key), value); len(chunk.Records) < importChunkBytes {
 			return nil
 		}
-		err := h.ImportChunk(groupID, importID, chunk)
-		chunk = Chunk{Sequence: chunk.Sequence + 1, Records: chunk.Records[:0]}
-		return err
+		full := chunk
+		imports.Go(func() error { return h.ImportChunk(groupID, importID, full) })
+		chunk = Chunk{Sequence: chunk.Sequence + 1, Records: make([]byte, 0, cap(full.Records))}
+		return ctx.Err()
 	})
-	if err != nil {
+	if err := cmp.Or(imports.Wait(), err); err != nil {
 		return err
 	}
 	chunk.IsLast = true

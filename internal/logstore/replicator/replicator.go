@@ -60,7 +60,7 @@ type Config struct {
 	// Notify is called after a Progress has changed. It must not block.
 	Notify func()
 	// MinSnapshotIntervalBytes is the least size of the entries between a store's snapshots; the default is 16 MiB. A larger
-	// snapshot waits for its own size, so snapshots cost about as much as the log.
+	// snapshot waits for an eighth of its own size.
 	MinSnapshotIntervalBytes uint64
 }
 

@@ -21,7 +21,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-const snapshotChunkBytes, snapshotChunkCount = 5000, 2
+const snapshotChunkBytes, snapshotChunkCount = 40_000, 2
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
@@ -175,7 +175,7 @@ func TestIdleLeaderRefillsAWipedStore(t *testing.T) {
 	})
 }
 
-func TestSnapshotsCostAboutAsMuchAsTheLog(t *testing.T) {
+func TestSnapshotFollowsEntriesOfAnEighthOfItsSize(t *testing.T) {
 	const entryCount, entryBytes = 60, 1000
 	stores := openStores(t, "a")
 	l := startLeader(t, stores, 1, initialHistory, 1)
@@ -183,7 +183,7 @@ func TestSnapshotsCostAboutAsMuchAsTheLog(t *testing.T) {
 		l.waitForIndex("a", l.commitEntry(strings.Repeat("x", entryBytes)))
 		testutil.WaitUntil(t, "no snapshot is due", func() bool { return !l.isSnapshotDue(stores.getState(t, "a")) })
 	}
-	const expectedCount = 1 + entryCount*entryBytes/(snapshotChunkBytes*snapshotChunkCount)
+	const expectedCount = 1 + entryCount*entryBytes*8/(snapshotChunkBytes*snapshotChunkCount)
 	if state, count := stores.getState(t, "a"), l.snapshotCount.Load(); count != expectedCount || len(state.Snapshots) != 2 {
 		t.Errorf("the leader took %d snapshots, and the store has %v; expected %d, and two of them", count, state.Snapshots, expectedCount)
 	}

@@ -15,6 +15,9 @@ import (
 const (
 	chunkTimeout         = time.Minute
 	compactionRetryDelay = time.Minute
+	// snapshotSizeDivisor bounds the entries that a restore applies, each byte of which takes 40 times as long as one of a
+	// snapshot; see journal/large-catalog.md.
+	snapshotSizeDivisor = 8
 )
 
 // refillStore replaces a log that the leader's entries cannot continue, and returns the index of the snapshot.
@@ -35,7 +38,7 @@ func (s *sender) refillStore(ctx context.Context) (index uint64, err error) {
 
 func (r *Replicator) isSnapshotDue(state *logstorepb.State) bool {
 	newest := logstore.GetNewestSnapshot(state)
-	return state.GetAppendedBytes()-newest.GetAppendedBytes() >= max(r.config.MinSnapshotIntervalBytes, newest.GetSizeBytes()) &&
+	return state.GetAppendedBytes()-newest.GetAppendedBytes() >= max(r.config.MinSnapshotIntervalBytes, newest.GetSizeBytes()/snapshotSizeDivisor) &&
 		r.appliedIndex.Load() > newest.GetPosition().GetIndex()
 }
 
