@@ -29,14 +29,14 @@ import (
 // holdfastSystem runs any release of holdfast through its role commands.
 type holdfastSystem struct {
 	*holdfastStore
-	population                *population
-	authority                 *identity.Authority
-	clusterFile               identity.ClusterFile
-	clusterFilePath           string
-	memberIndexes             map[string]int
-	transport                 http.Transport
-	certificatePath           string
-	checksDiskSize, hasBucket bool
+	population                                  *population
+	authority                                   *identity.Authority
+	clusterFile                                 identity.ClusterFile
+	clusterFilePath                             string
+	memberIndexes                               map[string]int
+	transport                                   http.Transport
+	certificatePath                             string
+	checksDiskSize, detectsComputers, hasBucket bool
 	// servers is set by initialize.
 	servers *remote.Servers
 }
@@ -58,6 +58,7 @@ func newHoldfastSystem(ctx context.Context, h *host) (_ system, err error) {
 		clusterFile: identity.ClusterFile{Key: key}, clusterFilePath: filepath.Join(h.directory, "cluster-file.json"),
 	}
 	s.checksDiskSize = acceptsFlag(h.options.Executable, rolePeer, "--ignore-disk-size")
+	s.detectsComputers = acceptsFlag(h.options.Executable, rolePeer, "--computer-name=name")
 	s.holdfastStore = &holdfastStore{options: h.options, idleClients: map[bool][]*client.Client{}}
 	for index := range h.options.CoordinatorCount {
 		s.clusterFile.CoordinatorAddresses = append(s.clusterFile.CoordinatorAddresses, h.options.getCoordinatorAddress(index))
@@ -90,6 +91,9 @@ func (s *holdfastSystem) buildGatewayCommand(index int, dataDirectory string, ph
 	if phase.Protocol == protocolHTTP2 {
 		command = append(command, "--tls-certificate-file="+s.certificatePath, "--tls-key-file="+s.certificatePath)
 	}
+	if !s.options.IsSingleHost() && acceptsFlag(executable, roleGateway, "--s3-domain=host") {
+		command = append(command, "--s3-domain="+s.options.getGatewayURL(index, s3Port).Hostname())
+	}
 	if phase.HasRedirects {
 		command = append(command, "--public-url="+s.options.getGatewayURL(index, httpPort).String())
 	}
@@ -110,6 +114,10 @@ func (s *holdfastSystem) buildPeerCommand(index int, dataDirectory string) []str
 	command := []string{s.options.Executable, "peer", "--data-directory=" + dataDirectory, "--invitation=" + invitation}
 	if s.checksDiskSize {
 		command = append(command, "--ignore-disk-size")
+	}
+	// On several hosts, the homes of each share its address, and would count as one computer.
+	if s.detectsComputers {
+		command = append(command, "--computer-name="+spec.Name)
 	}
 	if monthlyBytes := s.population.members[index].monthlyTrafficBytes; monthlyBytes > 0 {
 		command = append(command, fmt.Sprintf("--monthly-traffic=%dB", monthlyBytes))
