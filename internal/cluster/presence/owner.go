@@ -13,9 +13,10 @@ import (
 
 const (
 	// An owner is asked for its load every ownerCheckInterval while a call is older than that, and otherwise every
-	// ownerRefreshInterval while there are calls.
+	// ownerRefreshInterval while there are calls. That interval grows so that all owners together get maxRefreshCount in it.
 	ownerCheckInterval   = 150 * time.Millisecond
 	ownerRefreshInterval = time.Second
+	maxRefreshCount      = 8
 	// An owner is slow if its answer, or a response that it has finished, needs maxTransitTime beyond the path's own delay.
 	maxTransitTime = 300 * time.Millisecond
 	// Responses that arrive at burstBytesPerSecond queue because of the caller's burst, not because the owner is slow.
@@ -137,7 +138,8 @@ func (m *ownerMonitor) checkWhileCalled() {
 			m.checkBacklog(samples[0])
 			samples = samples[1:]
 		}
-		if !m.exclusion.isActive() && (m.countOldCalls(time.Now()) > 0 || time.Since(m.checkedAt) >= ownerRefreshInterval) {
+		refreshInterval := ownerRefreshInterval * time.Duration(max(len(*m.view.gateways.Load()), maxRefreshCount)) / maxRefreshCount
+		if !m.exclusion.isActive() && (m.countOldCalls(time.Now()) > 0 || time.Since(m.checkedAt) >= refreshInterval) {
 			if sample, ok := m.checkLoad(); ok {
 				samples = append(samples, sample)
 			}
