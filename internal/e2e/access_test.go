@@ -61,8 +61,20 @@ func (c *s3Cluster) createCredential(arguments ...string) (credential testCreden
 	return credential
 }
 
-// sendAs sends "METHOD PATH" to a gateway's HTTP API or S3 endpoint, as the path requires. Each field is "Name: value".
-func (c *s3Cluster) sendAs(credential testCredential, gatewayIndex int, line, body string, fields ...string) (int, http.Header, string) {
+// sendAs is sendOnceAs, but repeats a request that gets 503, as any may while a busy machine starves a coordinator.
+func (c *s3Cluster) sendAs(credential testCredential, gatewayIndex int, line, body string, fields ...string) (status int, header http.Header, answer string) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		if status, header, answer = c.sendOnceAs(credential, gatewayIndex, line, body, fields...); status == http.StatusServiceUnavailable {
+			return fmt.Errorf("gateway %d answers %s with 503: %s", gatewayIndex, line, answer)
+		}
+		return nil
+	})
+	return status, header, answer
+}
+
+// sendOnceAs sends "METHOD PATH" to a gateway's HTTP API or S3 endpoint, as the path requires. Each field is "Name: value".
+func (c *s3Cluster) sendOnceAs(credential testCredential, gatewayIndex int, line, body string, fields ...string) (int, http.Header, string) {
 	c.T.Helper()
 	method, path, _ := strings.Cut(line, " ")
 	endpoint, isNative := c.access.Endpoints[gatewayIndex], regexp.MustCompile(`^/(v1|metrics|dashboard)`).MatchString(path)

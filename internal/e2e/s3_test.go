@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -51,7 +52,7 @@ func startS3Cluster(t *testing.T, configure func(*localcluster.Options)) *s3Clus
 	for index := range c.access.Endpoints {
 		c.clients = append(c.clients, clustertest.NewS3Client(c.access, index))
 	}
-	mustSucceed(c.clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: s3Bucket}))(t)
+	mustSucceed(c.clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: s3Bucket}, retryUnavailable))(t)
 	return c
 }
 
@@ -83,7 +84,12 @@ func expectS3Value[Value comparable](t *testing.T, label string, actual, expecte
 
 func (c *s3Cluster) putObject(key, contentType string, content []byte) {
 	c.T.Helper()
-	mustSucceed(c.clients[0].PutObject(c.T.Context(), &s3.PutObjectInput{Bucket: s3Bucket, Key: &key, ContentType: &contentType, Body: bytes.NewReader(content)}))(c.T)
+	mustSucceed(c.clients[0].PutObject(c.T.Context(), &s3.PutObjectInput{Bucket: s3Bucket, Key: &key, ContentType: &contentType, Body: bytes.NewReader(content)}, retryUnavailable))(c.T)
+}
+
+// retryUnavailable is for the requests that only set a test up.
+func retryUnavailable(options *s3.Options) {
+	options.Retryer = retry.NewStandard(func(standard *retry.StandardOptions) { standard.MaxAttempts, standard.MaxBackoff = 20, time.Second })
 }
 
 func (c *s3Cluster) expectObject(key string, content []byte) *s3.GetObjectOutput {

@@ -103,7 +103,7 @@ func TestSearchContinuesAfterItsBudget(t *testing.T) {
 		writer.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, "bucket", key), &wire.ObjectRecord{Size: 1})
 	}
 	writer.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, "bucket", "other/a.xmp"), &wire.ObjectRecord{Size: 1})
-	requireSuccess(t, writer.batch.Commit(pebble.NoSync))
+	requireSuccess(t, writer.batch.(*pebble.Batch).Commit(pebble.NoSync))
 	request := &wire.SearchObjectsRequest{Bucket: "bucket", Prefix: "album/", Filter: &wire.ObjectFilter{Pattern: "*.xmp"}, Limit: 100}
 	var keys bytes.Buffer
 	pageCount := 0
@@ -135,7 +135,7 @@ func BenchmarkSearchWithoutMatches(b *testing.B) {
 			Headers: []*wire.ObjectHeader{{Name: "Content-Type", Value: []byte("image/jpeg")}, {Name: wire.ModTimeHeader, Value: []byte("900000000.000000000")}},
 		})
 	}
-	requireSuccess(b, writer.batch.Commit(pebble.NoSync))
+	requireSuccess(b, writer.batch.(*pebble.Batch).Commit(pebble.NoSync))
 	requireSuccess(b, database.Flush())
 	for name, filter := range map[string]*wire.ObjectFilter{"pattern": {Pattern: "*wedding*"}, "date": {Modified: &wire.TimeRange{EndMs: new(int64(0))}}} {
 		b.Run(name, func(b *testing.B) {

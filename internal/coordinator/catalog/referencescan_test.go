@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -47,7 +49,7 @@ func TestReferenceSumsDifferOnlyInClassesWithoutReference(t *testing.T) {
 		writer.write(key, object)
 		writer.write(referenceKeys[index], &wire.Empty{})
 	}
-	requireSuccess(t, writer.batch.Commit(nil))
+	requireSuccess(t, writer.batch.(*pebble.Batch).Commit(nil))
 	// The selection splits the scan into pages.
 	classes, selected := shard.scanAllReferences(&wire.ScanReferencesRequest{Seed: 1, SelectedClasses: []byte(seqset.Range(0, classCount))})
 	if !classes.IsEmpty() || !slices.Equal(slices.Sorted(slices.Values(selected)), slices.Sorted(slices.Values(keys))) {

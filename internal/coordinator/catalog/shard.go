@@ -21,6 +21,7 @@ import (
 type Shard struct {
 	// The changes of the current batch, which readers do not see before Publish.
 	nextMeta *catalogpb.ShardMeta
+	batch    *cachedBatch
 	// nextVolumes has nil for a purged volume.
 	nextVolumes       map[uint64]*Volume
 	nextPurgedVolumes seqset.Set
@@ -108,9 +109,9 @@ func (s *Shard) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		return nil, fmt.Errorf("decode shard command: %w", err)
 	}
 	if s.nextMeta == nil {
-		s.nextMeta = proto.CloneOf(s.meta)
+		s.nextMeta, s.batch = proto.CloneOf(s.meta), newCachedBatch(batch)
 	}
-	t := &shardTransaction{transaction: transaction{batch: batch}, shard: s, meta: s.nextMeta}
+	t := &shardTransaction{transaction: transaction{batch: s.batch}, shard: s, meta: s.nextMeta}
 	result := t.applyCommand(command)
 	t.countChange()
 	t.flush()
@@ -179,7 +180,7 @@ func (s *Shard) Publish() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.meta, s.nextMeta, s.purgedVolumes = s.nextMeta, nil, s.nextPurgedVolumes
+	s.meta, s.nextMeta, s.batch, s.purgedVolumes = s.nextMeta, nil, nil, s.nextPurgedVolumes
 	for id, volume := range s.nextVolumes {
 		if s.volumes[id] = volume; volume == nil {
 			delete(s.volumes, id)

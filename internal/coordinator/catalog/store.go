@@ -94,7 +94,7 @@ func checkFormatVersion(version uint32) error {
 
 // transaction is one command's access to the batch. It keeps the first storage error, which stops the replica.
 type transaction struct {
-	batch *pebble.Batch
+	batch readWriter
 	err   error
 }
 

@@ -22,6 +22,7 @@ type nameService struct {
 
 	names          *nameLeases
 	retentionClock retentionClock
+	fences         fenceConfirmer
 	// searchMutex limits all searches to one core.
 	searchMutex sync.Mutex
 }
@@ -102,13 +103,19 @@ func (n *nameService) stampProposal(change *wire.ChangeName) {
 	}
 }
 
-// GetNames reads records of the name tables linearizably.
-func (n *nameService) GetNames(ctx context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
-	response, err := readCurrentState(ctx, n.Group, request.Keys, catalog.GetNames)
-	if err == nil {
-		response.LeaderTime, err = n.term.readClock(), n.permitCaching(request, response)
+// GetNames reads records of the name tables linearizably. The change log by itself may be older, as fenceConfirmer describes.
+func (n *nameService) GetNames(ctx context.Context, request *wire.GetNamesRequest) (response *wire.GetNamesResponse, err error) {
+	if err := n.fences.confirmRead(ctx, n.Group, request.Keys); err != nil {
+		return nil, err
 	}
-	return response, err
+	if err := n.Group.View(func(reader pebble.Reader) (err error) {
+		response, err = catalog.GetNames(reader, request.Keys)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	response.LeaderTime = n.term.readClock()
+	return response, n.permitCaching(request, response)
 }
 
 // ScanNames reads a page of a name table linearizably.

@@ -102,7 +102,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	}
 	result, err := s.sendUntilFinal(ctx, shard, change, precondition)
 	s.logChange(ctx, change, result, err)
-	if err != nil || result.Status == wire.NameResult_STATUS_EXPIRED {
+	// A change without a fence was never sent, so it leaves at most its object's reference.
+	if err != nil && (object != nil || change.FenceSequence != nil) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED {
 		s.cancelChange(shard, object.GetFileId(), change.OperationId)
 	}
 	if err != nil {
