@@ -29,6 +29,7 @@ func (r *Roster) skipPause() {
 		r.noteOnlineTime(&r.table.Peers[index])
 		r.table.Population.Observe(policy.PeerIndex(index), policy.Unknown, r.table.Now)
 	}
+	clear(r.reports)
 	r.advance(r.clock.getTime())
 	r.openGap()
 }

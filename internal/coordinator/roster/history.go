@@ -76,8 +76,7 @@ func (h History) replayObservations() (*Roster, error) {
 		r.addRow(peerID, policy.PeerIndex(len(r.table.Peers)))
 	}
 	err = catalog.ScanPeers(h.Reader, func(peerID uint64, spec *wire.PeerSpec) {
-		peer := r.putPeer(peerID, spec)
-		r.table.Peers[peer.Index] = peer
+		r.table.storeRow(r.putPeer(peerID, spec))
 	})
 	if err != nil {
 		return nil, err

@@ -28,8 +28,7 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 	recorder := recorder{commit: commit, specs: map[uint64]*wire.PeerSpec{}}
 	unobserved := changes.Take()
 	for peerID, peer := range unobserved {
-		peer.State = policy.StateUnknown
-		unobserved[peerID] = peer
+		unobserved[peerID] = &Peer{ID: peerID, Spec: peer.Spec, State: policy.StateUnknown}
 	}
 	if err := recorder.record(lastObservation, unobserved, nil); err != nil {
 		return err
@@ -39,12 +38,12 @@ func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, comm
 	r.Read(func(table *Table) { clockOffset = max(0, lastObservation-table.Now) })
 	for nextCheckpoint := time.Duration(0); ; {
 		var now time.Duration
-		var peers map[uint64]Peer
+		var peers map[uint64]*Peer
 		var labels labelsByPeer
 		r.Read(func(table *Table) {
 			if now = table.Now; now >= nextCheckpoint {
 				nextCheckpoint, labels = now+checkpointInterval, table.listLearnedLabels()
-				for _, peer := range table.Peers {
+				for _, peer := range table.sharedRows {
 					changes.Put(peer.ID, peer)
 				}
 			}
@@ -69,7 +68,7 @@ type recorder struct {
 
 // record commits the states of peers, and their labels unless those are nil.
 // It commits an empty observation too, which extends the observed time.
-func (r *recorder) record(now time.Duration, peers map[uint64]Peer, labels labelsByPeer) error {
+func (r *recorder) record(now time.Duration, peers map[uint64]*Peer, labels labelsByPeer) error {
 	observation, peerCount := &wire.Observation{PolicyMs: now.Milliseconds(), ExpiryDelayMs: r.expiryDelay.Milliseconds()}, 0
 	for _, peer := range peers {
 		if peer.Spec != r.specs[peer.ID] {

@@ -71,8 +71,8 @@ type Source interface {
 	ListOnlinePeers() []uint64
 }
 
-// Changes carries the latest row of each peer that changed.
-type Changes = changeset.Set[uint64, Peer]
+// Changes carries the latest row of each peer that changed. The subscribers share the rows, and must not modify them.
+type Changes = changeset.Set[uint64, *Peer]
 
 // Table is the roster's contents. It is valid only inside Roster.Read.
 type Table struct {
@@ -81,7 +81,10 @@ type Table struct {
 	Peers []Peer
 	// Now is the policy time.
 	Now     time.Duration
+	Summary Summary
 	indexes map[uint64]policy.PeerIndex
+	// sharedRows has an immutable copy of each row.
+	sharedRows []*Peer
 }
 
 // Find returns a peer's row. A peer that was never added is in an unknown state and has no index.
@@ -109,6 +112,8 @@ type Roster struct {
 	gap         gap
 	// onlineTimes has the policy time at which this roster last saw each peer online.
 	onlineTimes map[uint64]time.Duration
+	// reports has the presence from which each online peer's row was last refreshed.
+	reports map[uint64]*wire.PeerPresence
 	// lastTickAt is the real time at which Run last advanced the table.
 	lastTickAt time.Time
 	// isBlind is set while no peer is online, as when this coordinator is cut off.
@@ -124,7 +129,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*Roster,
 		return nil, err
 	}
 	r.source, r.distrustCounts, r.onlineTimes = source, map[uint64]int{}, map[uint64]time.Duration{}
-	r.slowCounts = map[uint64]int{}
+	r.slowCounts, r.reports = map[uint64]int{}, map[uint64]*wire.PeerPresence{}
 	// Nobody observed the peers between the last observation and now.
 	r.advance(time.Duration(history.Root.Meta.LastObservationMs) * time.Millisecond)
 	for index := range r.table.Peers {
@@ -182,9 +187,9 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 		}
 		if time.Since(lastScan) >= scanInterval {
 			lastScan = time.Now()
-			for _, peer := range r.table.Peers {
-				if peer.State == policy.StateDeparted || peer.State == policy.StateExpired {
-					r.publish(peer)
+			for index := range r.table.Peers {
+				if peer := &r.table.Peers[index]; peer.State == policy.StateDeparted || peer.State == policy.StateExpired {
+					r.publish(*peer)
 				}
 			}
 		}
@@ -209,23 +214,22 @@ func (r *Roster) GetPeer(peerID uint64) Peer {
 	return *r.table.Find(peerID)
 }
 
-// AddPeer makes sure that a peer has a row, and returns its index. A shard can name a peer that the history lacks.
-func (r *Roster) AddPeer(peerID uint64) policy.PeerIndex {
-	if index := r.GetPeer(peerID).Index; index >= 0 {
-		return index
-	}
+// AddPeer makes sure that a peer has a row, and returns its shared copy. A shard can name a peer that the history lacks.
+func (r *Roster) AddPeer(peerID uint64) *Peer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.refresh(peerID, false)
-	return r.table.indexes[peerID]
+	if _, ok := r.table.indexes[peerID]; !ok {
+		r.refresh(peerID, false)
+	}
+	return r.table.sharedRows[r.table.indexes[peerID]]
 }
 
 // Subscribe returns a set that holds every row at first, and then each row that changes, until cancel is called.
 func (r *Roster) Subscribe() (changes *Changes, cancel func()) {
-	changes = changeset.New[uint64, Peer]()
+	changes = changeset.New[uint64, *Peer]()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, peer := range r.table.Peers {
+	for _, peer := range r.table.sharedRows {
 		changes.Put(peer.ID, peer)
 	}
 	r.subscribers = append(r.subscribers, changes)
@@ -272,7 +276,8 @@ func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
 
 func (r *Roster) addRow(peerID uint64, index policy.PeerIndex) {
 	r.table.indexes[peerID] = index
-	r.table.Peers = append(r.table.Peers, Peer{ID: peerID, Index: index, State: policy.StateUnknown})
+	row := Peer{ID: peerID, Index: index, State: policy.StateUnknown}
+	r.table.Peers, r.table.sharedRows = append(r.table.Peers, row), append(r.table.sharedRows, &row)
 }
 
 func convertSpec(spec *wire.PeerSpec) policy.PeerSpec {
@@ -299,7 +304,10 @@ func (r *Roster) refreshAll() {
 		r.putPeer(peerID, nil)
 	}
 	for _, peer := range r.table.Peers {
-		r.refresh(peer.ID, peer.State == policy.StateExpired)
+		// Uploads wait for the mutex, and nearly all online peers are unchanged.
+		if _, report := r.source.GetPeer(peer.ID); report == nil || report != r.reports[peer.ID] {
+			r.refresh(peer.ID, peer.State == policy.StateExpired)
+		}
 	}
 }
 
@@ -309,9 +317,10 @@ func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
 	peer, observed := r.putPeer(peerID, addMeasuredUplink(report, r.table.Find(peerID).Spec)), policy.Unknown
 	peer.Distrusted, peer.IsPartitioned = r.distrustCounts[peerID] > 0, state == presence.Unknown && r.source.IsBehindPartition(peerID)
 	peer.IsSlow = r.slowCounts[peerID] > 0
+	delete(r.reports, peerID)
 	switch state {
 	case presence.Online:
-		observed = policy.Online
+		observed, r.reports[peerID] = policy.Online, report
 		peer.CanStore = report.GetHealth().GetAccepting() && !peer.IsOutdated()
 		peer.Accepting = peer.CanStore && !peer.Distrusted && !peer.IsSlow
 		peer.BootID, peer.ConnectionID = report.GetBootId(), report.GetConnectionId()
@@ -347,9 +356,9 @@ func (r *Roster) publish(peer Peer) {
 	if peer == r.table.Peers[peer.Index] {
 		return
 	}
-	r.table.Peers[peer.Index] = peer
+	row := r.table.storeRow(peer)
 	r.promoteOnlinePeer(r.computers.getComputerID(peer.Index))
 	for _, subscriber := range r.subscribers {
-		subscriber.Put(peer.ID, peer)
+		subscriber.Put(peer.ID, row)
 	}
 }

@@ -44,7 +44,7 @@ func TestMeasuredUplinkOutlastsDeparturesAndRestarts(t *testing.T) {
 			f.applyCommand(&catalogpb.RootCommand{Command: &catalogpb.RootCommand_RecordHistory{RecordHistory: history}})
 			return nil
 		}}
-		testutil.RequireNoError(t, writer.record(r.table.Now, map[uint64]Peer{1: r.GetPeer(1)}, nil))
+		testutil.RequireNoError(t, writer.record(r.table.Now, map[uint64]*Peer{1: r.AddPeer(1)}, nil))
 		before := r.table.Population.GetUplink(0)
 		source.report = nil
 		r = loadRoster()

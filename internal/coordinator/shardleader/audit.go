@@ -103,9 +103,12 @@ func (a *auditor) startAudits(ctx context.Context) {
 // startRandomAudit chooses a peer before a copy, so that a peer with few copies is audited as often as any other.
 // Half of the audits prefer a copy whose loss would require a repair.
 func (a *auditor) startRandomAudit(ctx context.Context) {
-	now := time.Now()
-	peers := slices.DeleteFunc(slices.Clone(a.index.peerList), func(peer *peerState) bool {
-		return !peer.IsOnline() || len(peer.volumes) == 0 || now.Before(peer.nextAudit)
+	now, start, peerCount := a.index.getUptime(), 0, len(a.index.peerList)
+	if peerCount > minPeerScan {
+		start = a.random.IntN(peerCount)
+	}
+	peers := slices.DeleteFunc(a.index.listPeersFrom(start, min(peerCount, minPeerScan)), func(peer *peerState) bool {
+		return len(peer.volumes) == 0 || now < peer.nextAudit || !peer.IsOnline()
 	})
 	if len(peers) == 0 {
 		return
@@ -117,7 +120,7 @@ func (a *auditor) startRandomAudit(ctx context.Context) {
 	}
 	auditBytes := min(max(volume.LiveBytes/volume.Live.Count(), minAuditBytes), crypt.SealedChunkSize)
 	interval := 24 * time.Hour / auditBytesPerDay * time.Duration(auditBytes*int64(a.Settings.ShardCount))
-	peer.nextAudit = now.Add(a.Roster.ConvertToRealTime(interval, interval))
+	peer.nextAudit = now + a.Roster.ConvertToRealTime(interval, interval)
 }
 
 // selectAuditedCopies returns some of a peer's copies in one volume.

@@ -75,7 +75,7 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 			} else if !isTransferring {
 				plan.requests = append(plan.requests, cleanupStep{c.slots.fenceTransfer, holder})
 			}
-		case c.slots.mayHaveReturned(holder, &peer.Peer) && (!peer.IsOutdated() || peer.State == policy.StateExpired):
+		case c.slots.mayHaveReturned(holder, peer.Peer) && (!peer.IsOutdated() || peer.State == policy.StateExpired):
 			plan.requests = append(plan.requests, cleanupStep{c.slots.rejoinHolder, holder})
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {

@@ -91,7 +91,7 @@ func (m *maintenance) run(ctx context.Context) {
 			m.startVolumeTasks(ctx)
 		case <-sweepTicker.C:
 			m.runner.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
-			m.queuePeriodicInventories()
+			m.index.queuePeriodicInventories()
 			m.guard.evidence.deleteUnusedEntries()
 			m.auditor.startAudits(ctx)
 			m.releaser.pollReleases(ctx)
@@ -255,36 +255,25 @@ func (m *maintenance) requestInventories(ctx context.Context, peerIDs []uint64) 
 	})
 }
 
-func (m *maintenance) queuePeriodicInventories() {
-	now := time.Now()
-	for _, peer := range m.index.peers {
-		if peer.isInventoried && now.After(peer.nextInventory) {
-			m.index.queueInventory(peer)
-		}
-	}
-}
-
 func (m *maintenance) startInventories(ctx context.Context) {
-	for peer := range m.index.inventoryQueue {
-		if m.runner.isAtTaskLimit(taskInventory) {
+	for !m.runner.isAtTaskLimit(taskInventory) {
+		peer := m.index.takeInventoryPeer()
+		if peer == nil {
 			return
 		}
-		if !peer.inventory.isReady() {
-			continue
-		}
-		delete(m.index.inventoryQueue, peer)
+		peer.inventory = cmp.Or(peer.inventory, &taskSlot{})
 		peerID, volumeIDs := peer.ID, make([]uint64, len(peer.volumes))
 		for index, state := range peer.volumes {
 			volumeIDs[index] = state.volume.ID
 		}
 		task := func(ctx context.Context) error { return m.reconciler.takeInventory(ctx, peerID, volumeIDs) }
-		m.runner.startTask(ctx, taskInventory, &peer.inventory, task, func(err error) {
-			if _, isQueued := m.index.inventoryQueue[peer]; err != nil || isQueued || !peer.IsOnline() {
+		m.runner.startTask(ctx, taskInventory, peer.inventory, task, func(err error) {
+			if err != nil || peer.needsInventory || !peer.IsOnline() {
 				m.index.queueInventory(peer)
 				return
 			}
-			peer.isInventoried = true
-			peer.nextInventory = time.Now().Add(inventoryInterval/2 + time.Duration(m.random.Int64N(int64(inventoryInterval))))
+			peer.isInventoried, peer.inventory = true, nil
+			peer.nextInventory = m.index.getUptime() + inventoryInterval/2 + time.Duration(m.random.Int64N(int64(inventoryInterval)))
 			m.index.markVolumesDirty(peer)
 		})
 	}

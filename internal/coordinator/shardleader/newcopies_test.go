@@ -3,7 +3,6 @@ package shardleader
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
@@ -13,7 +12,7 @@ func (s *simulation) postponeAudits() {
 	m := s.leader.Load().maintenance
 	s.require(m.runner.inspectState(s.t.Context(), func() {
 		for _, peer := range m.index.peers {
-			peer.nextAudit = time.Now().Add(100 * policyDay)
+			peer.nextAudit = m.index.getUptime() + 100*policyDay
 		}
 	}))
 }

@@ -35,8 +35,8 @@ func newSharedParts(access *shardAccess, term *leaderTerm) (p sharedParts) {
 func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
 	runner := &taskRunner{shardAccess: access, events: make(chan func()), stopped: make(chan struct{})}
 	index := &stateIndex{
-		shardAccess: access, volumes: map[uint64]*volumeState{}, peers: map[uint64]*peerState{}, dirty: map[*volumeState]struct{}{},
-		working: map[*volumeState]struct{}{}, inventoryQueue: map[*peerState]struct{}{}, releases: releaseTable{},
+		shardAccess: access, volumes: map[uint64]*volumeState{}, peerIndex: newPeerIndex(), dirty: map[*volumeState]struct{}{},
+		working: map[*volumeState]struct{}{}, releases: releaseTable{},
 	}
 	transfers := &transferScheduler{access, p.placer, runner, index}
 	m := &maintenance{

@@ -62,8 +62,8 @@ type releaseScheduler struct {
 // pollReleases exchanges progress for the current request with each releasing peer.
 func (r *releaseScheduler) pollReleases(ctx context.Context) {
 	now := time.Now()
-	for _, peer := range r.index.peers {
-		if !peer.Releasing || !peer.IsOnline() {
+	for peer := range r.index.releasingPeers {
+		if !peer.IsOnline() {
 			continue
 		}
 		if r.index.releases[peer.ID] == nil {

@@ -34,7 +34,7 @@ func (a *auditor) startUplinkProbe(ctx context.Context, peer *peerState, key hol
 		record = &slowness{}
 		a.slowPeers[peer] = record
 	}
-	if isTooSlow(&peer.Peer) && (record.restore == nil || time.Since(record.markTime) < slownessLifetime/2) {
+	if isTooSlow(peer.Peer) && (record.restore == nil || time.Since(record.markTime) < slownessLifetime/2) {
 		return
 	}
 	a.runner.startTask(ctx, taskFollowUpAudit, &record.probe, func(ctx context.Context) (err error) {

@@ -59,34 +59,20 @@ type volumeWork struct {
 	isUrgentOverdue bool
 }
 
-// peerState is what maintenance knows about a peer.
-type peerState struct {
-	roster.Peer
-	volumes               []*volumeState
-	inventory, trustProbe taskSlot
-	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
-	isInventoried bool
-	nextInventory time.Time
-	// nextAudit is when the audit budget permits the peer's next random audit.
-	nextAudit time.Time
-}
-
 // stateIndex has maintenance's view of the volumes and peers. Only the maintenance goroutine may use it.
 type stateIndex struct {
 	*shardAccess
+	peerIndex
 
 	policyTime time.Duration
 	volumes    map[uint64]*volumeState
-	// volumeList holds the same volumes in a stable order, and peerList the same peers.
+	// volumeList holds the same volumes in a stable order.
 	volumeList []*volumeState
-	peers      map[uint64]*peerState
-	peerList   []*peerState
 	// freeStates are the elements of volumeList whose volumes were purged.
 	freeStates []*volumeState
 	// dirty holds the volumes to assess, and working those whose work is not nil.
 	dirty, working map[*volumeState]struct{}
 	waiting        waitingVolumes
-	inventoryQueue map[*peerState]struct{}
 	releases       releaseTable
 	departures     departureMeter
 }
@@ -118,32 +104,27 @@ func (x *stateIndex) listArrivingFiles(state *volumeState, holder *catalog.Holde
 // getPeer returns a peer's state, and adds the peer to the roster if necessary.
 func (x *stateIndex) getPeer(peerID uint64) *peerState {
 	if x.peers[peerID] == nil {
-		x.Roster.AddPeer(peerID)
-		x.putPeer(x.Roster.GetPeer(peerID))
+		x.putPeer(x.Roster.AddPeer(peerID))
 	}
 	return x.peers[peerID]
 }
 
-func (x *stateIndex) putPeer(peer roster.Peer) {
-	state := x.peers[peer.ID]
-	if state == nil {
-		state = &peerState{}
-		x.peers[peer.ID], x.peerList = state, append(x.peerList, state)
-	}
-	previous := state.Peer
-	state.Peer = peer
+func (x *stateIndex) putPeer(peer *roster.Peer) {
+	state, previous := x.setRow(peer)
 	if peer.Accepting && (!previous.Accepting || previous.BootID != peer.BootID || previous.Spec.GetQuotaBytes() != peer.Spec.GetQuotaBytes()) {
 		for _, volume := range state.volumes {
 			delete(volume.failedDestinations, peer.ID)
 		}
 	}
-	x.recordDeparture(&previous, state)
+	x.recordDeparture(state)
 	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID ||
 		previous.ConnectionID != peer.ConnectionID || previous.InventoryVersion != peer.InventoryVersion {
-		state.inventory.retryTime, state.inventory.failureCount = time.Time{}, 0
+		if slot := state.inventory; slot != nil {
+			slot.retryTime, slot.failureCount = time.Time{}, 0
+		}
 		x.queueInventory(state)
 		x.markVolumesDirty(state)
-	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(&previous) != isTooSlow(&peer) || !peer.IsOnline() {
+	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(previous) != isTooSlow(peer) || !peer.IsOnline() {
 		x.markVolumesDirty(state)
 	}
 }
@@ -159,15 +140,6 @@ func (x *stateIndex) markVolumesDirty(peer *peerState) {
 				slot.resetBackoff()
 			}
 		}
-	}
-}
-
-func (x *stateIndex) queueInventory(peer *peerState) {
-	peer.isInventoried = false
-	if peer.IsOnline() {
-		x.inventoryQueue[peer] = struct{}{}
-	} else {
-		delete(x.inventoryQueue, peer)
 	}
 }
 
@@ -205,12 +177,16 @@ func (x *stateIndex) listReceivableFiles(volume *catalog.Volume, holder *catalog
 
 // getAssessedClass classifies a holder by the last row that maintenance has taken in.
 func (x *stateIndex) getAssessedClass(holder *catalog.Holder) holderClass {
-	return classifyHolder(holder, &x.peers[holder.PeerID].Peer)
+	return classifyHolder(holder, x.peers[holder.PeerID].Peer)
 }
 
 // recordDeparture counts the copies of a peer that has just left, except those of files that keep target reachable copies.
-func (x *stateIndex) recordDeparture(previous *roster.Peer, peer *peerState) {
-	if !previous.IsOnline() || peer.State != policy.StateDeparted && peer.State != policy.StateExpired {
+func (x *stateIndex) recordDeparture(peer *peerState) {
+	if peer.State == policy.StateUnknown {
+		return
+	}
+	wasOnline := peer.wasOnline
+	if peer.wasOnline = peer.IsOnline(); !wasOnline || peer.IsOnline() {
 		return
 	}
 	for _, state := range peer.volumes {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +12,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
-	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -31,19 +31,12 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()
 	l.Roster.Read(func(table *roster.Table) {
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
-		var uplinks wire.UplinkSum
-		for index := range table.Peers {
-			peer := &table.Peers[index]
-			if peer.IsOnline() {
-				uplinks.AddPeer(peer.Spec.GetKnownUplink())
-			}
-			if peer.IsOutdated() && peer.State != policy.StateExpired {
-				if status.OutdatedPeerCount++; status.OutdatedPeerCount <= maxOutdatedPeerNames {
-					status.OutdatedPeerNames = append(status.OutdatedPeerNames, getPeerName(peer))
-				}
-			}
+		outdated := slices.Sorted(maps.Keys(table.Summary.OutdatedPeers))
+		status.OutdatedPeerCount = int64(len(outdated))
+		for _, index := range outdated[:min(len(outdated), maxOutdatedPeerNames)] {
+			status.OutdatedPeerNames = append(status.OutdatedPeerNames, getPeerName(&table.Peers[index]))
 		}
-		status.OnlineUplinkBytesPerSecond = uplinks.GetTotal()
+		status.OnlineUplinkBytesPerSecond = table.Summary.OnlineUplinks.GetTotal()
 		status.ChurnGroupsOnline = int64(table.Population.CountOnlineGroups())
 		status.ChurnGroupsAccepting = int64(table.Population.CountAcceptingGroups())
 	})

@@ -30,7 +30,7 @@ func (r *repairScheduler) lacksDestination(state *volumeState, generation uint64
 
 // canProbe reports whether a peer would accept copies but for a distrust or slowness that this leader cannot audit.
 func (p *peerState) canProbe() bool {
-	return p.IsOnline() && p.CanStore && !p.Accepting && p.trustProbe.isReady() && !slices.ContainsFunc(p.volumes, func(state *volumeState) bool {
+	return p.IsOnline() && p.CanStore && !p.Accepting && (p.trustProbe == nil || p.trustProbe.isReady()) && !slices.ContainsFunc(p.volumes, func(state *volumeState) bool {
 		return !state.volume.ListCopies(state.volume.FindPeer(p.ID)).IsEmpty()
 	})
 }
@@ -45,12 +45,13 @@ func (r *repairScheduler) startTrustProbe(ctx context.Context, state *volumeStat
 		if !peer.canProbe() {
 			continue
 		}
+		peer.trustProbe = cmp.Or(peer.trustProbe, &taskSlot{})
 		job := &copyJob{volumeID: volume.ID, files: r.index.listFilesWithFreeSlot(volume), destination: catalog.Holder{PeerID: peer.ID, State: catalog.HolderStaged}}
 		if holder := volume.FindPeer(peer.ID); holder != nil {
 			job.files, job.destination = r.index.listReceivableFiles(volume, holder), *holder
 		}
 		job.files, job.sourcePeerIDs = job.files.Intersect(files), r.index.listSources(volume, files, peer.ID)
-		if !job.files.IsEmpty() && r.transfers.startTransfer(ctx, taskRepair, state, &peer.trustProbe, job, func(ctx context.Context) error { return r.writer.runTrustProbe(ctx, job) }, func(error) {
+		if !job.files.IsEmpty() && r.transfers.startTransfer(ctx, taskRepair, state, peer.trustProbe, job, func(ctx context.Context) error { return r.writer.runTrustProbe(ctx, job) }, func(error) {
 			peer.trustProbe.retryTime = time.Now().Add(minProbeInterval << min(peer.trustProbe.failureCount, maxProbeDoubles))
 		}) {
 			return

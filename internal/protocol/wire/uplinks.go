@@ -19,5 +19,12 @@ func (u *UplinkSum) AddPeer(bytesPerSecond int64) {
 	}
 }
 
+// RemovePeer undoes AddPeer.
+func (u *UplinkSum) RemovePeer(bytesPerSecond int64) {
+	if u.peerCount--; bytesPerSecond > 0 {
+		u.knownTotal, u.knownCount = u.knownTotal-float64(bytesPerSecond), u.knownCount-1
+	}
+}
+
 // GetTotal counts a peer of unknown rate at the mean of the others.
 func (u *UplinkSum) GetTotal() float64 { return u.knownTotal * u.peerCount / max(1, u.knownCount) }
