@@ -30,7 +30,7 @@ type Content struct {
 	permit *admission.Permit
 	// cipher is set once the response uses the disk.
 	cipher *crypt.FileCipher
-	// hasFailedWrite prevents recycling: a failed HTTP/2 write can return while the server still reads its bytes.
+	// hasFailedWrite keeps the segments on disk for a retry.
 	hasFailedWrite bool
 }
 
@@ -118,12 +118,12 @@ func (c *Content) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 			}
 		}
 		count, err := writer.Write(buffer.SliceBytes(c.Offset, c.Length))
+		if p.buffer == nil {
+			buffer.Release()
+		}
 		if writtenBytes += int64(count); err != nil {
 			c.hasFailedWrite = true
 			return writtenBytes, err
-		}
-		if p.buffer == nil {
-			buffer.Release()
 		}
 	}
 	return writtenBytes, nil
@@ -141,7 +141,7 @@ func (c *Content) releasePieces(isUnfinished bool) {
 	for _, p := range c.pieces {
 		if p.pin != (cache.Pin{}) {
 			p.pin.Release(isUnfinished)
-		} else if p.buffer != nil && !c.hasFailedWrite {
+		} else if p.buffer != nil {
 			p.buffer.Release()
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpserver"
 )
 
 const (
@@ -110,15 +113,24 @@ func TestAbortedStreamIsReset(t *testing.T) {
 			}
 			return nil
 		}}
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		certified := httptest.NewTLSServer(nil)
+		certified.Close()
+		server := httpserver.New(httpserver.Config{TLS: certified.TLS, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if err := source.serveRange(writer, request); !errors.Is(err, gateway.ErrNotFound) {
 				t.Errorf("Send returned %v; expected the source's error", err)
 			}
-		}))
-		server.EnableHTTP2 = hasHTTP2
-		server.StartTLS()
-		t.Cleanup(server.Close)
-		response, err := server.Client().Do(newPlayerRequest(t, server.URL, "bytes=0-19"))
+		})})
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testutil.RequireNoError(t, err)
+		var serving sync.WaitGroup
+		serving.Go(func() { _ = server.Serve(listener) }) // The request reports a failure.
+		transport := &http.Transport{TLSClientConfig: certified.Client().Transport.(*http.Transport).TLSClientConfig, ForceAttemptHTTP2: hasHTTP2}
+		t.Cleanup(func() {
+			transport.CloseIdleConnections()
+			testutil.RequireNoError(t, server.Shutdown(context.Background()))
+			serving.Wait()
+		})
+		response, err := transport.RoundTrip(newPlayerRequest(t, "https://"+listener.Addr().String(), "bytes=0-19"))
 		testutil.RequireNoError(t, err)
 		body, err := io.ReadAll(response.Body)
 		if err == nil || !strings.Contains(err.Error(), expectedError) || !bytes.HasPrefix([]byte(content), body) {

@@ -19,7 +19,7 @@ const (
 )
 
 // Send writes the status and the body, which the client must receive at the minimum rate for stallTimeout. After an error, the
-// client sees an aborted response.
+// body is short, so httpserver aborts the response.
 func (b *Body) Send(ctx context.Context, writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) error {
 	output := httpbody.NewWriter(writer, request, stallTimeout)
 	if b.part.Body == nil {
@@ -30,12 +30,7 @@ func (b *Body) Send(ctx context.Context, writer http.ResponseWriter, request *ht
 		ctx = readmeter.StartStream(ctx, b.part.Length)
 	}
 	writer.WriteHeader(b.Status)
-	err := b.sendParts(ctx, writer, output)
-	// An HTTP/1 server closes the connection after a short body. An HTTP/2 server would end the stream normally, unless a deadline resets it.
-	if err != nil && request.ProtoMajor > 1 {
-		err = errors.Join(err, http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)))
-	}
-	return err
+	return b.sendParts(ctx, writer, output)
 }
 
 // sendParts holds one part at a time, and reads the next only when the client's buffers have taken it.

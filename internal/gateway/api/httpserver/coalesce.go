@@ -3,6 +3,7 @@ package httpserver
 import (
 	"cmp"
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ import (
 const heldBufferBytes = 144 << 10
 
 // coalescingConn goes below crypto/tls, which makes one write for each record of at most 16 KiB. It merges the records
-// between holdWrites and releaseWrites.
+// of one call to writeRecords.
 type coalescingConn struct {
 	net.Conn
 	entry *connectionEntry
@@ -37,28 +38,18 @@ func (c *coalescingConn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// writeRecords writes buffers to secure, which a limitingListener accepted.
-func writeRecords(secure *tls.Conn, buffers *net.Buffers) error {
+// writeRecords calls write with secure, which a limitingListener accepted.
+func writeRecords(secure *tls.Conn, write func(io.Writer) error) error {
 	conn := secure.NetConn().(*coalescingConn)
-	conn.holdWrites()
-	_, err := buffers.WriteTo(secure)
-	return cmp.Or(err, conn.releaseWrites())
-}
-
-func (c *coalescingConn) holdWrites() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.held == nil {
-		c.held = bufferpool.Get(heldBufferBytes)[:0]
-	}
-}
-
-func (c *coalescingConn) releaseWrites() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	err := c.flushHeld()
-	bufferpool.Put(c.held)
-	c.held = nil
+	conn.mutex.Lock()
+	conn.held = bufferpool.Get(heldBufferBytes)[:0]
+	conn.mutex.Unlock()
+	err := write(secure)
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	err = cmp.Or(err, conn.flushHeld())
+	bufferpool.Put(conn.held)
+	conn.held = nil
 	return err
 }
 

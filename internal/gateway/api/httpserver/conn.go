@@ -29,7 +29,7 @@ func (s *Server) newReplayConn(conn net.Conn, entry *connectionEntry) *replayCon
 	return &replayConn{Conn: conn, entry: entry, header: headerMeter{sharedBytes: &s.headerBytes}}
 }
 
-// getReplayConn returns nil for HTTP/2.
+// getReplayConn returns nil after a failed handshake.
 func getReplayConn(conn net.Conn) *replayConn {
 	switch conn := conn.(type) {
 	case *replayConn:

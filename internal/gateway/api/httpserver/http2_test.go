@@ -3,7 +3,6 @@ package httpserver
 import (
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,7 +26,7 @@ func (s testServer) dialHTTP2() *tls.Conn {
 
 // The client refuses frames above the default size, and opens a window only once the server has used all of it.
 func TestHTTP2RespectsFrameSizeAndWindows(t *testing.T) {
-	const defaultWindowBytes = 65535
+	const maxFrameBytes, defaultWindowBytes = 16 << 10, 65535
 	server := startServer(t, Config{Handler: http.HandlerFunc(serveContent)}, true)
 	rapid.Check(t, func(r *rapid.T) {
 		requireNoError := func(err error) {
@@ -105,83 +104,6 @@ func TestConnectionSpeaksOnlyItsNegotiatedProtocol(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		if start, err := conn.reader.Peek(len("HTTP/1.1")); string(start) != "HTTP/1.1" {
 			t.Errorf("the answer to an HTTP/2 preface begins with %q, %v; expected HTTP/1.1", start, err)
-		}
-	})
-}
-
-// readFrames returns each frame's type, flags and stream, with consecutive DATA frames joined, and the largest DATA payload.
-func readFrames(t *rapid.T, stream []byte) (description string, maxDataBytes int) {
-	framer, isContinued := http2.NewFramer(nil, bytes.NewReader(stream)), false
-	for {
-		frame, err := framer.ReadFrame()
-		if errors.Is(err, io.EOF) {
-			return description, maxDataBytes
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		header := frame.Header()
-		if !isContinued {
-			description += fmt.Sprint(header.Type, header.StreamID)
-		}
-		switch frame := frame.(type) {
-		case *http2.DataFrame:
-			description, maxDataBytes = description+string(frame.Data()), max(maxDataBytes, len(frame.Data()))
-			isContinued = !frame.StreamEnded()
-		case *http2.PingFrame:
-			description += string(frame.Data[:])
-		}
-	}
-}
-
-func TestSplitterKeepsFramesAcrossAnyWriteBoundaries(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
-		var input, output bytes.Buffer
-		framer, splitter := http2.NewFramer(&input, nil), frameSplitter{output: &output}
-		sizes := rapid.OneOf(rapid.IntRange(0, largeFrameBytes), rapid.SampledFrom([]int{maxFrameBytes, maxFrameBytes + 1, largeFrameBytes}))
-		for index, size := range rapid.SliceOfN(sizes, 1, 5).Draw(r, "sizes") {
-			testutil.RequireNoError(t, errors.Join(framer.WriteData(uint32(2*index+1), true, makeContent(size)), framer.WritePing(true, [8]byte{byte(index)})))
-		}
-		for part := range slices.Chunk(input.Bytes(), rapid.IntRange(1, 2*largeFrameBytes).Draw(r, "writeBytes")) {
-			testutil.RequireNoError(t, splitter.writeBytes(part))
-		}
-		expected, _ := readFrames(r, input.Bytes())
-		if actual, maxDataBytes := readFrames(r, output.Bytes()); actual != expected || maxDataBytes > maxFrameBytes || splitter.isWithinFrame() {
-			r.Fatalf("the frames differ, or one is unfinished; the largest has %d bytes", maxDataBytes)
-		}
-	})
-}
-
-func FuzzReadPreface(f *testing.F) {
-	for _, settings := range [][]http2.Setting{nil, {{ID: http2.SettingMaxFrameSize, Val: 1 << 20}, {ID: http2.SettingEnablePush}}, {{ID: http2.SettingMaxFrameSize}}} {
-		var frame bytes.Buffer
-		testutil.RequireNoError(f, http2.NewFramer(&frame, nil).WriteSettings(settings...))
-		f.Add(frame.Bytes())
-	}
-	// parseSettings omits the valid frame sizes, and returns the last of them.
-	parseSettings := func(data []byte) (others []http2.Setting, frameBytes uint32, err error) {
-		frame, err := http2.NewFramer(nil, bytes.NewReader(data)).ReadFrame()
-		if err != nil {
-			return nil, 0, err
-		}
-		err = frame.(*http2.SettingsFrame).ForeachSetting(func(setting http2.Setting) error {
-			if setting.ID == http2.SettingMaxFrameSize && setting.Valid() == nil {
-				frameBytes = setting.Val
-			} else {
-				others = append(others, setting)
-			}
-			return nil
-		})
-		return others, frameBytes, err
-	}
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		edited, err := readPreface(bytes.NewReader(append([]byte(http2.ClientPreface), frame...)))
-		if err != nil {
-			return
-		}
-		expected, _, expectedErr := parseSettings(frame)
-		actual, frameBytes, err := parseSettings(edited[len(clientPreface):])
-		if err == nil && (expectedErr != nil || frameBytes != largeFrameBytes || !slices.Equal(actual, expected)) {
-			t.Errorf("the settings are %v with frames of %d bytes; the client's are %v, %v", actual, frameBytes, expected, expectedErr)
 		}
 	})
 }

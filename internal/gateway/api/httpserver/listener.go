@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 )
 
 // evictionSampleSize is the number of waiting connections among which the oldest is closed.
@@ -81,22 +83,19 @@ func (e *connectionEntry) removeEntry() {
 
 // getEntry takes a connection of a limitingListener.
 func getEntry(conn net.Conn) *connectionEntry {
-	switch conn := conn.(type) {
-	case *http2Conn:
-		return conn.socket.entry
-	case *tls.Conn:
-		return conn.NetConn().(*coalescingConn).entry
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn().(*coalescingConn).entry
 	}
 	return getReplayConn(conn).entry
 }
 
-// limitingListener applies a Server's limits. It gives net/http a replayConn for HTTP/1, and an http2Conn for HTTP/2.
+// limitingListener applies a Server's limits. It gives net/http a replayConn for HTTP/1, and a tls.Conn after a failed handshake.
 type limitingListener struct {
 	net.Listener
 	server *Server
 }
 
-// Accept returns only plain connections. Secure ones reach net/http through the returnListener, after their handshake.
+// Accept returns only plain connections. Secure ones of HTTP/1 reach net/http through the returnListener, after their handshake.
 func (l limitingListener) Accept() (net.Conn, error) {
 	for s := l.server; ; {
 		socket, err := l.Listener.Accept()
@@ -109,12 +108,14 @@ func (l limitingListener) Accept() (net.Conn, error) {
 		case s.tlsConfig == nil:
 			return s.newReplayConn(socket, entry), nil
 		default:
-			go s.acceptSecureConn(entry)
+			// net/http's Shutdown waits for this call, so Go precedes Wait.
+			s.loops.Go(func() { s.acceptSecureConn(entry) })
 		}
 	}
 }
 
 func (s *Server) acceptSecureConn(entry *connectionEntry) {
+	goroutine.GrowStack()
 	ctx, cancel := context.WithTimeout(s.draining, s.standard.ReadHeaderTimeout)
 	defer cancel()
 	secure := tls.Server(&coalescingConn{Conn: entry.socket, entry: entry}, s.tlsConfig)
@@ -123,7 +124,9 @@ func (s *Server) acceptSecureConn(entry *connectionEntry) {
 	switch {
 	case secure.HandshakeContext(ctx) != nil:
 	case secure.ConnectionState().NegotiatedProtocol == "h2":
-		conn = newHTTP2Conn(secure)
+		cancel()
+		s.serveHTTP2(secure)
+		return
 	default:
 		conn = secureReplayConn{s.newReplayConn(secure, entry)}
 	}

@@ -160,7 +160,7 @@ func (r *response) send(data []byte) error {
 		_ = r.conn.SetWriteDeadline(r.deadline) // It fails only on a closed connection, which the write reports.
 		r.vector = append(r.vectorStorage[:0], r.output, data)
 		if secure, ok := r.conn.(*tls.Conn); ok {
-			r.err = writeRecords(secure, &r.vector)
+			r.err = writeRecords(secure, func(output io.Writer) error { _, err := r.vector.WriteTo(output); return err })
 		} else {
 			_, r.err = r.vector.WriteTo(r.conn)
 		}

@@ -1,6 +1,6 @@
-// Package httpserver is the gateway's HTTP server: net/http, with a cheaper loop for HTTP/1.1 reads.
+// Package httpserver is the gateway's HTTP server: net/http, with a cheaper loop for HTTP/1.1 reads, and http2conn for HTTP/2.
 //
-// net/http accepts every connection, and serves HTTP/2, request bodies and every invalid request. When it has parsed a
+// net/http accepts every connection of HTTP/1, and serves request bodies and every invalid request. When it has parsed a
 // plain GET or HEAD, a readLoop hijacks the connection and serves such requests with the same handler. At the first
 // other request, the loop returns the connection to net/http with that request's bytes unread. Both use the parser of
 // net/http. journal/http-server.md has the alternatives and their costs.
@@ -23,8 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
-	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 )
 
@@ -52,11 +52,14 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	handler     http.Handler
-	standard    *http.Server
-	returned    *returnListener
+	handler  http.Handler
+	standard *http.Server
+	returned *returnListener
+	// loops counts the connections that net/http does not have, and workers runs the handlers of HTTP/2.
 	loops       sync.WaitGroup
+	workers     goroutine.Pool
 	tlsConfig   *tls.Config
+	logger      *slog.Logger
 	connections connectionTable
 	// headerBytes is headerMeter.sharedBytes.
 	headerBytes atomic.Int64
@@ -70,36 +73,26 @@ type connKey struct{}
 
 // New returns a Server.
 func New(config Config) *Server {
-	s := &Server{handler: config.Handler, returned: newReturnListener()}
+	s := &Server{handler: config.Handler, returned: newReturnListener(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.closed, s.closeLoops = context.WithCancel(context.Background())
+	context.AfterFunc(s.closed, s.workers.Close)
 	s.connections.maxCount, s.connections.entries = cmp.Or(config.MaxConnections, getConnectionLimit()), map[*connectionEntry]struct{}{}
 	s.standard = &http.Server{
 		Handler:           http.HandlerFunc(s.dispatchRequest),
 		ReadHeaderTimeout: cmp.Or(config.HeaderTimeout, defaultHeaderTimeout),
 		IdleTimeout:       cmp.Or(config.IdleTimeout, defaultIdleTimeout),
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpbody.MaxWriteTimeout, MaxReadFrameSize: maxFrameBytes},
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			connection := changeguard.Connection{Socket: getEntry(conn).socket}
-			multiplexed, isHTTP2 := conn.(*http2Conn)
-			if isHTTP2 {
-				shared := multiplexed.socket
-				connection.ProcessedBytes, ctx = &shared.processedBytes, httpbody.WithSharedConnection(ctx, &shared.progress)
-			}
-			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr(), isHTTP2), connection)
+			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr(), false), changeguard.Connection{Socket: getEntry(conn).socket})
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		ErrorLog: slog.NewLogLogger(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	if config.TLS != nil {
 		s.tlsConfig = config.TLS.Clone()
 		s.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-		// Only an http2Conn looks unencrypted.
-		s.standard.Protocols = new(http.Protocols)
-		s.standard.Protocols.SetHTTP1(true)
-		s.standard.Protocols.SetUnencryptedHTTP2(true)
 	}
 	return s
 }
@@ -140,14 +133,8 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 	accepted := request.Context().Value(connKey{}).(net.Conn)
 	// net/http reports this state only if a read was needed for the header.
 	trackState(accepted, http.StateActive)
-	if multiplexed, ok := accepted.(*http2Conn); ok {
-		request.TLS = &multiplexed.state
-	}
 	if !isPlainRead(request) {
-		entry := getEntry(accepted)
-		entry.beginRequest()
-		defer entry.endRequest()
-		s.serveWithinLimit(writer, request)
+		s.serveOnEntry(getEntry(accepted), writer, request)
 		return
 	}
 	// net/http's Shutdown waits for this connection until it is hijacked, so Add precedes Wait.
@@ -158,6 +145,12 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		panic(http.ErrAbortHandler)
 	}
 	newReadLoop(s, conn, buffers).serveRequests(request)
+}
+
+func (s *Server) serveOnEntry(entry *connectionEntry, writer http.ResponseWriter, request *http.Request) {
+	entry.beginRequest()
+	defer entry.endRequest()
+	s.serveWithinLimit(writer, request)
 }
 
 // isPlainRead reports whether a request needs nothing from the server but its response.
