@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxDataLinks bounds the memory of data links. They also get at most half of the process's file descriptors.
-	maxDataLinks = 20_000
+	// maxDataLinks bounds the memory of data links. They also get at most half of the file descriptors that sessions leave.
+	maxDataLinks = 100_000
 	// A sweep frees 1/evictionDivisor of the limit, from links that have been idle for minEvictionIdleTime.
 	evictionDivisor     = 16
 	minEvictionIdleTime = 5 * time.Second
@@ -33,8 +33,11 @@ type dataLinkTable struct {
 	nearlyFull chan struct{}
 
 	// mutex orders the changes of links, and guards the fields below.
-	mutex            sync.Mutex
-	linkCount, limit int
+	mutex                             sync.Mutex
+	linkCount, limit, descriptorLimit int
+	// smallCallCounts has the number of small calls to each peer without a link, since countsClearedAt.
+	smallCallCounts map[uint64]int
+	countsClearedAt time.Time
 	// dials has each peer's dial that is in progress, or that failed and must not be repeated yet.
 	dials map[uint64]*dial
 	// ctx is that of Serve, and nil before it.
@@ -43,9 +46,16 @@ type dataLinkTable struct {
 }
 
 func newDataLinkTable() *dataLinkTable {
-	t := &dataLinkTable{nearlyFull: make(chan struct{}, 1), dials: map[uint64]*dial{}}
-	t.limit = int(min(maxDataLinks, fsutil.GetDescriptorLimit()/2))
+	t := &dataLinkTable{nearlyFull: make(chan struct{}, 1), dials: map[uint64]*dial{}, smallCallCounts: map[uint64]int{}}
+	t.descriptorLimit, t.countsClearedAt = int(min(fsutil.GetDescriptorLimit(), 2*maxDataLinks+maxSessions)), time.Now()
+	t.setSessionCount(0)
 	return t
+}
+
+func (t *dataLinkTable) setSessionCount(sessionCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.limit = min(max(t.descriptorLimit-sessionCount, 0)/2, maxDataLinks)
 }
 
 func (t *dataLinkTable) getLink(peerID uint64) *peerConn {
@@ -147,6 +157,10 @@ func (h *Hub) maintainDataLinks(ctx context.Context) {
 		case <-t.nearlyFull:
 		case <-time.After(maxSweepInterval - minSweepInterval):
 		}
+		h.mutex.Lock()
+		sessionCount := h.sessionCount
+		h.mutex.Unlock()
+		t.setSessionCount(sessionCount)
 		h.sweepDataLinks()
 		h.sweepDials()
 	}

@@ -153,6 +153,23 @@ func TestWaitForBlockedDialIsBounded(t *testing.T) {
 	})
 }
 
+func TestSmallCallsDialOnlyAtASufficientRate(t *testing.T) {
+	runWithDataFixture(t, func(_ *testing.T, f *dataFixture) {
+		for range 2 {
+			time.Sleep(wire.DataLinkIdleTimeout + maxSweepInterval)
+			for range smallCallsPerDial - 1 {
+				f.measureRead(maxSmallCallBytes)
+			}
+		}
+		f.expectCounts(0, 2*(smallCallsPerDial-1))
+		f.beforeDial = func(context.Context) error { time.Sleep(time.Millisecond); return nil }
+		f.measureRead(maxSmallCallBytes)
+		time.Sleep(time.Second)
+		f.measureRead(maxSmallCallBytes)
+		f.expectCounts(1, 2*smallCallsPerDial-1)
+	})
+}
+
 func TestOldPeerIsAskedOnce(t *testing.T) {
 	runWithDataFixture(t, func(_ *testing.T, f *dataFixture) {
 		f.beforeDial = func(ctx context.Context) error {
@@ -237,7 +254,7 @@ func TestUnrequestedDataLinkIsRefused(t *testing.T) {
 func TestFullTableRelaysUntilLinkIsIdle(t *testing.T) {
 	runWithDataFixture(t, func(t *testing.T, first *dataFixture) {
 		first.reader.dataLinks.mutex.Lock()
-		first.reader.dataLinks.limit = 1
+		first.reader.dataLinks.limit, first.reader.dataLinks.descriptorLimit = 1, 3
 		first.reader.dataLinks.mutex.Unlock()
 		p := first.newPeer("bob")
 		for index := 0; first.rankGateways(p)[2] != first.reader; index++ {

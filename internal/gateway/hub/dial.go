@@ -20,8 +20,10 @@ const (
 	// The delay after a failed dial doubles within these limits.
 	minRedialDelay = 2 * time.Second
 	maxRedialDelay = 2 * time.Minute
-	// A call that moves at most maxSmallCallBytes is relayed without a wait, while the dial proceeds.
+	// A call that moves at most maxSmallCallBytes is relayed without a wait. A dial costs the gateways as much CPU time as
+	// relaying smallCallsPerDial of those, so it starts only after that many within wire.DataLinkIdleTimeout.
 	maxSmallCallBytes = 32 << 10
+	smallCallsPerDial = 16
 )
 
 // dial is one request to a peer for a data link.
@@ -39,7 +41,7 @@ type dial struct {
 }
 
 // RouteData is Route for the bytes of files. Without a link of its own, the gateway asks the peer to dial it, and a
-// call waits up to maxDialWait before it is relayed.
+// large call waits up to maxDialWait before it is relayed.
 func (h *Hub) RouteData(peerID uint64) link.Caller { return dataCaller{hub: h, peerID: peerID} }
 
 type dataCaller struct {
@@ -48,8 +50,14 @@ type dataCaller struct {
 }
 
 func (c dataCaller) Call(ctx context.Context, request link.Request) (link.Response, error) {
-	if c.hub.getPeerConn(c.peerID) == nil {
-		if pending := c.hub.getOrStartDial(c.peerID); pending != nil && !isSmallCall(request) {
+	switch {
+	case c.hub.getPeerConn(c.peerID) != nil:
+	case isSmallCall(request):
+		if c.hub.dataLinks.countSmallCall(c.peerID) {
+			c.hub.getOrStartDial(c.peerID)
+		}
+	default:
+		if pending := c.hub.getOrStartDial(c.peerID); pending != nil {
 			select {
 			case <-pending.waitDone:
 			case <-ctx.Done():
@@ -57,6 +65,17 @@ func (c dataCaller) Call(ctx context.Context, request link.Request) (link.Respon
 		}
 	}
 	return c.hub.Route(c.peerID).Call(ctx, request)
+}
+
+// countSmallCall reports whether the small calls to a peer have paid for a dial, and then starts a new count.
+func (t *dataLinkTable) countSmallCall(peerID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.smallCallCounts[peerID]++; t.smallCallCounts[peerID] < smallCallsPerDial {
+		return false
+	}
+	delete(t.smallCallCounts, peerID)
+	return true
 }
 
 func isSmallCall(request link.Request) bool {
@@ -122,10 +141,14 @@ func (h *Hub) requestDial(ctx context.Context, peerID uint64, pending *dial) {
 }
 
 // sweepDials removes the failed dials of peers that have departed or restarted, which bounds them by the online peers.
+// It also ends the period of smallCallCounts.
 func (h *Hub) sweepDials() {
 	t := h.dataLinks
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if time.Since(t.countsClearedAt) >= wire.DataLinkIdleTimeout {
+		t.smallCallCounts, t.countsClearedAt = map[uint64]int{}, time.Now()
+	}
 	for peerID, previous := range t.dials {
 		if _, details := h.GetPeer(peerID); !previous.retryAt.IsZero() && (details == nil || details.BootId != previous.bootID) {
 			delete(t.dials, peerID)

@@ -32,7 +32,9 @@ const (
 	// The checks of claims end when a fetch gives up, or after claimCheckTimeout.
 	claimCheckTimeout = time.Minute
 	// maxClaims bounds the peers that are heard about one file.
-	maxClaims = 128
+	maxClaims               = 128
+	speculativeCallInterval = 200 * time.Microsecond
+	maxSpeculativeDelay     = time.Second
 )
 
 // searchTerms limit a locator's rounds. Each starts peerInterval for each peer after the last, within the other two intervals.
@@ -55,6 +57,9 @@ type locator struct {
 	resolver *Resolver
 	searches chan *search
 	searchTerms
+	// peerCount is that of the last round, and speculativeSearchTime when admitSpeculativeSearch last returned true.
+	peerCount             atomic.Int64
+	speculativeSearchTime atomic.Pointer[time.Time]
 }
 
 // search receives the claims about one file. The round closes claims when every peer has answered or timed out.
@@ -82,6 +87,9 @@ func startLocator(r *Resolver, terms searchTerms) *locator {
 // the file by at most locateCallTimeout. Only a failed search waits longer, because that peer may be a slow holder.
 func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 	var hasTimeout atomic.Bool
+	if key.mode == lookupPeers && shard.hasLease() && !r.locator.admitSpeculativeSearch() {
+		return nil
+	}
 	file := r.locator.locateFile(shard, key, &hasTimeout)
 	// With a lease, the failed fetch has already waited for the current holders.
 	if file != nil || !hasTimeout.Load() || key.mode == lookupPeers && shard.hasLease() {
@@ -92,6 +100,20 @@ func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 	}
 	// Later reads share this search, so it must find a holder that connected during the wait.
 	return r.locator.locateFile(shard, key, &hasTimeout)
+}
+
+// admitSpeculativeSearch paces the searches for copies that a current catalog does not list, which nearly always find none.
+// All gateways together then send one call in speculativeCallInterval. Searches that would wait under maxSpeculativeDelay
+// for their turn are admitted, so a small cluster refuses none.
+func (l *locator) admitSpeculativeSearch() bool {
+	gatewayCount := len(l.resolver.config.Cluster.GetDirectory().GetGatewayAddresses())
+	interval := time.Duration(l.peerCount.Load()*int64(gatewayCount)) * speculativeCallInterval
+	last := l.speculativeSearchTime.Load()
+	if interval <= maxSpeculativeDelay {
+		l.speculativeSearchTime.Store(new(time.Now()))
+		return true
+	}
+	return (last == nil || time.Since(*last) >= interval) && l.speculativeSearchTime.CompareAndSwap(last, new(time.Now()))
 }
 
 // startSearch returns the claims of the next round, or nil if too many searches are queued.
@@ -222,6 +244,7 @@ func (l *locator) runRounds() {
 			batch[next.id] = append(batch[next.id], next)
 		}
 		peerIDs := slices.Clone(r.config.Peers.ListOnlinePeers())
+		l.peerCount.Store(int64(len(peerIDs)))
 		rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
 		rounds.Go(func() error {
 			l.runRound(batch, peerIDs)
