@@ -42,9 +42,12 @@ type gateway struct {
 	closeTime time.Time
 }
 
+// hasSession accepts a nil g.
+func (g *gateway) hasSession() bool { return g != nil && g.session != nil }
+
 func (g *gateway) isLinked() bool { return g.session != nil && g.session.isLinked.Load() }
 
-// linkManager keeps links to the first homeLinkCount gateways that answer. One goroutine runs it.
+// linkManager keeps links to the peer's homeLinkCount first gateways, and to substitutes for those that do not answer. One goroutine runs it.
 type linkManager struct {
 	daemon            *daemon
 	dataLinks         *dataLinkSet
@@ -55,6 +58,9 @@ type linkManager struct {
 	sessions          sync.WaitGroup
 	// wakeTime is the next time at which a decision is due, or zero.
 	wakeTime time.Time
+	// substituteIndex selects the next substitute to dial, and substituteBudgetTime is when all earlier dials will be paid for.
+	substituteIndex      int
+	substituteBudgetTime time.Time
 }
 
 // maintainLinks returns when ctx ends or the peer is refused permanently.
@@ -186,7 +192,7 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 	}
 }
 
-// connectPreferred walks the gateways in order of preference until homeLinkCount are linked. It returns those visited.
+// connectPreferred walks the gateways in order of preference until homeLinkCount are linked. It returns those whose state it needs.
 func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 	stored := m.daemon.enrollment.Load()
 	isNeeded, count := map[string]bool{}, 0
@@ -200,7 +206,30 @@ func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 			}
 		}
 	}
-	visit(presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), homeLinkCount)
+	ranked := presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses)
+	substitutes := ranked[min(homeLinkCount, len(ranked)):]
+	visit(ranked[:len(ranked)-len(substitutes)], homeLinkCount)
+	for _, address := range substitutes {
+		if g := m.gateways[address]; g != nil && (g.session != nil || g.isDuplicate) {
+			visit([]string{address}, homeLinkCount)
+		}
+	}
+	for count < homeLinkCount {
+		address, ok := m.selectSubstitute(substitutes, isNeeded)
+		if !ok {
+			break
+		}
+		visit([]string{address}, homeLinkCount)
+	}
+	if len(*m.daemon.linkedAddresses.Load()) >= homeLinkCount {
+		m.substituteIndex = 0
+	}
+	if count < homeLinkCount || m.substituteIndex > 0 {
+		// This keeps their failure counts, and keeps the walks below from dialing them.
+		for _, address := range substitutes {
+			isNeeded[address] = isNeeded[address] || !m.gateways[address].hasSession()
+		}
+	}
 	// An unlisted address may be an alias of a listed one, so it is used only as the sole link.
 	for address, g := range m.gateways {
 		if g.isLinked() {
@@ -212,6 +241,26 @@ func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 	}
 	visit(m.fallbackAddresses, 1)
 	return isNeeded
+}
+
+// selectSubstitute returns the next gateway in turn that may be dialed now. The peer dials homeLinkCount of them at once,
+// and then as many in each maximum backoff. Without that limit, every peer would dial every gateway when all restart
+// or answer slowly, and so keep them slow; see journal/swarm.md.
+func (m *linkManager) selectSubstitute(substitutes []string, isVisited map[string]bool) (address string, ok bool) {
+	dialCost := min(m.heartbeatInterval, maxBackoff) / homeLinkCount
+	for offset := range substitutes {
+		address = substitutes[(m.substituteIndex+offset)%len(substitutes)]
+		if g := m.gateways[address]; isVisited[address] || g != nil && m.scheduleWakeup(g.retryTime) {
+			continue
+		}
+		if m.scheduleWakeup(m.substituteBudgetTime.Add(-(homeLinkCount - 1) * dialCost)) {
+			break
+		}
+		m.substituteIndex += offset + 1
+		m.substituteBudgetTime = time.Now().Add(max(time.Until(m.substituteBudgetTime), 0) + dialCost)
+		return address, true
+	}
+	return "", false
 }
 
 func (m *linkManager) closeOtherLinks(isNeeded map[string]bool) {

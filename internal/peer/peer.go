@@ -48,6 +48,8 @@ type Config struct {
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 	// ComputerName, if not empty, replaces the host name and machine ID, so that a test can stand for several computers.
 	ComputerName string
+	// SkipsUplinkMeasurement sends no padding, for a peer on loopback, where a busy CPU would look like a modem.
+	SkipsUplinkMeasurement bool
 	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
 	IgnoresDiskSize bool
 	// Updates, if not nil, lets the archive update the program. Run then may return ErrUpdated.
@@ -261,7 +263,9 @@ func (d *daemon) serveWithWorkers(ctx context.Context, config Config, invitation
 	workers.Go(func() { d.saveEnrollmentChanges(serveCtx) })
 	workers.Go(func() { d.enforceQuota(serveCtx) })
 	workers.Go(func() { d.maintainControl(serveCtx) })
-	workers.Go(func() { d.measureUplink(serveCtx) })
+	if !config.SkipsUplinkMeasurement {
+		workers.Go(func() { d.measureUplink(serveCtx) })
+	}
 	workers.Go(func() { d.saveMeasurements(serveCtx) })
 	workers.Go(func() { d.watchDirectory(serveCtx) })
 	workers.Go(func() { d.saveTotalsChanges(serveCtx) })

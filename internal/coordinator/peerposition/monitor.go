@@ -7,6 +7,7 @@ package peerposition
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -141,14 +142,18 @@ func (m *Monitor) listCandidates() (candidates []roster.Peer) {
 		return (peer.ID ^ mask) &^ (1 << 63)
 	}
 	m.config.ReadPeers(func(peers []roster.Peer) {
+		maxRank := uint64(math.MaxUint64)
 		for index := range peers {
+			// The first test excludes nearly all peers without reading their specs.
 			peer := &peers[index]
-			if !peer.IsPresumedReachable() || len(candidates) == candidateCount && getRank(peer) > getRank(&candidates[candidateCount-1]) {
+			if (peer.ID^mask)&^(1<<63) > maxRank || !peer.IsPresumedReachable() || getRank(peer) > maxRank {
 				continue
 			}
 			offset, _ := slices.BinarySearchFunc(candidates, getRank(peer), func(other roster.Peer, rank uint64) int { return cmp.Compare(getRank(&other), rank) })
 			candidates = slices.Insert(candidates, offset, *peer)
-			candidates = candidates[:min(len(candidates), candidateCount)]
+			if len(candidates) >= candidateCount {
+				candidates, maxRank = candidates[:candidateCount], getRank(&candidates[candidateCount-1])
+			}
 		}
 	})
 	return candidates

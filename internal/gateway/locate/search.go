@@ -32,9 +32,10 @@ const (
 	// The checks of claims end when a fetch gives up, or after claimCheckTimeout.
 	claimCheckTimeout = time.Minute
 	// maxClaims bounds the peers that are heard about one file.
-	maxClaims               = 128
+	maxClaims = 128
+	// See admitSpeculativeSearch.
 	speculativeCallInterval = 200 * time.Microsecond
-	maxSpeculativeDelay     = time.Second
+	minSpeculativeInterval  = time.Second
 )
 
 // searchTerms limit a locator's rounds. Each starts peerInterval for each peer after the last, within the other two intervals.
@@ -103,13 +104,13 @@ func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 }
 
 // admitSpeculativeSearch paces the searches for copies that a current catalog does not list, which nearly always find none.
-// All gateways together then send one call in speculativeCallInterval. Searches that would wait under maxSpeculativeDelay
-// for their turn are admitted, so a small cluster refuses none.
+// All gateways together send one call in speculativeCallInterval. A cluster so small that each gateway may search once in
+// minSpeculativeInterval refuses none.
 func (l *locator) admitSpeculativeSearch() bool {
 	gatewayCount := len(l.resolver.config.Cluster.GetDirectory().GetGatewayAddresses())
 	interval := time.Duration(l.peerCount.Load()*int64(gatewayCount)) * speculativeCallInterval
 	last := l.speculativeSearchTime.Load()
-	if interval <= maxSpeculativeDelay {
+	if interval <= minSpeculativeInterval {
 		l.speculativeSearchTime.Store(new(time.Now()))
 		return true
 	}

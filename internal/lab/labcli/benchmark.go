@@ -47,6 +47,8 @@ Exits with status 1 after any violation.`,
 	flags.StringVar(&options.TraceDirectory, "trace", "", "directory of the trace (default: a trace generated from --seed)")
 	flags.StringVar(&options.Replay.Directory, "directory", "", "new directory that keeps the cluster's data and logs (default: a temporary one)")
 	flags.IntVar(&options.DiskScanCount, "disk-scans", options.DiskScanCount, "checks of the copy limit on peers' disks during churn; one more follows the audit")
+	flags.DurationVar(&options.CacheWarmup, "cache-warmup", 0, "duration of unmeasured reads before the churn")
+	flags.BoolVar(&options.SkipsAudit, "skip-audit", false, "do not restart the gateways and read every file at the end")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject in turn: none, pause-peers (a third of them), kill-leader, kill-gateway, kill-servers (both) and restart-gateways")
 	settingsFlags := addReplayFlags(flags, &options.Replay)
 	addTrafficFlags(flags, &options.Load)

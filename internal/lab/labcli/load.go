@@ -85,6 +85,7 @@ func addTrafficFlags(flags *pflag.FlagSet, options *load.Options) {
 	flags.Float64Var(&options.DeleteRate, "delete-rate", 0, "deletes per second, of uniformly chosen files")
 	flags.Float64Var(&options.NameShare, "name-share", 0, "share of the files that are uploaded, read and deleted by name")
 	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "concurrent requests of the preload and the audit")
+	flags.DurationVar(&options.Drain, "drain", 0, "time for which reads may continue after the last one was sent; 0 is no limit")
 	flags.IntVar(&options.MaxInFlight, "max-in-flight", options.MaxInFlight, "concurrent reads, and concurrent uploads, beyond which a request fails")
 }
 

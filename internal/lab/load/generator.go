@@ -31,6 +31,7 @@ const (
 	streamReads
 	streamUploads
 	streamDeletes
+	streamWarmUp
 )
 
 // Generator owns a set of generated files and the connections to a cluster's gateways.
@@ -122,7 +123,7 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	results.sampleStatus(g)
 	results.start = cmp.Or(g.options.StartTime, time.Now())
 	var group sync.WaitGroup
-	group.Go(func() { g.generateReads(ctx, results) })
+	group.Go(func() { g.generateReads(ctx, results, streamReads) })
 	group.Go(func() { g.generateUploads(ctx, results) })
 	group.Go(func() { g.generateDeletes(ctx, results) })
 	group.Go(func() { results.monitorCluster(ctx, g) })
@@ -136,6 +137,14 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	}
 	report.Violations = g.GetViolations()
 	return report, nil
+}
+
+// WarmUp fills the gateways' caches with other reads than those of Run. It checks them, and measures nothing.
+func (g *Generator) WarmUp(ctx context.Context, duration time.Duration) {
+	options := g.options
+	if options.Duration, options.OnRead = duration, nil; duration > 0 {
+		g.generateReads(ctx, newRecorder(&options), streamWarmUp)
+	}
 }
 
 // openConnections fills the pools before the clock starts, so that a run does not begin with a burst of dials.
@@ -154,31 +163,40 @@ type scheduledRead struct {
 	scheduled time.Time
 }
 
-func (g *Generator) publishRead(read scheduledRead, latency time.Duration, hasFailed bool) {
-	if g.options.OnRead != nil {
-		g.options.OnRead(ReadResult{
+func (r *recorder) publishRead(read scheduledRead, latency time.Duration, hasFailed bool) {
+	if r.options.OnRead != nil {
+		r.options.OnRead(ReadResult{
 			Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, HasFailed: hasFailed,
-			IsMiss: hasFailed || latency > g.options.computeDeadline(read.file.size),
+			IsMiss: hasFailed || latency > r.options.computeDeadline(read.file.size),
 		})
 	}
 }
 
-func (g *Generator) generateReads(ctx context.Context, results *recorder) {
+func (g *Generator) generateReads(ctx context.Context, results *recorder, stream uint64) {
+	duration := results.options.Duration
 	workers := newWorkerPool(g.options.MaxInFlight, func(read scheduledRead) {
 		lag := time.Since(read.scheduled)
 		deadline := g.options.computeDeadline(read.file.size)
-		result := g.readFile(read.file, read.scheduled.Add(deadline+lateReadTimeout))
+		timeout := deadline + lateReadTimeout
+		if g.options.Drain > 0 {
+			timeout = min(timeout, results.start.Add(duration+g.options.Drain).Sub(read.scheduled))
+		}
+		result := g.readFile(read.file, read.scheduled.Add(timeout))
+		if result.cause == causeTimeout && timeout < deadline {
+			results.recordUnfinishedRead()
+			return
+		}
 		latency := time.Since(read.scheduled)
-		g.publishRead(read, latency, result.cause != "")
+		results.publishRead(read, latency, result.cause != "")
 		if result.cause == "" && latency > deadline {
 			result.cause = causeLate
 		}
 		results.recordRead(read, result, latency, lag)
 	})
 	defer workers.close()
-	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), streamReads))
+	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), stream))
 	popularityRandom := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
-	for scheduled := range stats.ListArrivals(random, g.options.ReadRate, results.start, g.options.Duration) {
+	for scheduled := range stats.ListArrivals(random, g.options.ReadRate, results.start, duration) {
 		selected, isLocal := g.ranking.sampleFile(popularityRandom, g.options.ZipfExponent, g.options.Slice)
 		if !isLocal {
 			continue
@@ -188,7 +206,7 @@ func (g *Generator) generateReads(ctx context.Context, results *recorder) {
 		}
 		read := scheduledRead{file: selected, scheduled: scheduled}
 		if !workers.submitTask(read) {
-			g.publishRead(read, 0, true)
+			results.publishRead(read, 0, true)
 			results.recordRead(read, outcome{cause: causeOverflow}, 0, time.Since(scheduled))
 		}
 	}

@@ -58,6 +58,7 @@ func (r *Report) Merge(other *Report) error {
 	r.ViolationExamples = append(r.ViolationExamples, other.ViolationExamples...)
 	r.ViolationExamples = r.ViolationExamples[:min(len(r.ViolationExamples), maxViolationExamples)]
 	r.ViolationsByKind = addCounts(r.ViolationsByKind, other.ViolationsByKind)
+	r.UnfinishedReadCount += other.UnfinishedReadCount
 	r.DeleteCount += other.DeleteCount
 	r.UnconfirmedDeletes = addCounts(r.UnconfirmedDeletes, other.UnconfirmedDeletes)
 	r.MissCauses = addCounts(r.MissCauses, other.MissCauses)

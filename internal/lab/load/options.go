@@ -66,6 +66,8 @@ type Options struct {
 	// Seed determines sizes, arrival times and popularity, but not content.
 	Seed     uint64        `json:"seed"`
 	Duration time.Duration `json:"-"`
+	// Drain, unless zero, is how long reads may continue after Duration. One that is then within its deadline is no miss.
+	Drain time.Duration `json:"-"`
 	// TimeScale is trace seconds per real second; it sets the length of the report's hours.
 	TimeScale float64 `json:"-"`
 	// RetryTimeout is how long Preload and Audit retry without any success before they fail.
@@ -109,6 +111,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("size scale is %v; expected %v to 1", o.SizeScale, minSizeScale)
 	case o.BulkConcurrency < 1:
 		return fmt.Errorf("bulk concurrency is %d; expected at least 1", o.BulkConcurrency)
+	case o.Drain < 0:
+		return fmt.Errorf("drain is %v; expected at least 0", o.Drain)
 	case o.HealthInterval < 0:
 		return fmt.Errorf("health interval is %v; expected at least 0", o.HealthInterval)
 	case o.MeanFileSize < minFileSize || o.MeanFileSize > maxMeanFileSize:

@@ -78,6 +78,12 @@ func (r *recorder) recordRead(read scheduledRead, result outcome, latency, lag t
 	r.scheduleLag.RecordLatency(lag)
 }
 
+func (r *recorder) recordUnfinishedRead() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.UnfinishedReadCount++
+}
+
 func (r *recorder) recordUpload(scheduled time.Time, size int64, result outcome) {
 	latency := time.Since(scheduled)
 	r.mutex.Lock()

@@ -81,7 +81,9 @@ type Report struct {
 	MeanUnreachableShare  float64 `json:"mean_unreachable_share"`
 	WorstUnreachableShare float64 `json:"worst_unreachable_share"`
 
-	ReadCount int64 `json:"reads"`
+	// UnfinishedReadCount counts the reads that Options.Drain ended within their deadlines. The other fields omit them.
+	UnfinishedReadCount int64 `json:"reads_unfinished"`
+	ReadCount           int64 `json:"reads"`
 	// ReadsPerSecond and ReadBytesPerSecond count only reads that were correct and met their deadline.
 	ReadsPerSecond     float64          `json:"reads_per_s"`
 	ReadBytesPerSecond float64          `json:"read_bytes_per_s"`

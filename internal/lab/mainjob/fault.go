@@ -41,8 +41,8 @@ const (
 	slowReadLatency = 500 * time.Millisecond
 	// Each fault has an equal part of the window. It begins and is undone at these shares of that part.
 	faultStartShare, faultEndShare = 0.1, 0.6
-	maxConcurrentNodes             = 256
-	leaderQueryTimeout             = 2 * time.Second
+	maxConcurrentCalls             = 256
+	leaderQueryTimeout             = 20 * time.Second
 )
 
 var faultNames = []string{FaultNone, FaultPausePeers, FaultKillLeader, FaultKillGateway, FaultKillServers, FaultRestartGateways}
@@ -220,7 +220,7 @@ func (f *faultInjector) startFault(ctx context.Context, period *faultPeriod) (un
 // applyToNodes skips the peers that churn has ended meanwhile.
 func applyToNodes(names []string, apply func(name string) error) error {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentNodes)
+	group.SetLimit(maxConcurrentCalls)
 	for _, name := range names {
 		group.Go(func() error {
 			if err := apply(name); err != nil && !errors.Is(err, os.ErrProcessDone) {
@@ -244,14 +244,23 @@ func listGatewayNames(cluster *localcluster.Cluster) (names []string) {
 // buildReport decides reachability from the replay's own record of running peers. A file whose holders cannot be
 // listed counts as reachable.
 func (p *faultPeriod) buildReport(listCopies func(hash [32]byte) ([]client.Copy, error)) FaultReport {
-	report, copiesByHash := FaultReport{Fault: p.fault, IsRecovery: p.isRecovery, NodeCount: len(p.nodeNames)}, map[[32]byte][]client.Copy{}
+	report, copiesByHash := FaultReport{Fault: p.fault, IsRecovery: p.isRecovery, NodeCount: len(p.nodeNames)}, map[[32]byte]*[]client.Copy{}
 	report.MissCount, report.ReconnectSeconds = p.missCount, p.reconnectSeconds
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentCalls)
 	for _, read := range p.slowReads {
-		copies, isKnown := copiesByHash[read.Hash]
-		if !isKnown {
-			copies, _ = listCopies(read.Hash)
+		if copiesByHash[read.Hash] == nil {
+			copies := new([]client.Copy)
 			copiesByHash[read.Hash] = copies
+			queries.Go(func() error {
+				*copies, _ = listCopies(read.Hash)
+				return nil
+			})
 		}
+	}
+	_ = queries.Wait() // No function returns an error.
+	for _, read := range p.slowReads {
+		copies := *copiesByHash[read.Hash]
 		isReachable := len(copies) == 0 || slices.ContainsFunc(copies, func(stored client.Copy) bool {
 			return p.runningPeers[stored.Peer] && !slices.Contains(p.nodeNames, stored.Peer)
 		})

@@ -6,6 +6,7 @@ package mainjob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -102,6 +103,7 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 		return nil, err
 	}
 
+	generator.WarmUp(ctx, options.CacheWarmup)
 	initialTraffic := sampleTraffic(ctx, running.ListPeers())
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return running.Run(groupContext) })
@@ -126,27 +128,30 @@ func runPhases(ctx context.Context, running *replay.Replay, options Options) (*R
 		report.Faults = append(report.Faults, period.buildReport(checks.listCopies))
 	}
 
-	options.Logger.Info("auditing every acknowledged file")
-	if err := restartGateways(running.GetCluster()); err != nil {
-		return nil, err
-	}
-	generator.CloseIdleConnections()
-	if err := running.Finish(); err != nil {
-		return nil, err
-	}
-	start := time.Now()
-	if err := waitForPeers(ctx, running, generator, start.Add(reconnectTimeout)); err != nil {
-		options.Logger.Warn("not every running peer is online", "error", err)
-	} else {
-		options.Logger.Info("all peers are online", "peers", running.CountRunningPeers(), "duration", time.Since(start).Round(100*time.Millisecond))
-	}
-	if report.Audit, err = generator.Audit(ctx); err != nil {
-		return nil, err
+	if !options.SkipsAudit {
+		if report.Audit, err = auditFiles(ctx, running, generator, options.Logger); err != nil {
+			return nil, err
+		}
 	}
 	checks.scanConcurrency = runtime.GOMAXPROCS(0)
 	checks.checkCopyLimit()
 	report.Replay, report.Checks, report.Violations = running.BuildReport(), checks.report, generator.GetViolations()
 	return report, nil
+}
+
+func auditFiles(ctx context.Context, running *replay.Replay, generator *load.Generator, logger *slog.Logger) (load.AuditReport, error) {
+	logger.Info("auditing every acknowledged file")
+	start := time.Now()
+	if err := errors.Join(restartGateways(running.GetCluster()), running.Finish()); err != nil {
+		return load.AuditReport{}, err
+	}
+	generator.CloseIdleConnections()
+	if err := waitForPeers(ctx, running, generator, time.Now().Add(reconnectTimeout)); err != nil {
+		logger.Warn("not every running peer is online", "error", err)
+	} else {
+		logger.Info("all peers are online", "peers", running.CountRunningPeers(), "duration", time.Since(start).Round(100*time.Millisecond))
+	}
+	return generator.Audit(ctx)
 }
 
 // restartGateways empties the caches, which would conceal lost files from the audit.

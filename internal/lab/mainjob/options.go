@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
@@ -18,6 +19,10 @@ type Options struct {
 	Load   load.Options   `json:"load"`
 	// DiskScanCount is the number of checks of the copy limit during the window. One more follows the audit.
 	DiskScanCount int `json:"disk_scans"`
+	// CacheWarmup is the duration of unmeasured reads before the window.
+	CacheWarmup time.Duration `json:"cache_warmup_ns,omitempty"`
+	// SkipsAudit ends the run with the window.
+	SkipsAudit bool `json:"skips_audit,omitempty"`
 	// Faults are injected in turn, each in an equal period of the window.
 	Faults []string     `json:"faults,omitempty"`
 	Logger *slog.Logger `json:"-"`

@@ -76,6 +76,7 @@ func (h *Host) StartPeer(request StartRequest, _ *struct{}) error {
 	config := peer.Config{
 		DataDirectory: request.DataDirectory, Invitation: strings.TrimSpace(string(invitation)), Logger: h.logger.With("peer", spec.Name),
 		SharedProcess: true, ComputerName: spec.Name, IgnoresDiskSize: true, SendDelay: request.SendDelay, DialSocket: started.network.dial,
+		SkipsUplinkMeasurement: true,
 		UpdateSettings: func(settings *peer.Settings) {
 			settings.Name, settings.Network, settings.QuotaBytes = spec.Name, spec.Network, spec.QuotaBytes
 			settings.TimeZoneMinutes, settings.FollowsLocalTimeZone = spec.TimeZoneMinutes, false

@@ -1,0 +1,30 @@
+package locate
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func TestSpeculativeSearchesArePacedOnlyInALargeCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulation{}
+		s.directory.Store(&wire.Directory{GatewayAddresses: make([]string, 8)})
+		// 20,000 peers allow each of 8 gateways a search in 32 s.
+		for peerCount, expected := range map[int64][]bool{600: {true, true, true, true}, 20_000: {true, false, true, false}} {
+			l := &locator{resolver: &Resolver{config: Config{Cluster: &simulatedGateway{simulation: s}}}}
+			l.peerCount.Store(peerCount)
+			var actual []bool
+			for _, delay := range []time.Duration{0, 31 * time.Second, time.Second, 0} {
+				time.Sleep(delay)
+				actual = append(actual, l.admitSpeculativeSearch())
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("with %d peers, the results are %v; expected %v", peerCount, actual, expected)
+			}
+		}
+	})
+}
