@@ -100,7 +100,7 @@ func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, check 
 	if err != nil {
 		return err
 	}
-	if f.Job == client.JobStart {
+	if f.Job == client.JobStart || f.Job == client.JobCancel {
 		return cliutil.PrintResult(command, report, describeVerification(report.Verification))
 	}
 	return cmp.Or(cliutil.PrintResult(command, report, describeCheck(report)), getCheckError(report))
@@ -176,8 +176,8 @@ func getCheckError(report *operator.CheckReport) error {
 	if count := report.ProblemCounts[wire.ProblemUnverified]; count > 0 {
 		return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("no copy of %d files could be verified", count))
 	}
-	if report.Verification != nil && report.Verification.State == client.VerificationRunning {
-		return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("the verification is running, with %d pending copies", report.Verification.PendingCopies))
+	if job := report.Verification; job != nil && job.State != client.VerificationFinished {
+		return cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("the verification is %s, with %d pending copies", job.State, job.PendingCopies))
 	}
 	problemCount := report.UnreferencedNames + report.UnrecordedCopies + report.RecoveringShards
 	for _, count := range report.ProblemCounts {
