@@ -69,4 +69,7 @@ arguments that updates rely on. A limit of 10 MiB under runc was no usable test:
 ### Audits keep the disk awake
 
 In nine minutes of `strace`, a peer with the page read and wrote nothing until four audits arrived, one from each shard. They ended its idle state, so it wrote positions and probes for two minutes, and ran its overdue scrub.
-That repeats every 11 minutes with four shards, and every 3 once the shards have drifted apart. Spending the day's audits in a few windows would let a disk sleep, but delay the discovery of a hidden loss from minutes to hours. It was not built.
+That repeats every 11 minutes with four shards, and every 3 once the shards have drifted apart. Spending the day's audits in a few windows would let a disk sleep, but delay the discovery of a hidden loss from minutes to hours.
+
+That was then built: all leaders derive a peer's window from its ID and the clock, and the budget accumulates between windows. The delay matters only in a quiet archive. In a busy one each peer gets
+several reads a second, and the first that fails starts its audits. A peer that could decline audits as idle was rejected, because a modified program would always be idle.

@@ -16,6 +16,10 @@ import (
 const (
 	// auditBytesPerDay is what the random audits of all shards read from one peer in a day of policy time.
 	auditBytesPerDay = 32 << 20
+	// A peer gets its random audits in one auditWindow of each auditPeriod, and in one after it connects, so that an idle
+	// disk can spin down. The period does not divide a day, so the windows visit all hours at which a peer is online.
+	auditWindow = 10 * time.Minute
+	auditPeriod = 170 * time.Minute
 	// minAuditBytes covers the messages of an audit.
 	minAuditBytes = 256
 	// maxQueuedAudits bounds the suspects that wait. Random audits find the rest later.
@@ -103,12 +107,13 @@ func (a *auditor) startAudits(ctx context.Context) {
 // startRandomAudit chooses a peer before a copy, so that a peer with few copies is audited as often as any other.
 // Half of the audits prefer a copy whose loss would require a repair.
 func (a *auditor) startRandomAudit(ctx context.Context) {
-	now, start, peerCount := a.index.getUptime(), 0, len(a.index.peerList)
+	now, wallTime, start, peerCount := a.index.getUptime(), time.Now(), 0, len(a.index.peerList)
 	if peerCount > minPeerScan {
 		start = a.random.IntN(peerCount)
 	}
 	peers := slices.DeleteFunc(a.index.listPeersFrom(start, min(peerCount, minPeerScan)), func(peer *peerState) bool {
-		return len(peer.volumes) == 0 || now < peer.nextAudit || !peer.IsOnline()
+		return len(peer.volumes) == 0 || now < peer.nextAudit || !peer.IsOnline() ||
+			now-peer.connectionTime >= auditWindow && !isInAuditWindow(peer.ID, wallTime)
 	})
 	if len(peers) == 0 {
 		return
@@ -120,7 +125,13 @@ func (a *auditor) startRandomAudit(ctx context.Context) {
 	}
 	auditBytes := min(max(volume.LiveBytes/volume.Live.Count(), minAuditBytes), crypt.SealedChunkSize)
 	interval := 24 * time.Hour / auditBytesPerDay * time.Duration(auditBytes*int64(a.Settings.ShardCount))
-	peer.nextAudit = now + a.Roster.ConvertToRealTime(interval, interval)
+	peer.nextAudit = max(peer.nextAudit, now-auditPeriod) + a.Roster.ConvertToRealTime(interval, interval)
+}
+
+// isInAuditWindow is equal for all shards' leaders, and spreads the peers' windows evenly.
+func isInAuditWindow(peerID uint64, now time.Time) bool {
+	const period = uint64(auditPeriod / time.Second)
+	return (uint64(now.Unix())+peerID%period)%period < uint64(auditWindow/time.Second)
 }
 
 // selectAuditedCopies returns some of a peer's copies in one volume.

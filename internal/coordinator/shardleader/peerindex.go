@@ -21,8 +21,8 @@ type peerState struct {
 	volumes []*volumeState
 	// inventory is nil unless one is running or has failed, and trustProbe before the first.
 	inventory, trustProbe *taskSlot
-	// nextInventory, and nextAudit at which the audit budget permits a random audit, are values of getUptime.
-	nextInventory, nextAudit time.Duration
+	// These are values of getUptime. The audit budget permits a random audit from nextAudit on.
+	nextInventory, nextAudit, connectionTime time.Duration
 	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
 	isInventoried bool
 	// wasOnline reports that the peer's last state other than unknown was online.
@@ -59,6 +59,9 @@ func (x *peerIndex) setRow(row *roster.Peer) (state *peerState, previous *roster
 		x.releasingPeers[state] = struct{}{}
 	} else if previous.Releasing {
 		delete(x.releasingPeers, state)
+	}
+	if row.ConnectionID != previous.ConnectionID || row.IsOnline() != previous.IsOnline() {
+		state.connectionTime = x.getUptime()
 	}
 	return state, previous
 }
