@@ -41,7 +41,7 @@ var errNoResponse = errors.New("no response")
 type transfer struct {
 	*Fetcher
 	Range
-	startedAt time.Time
+	startedAt, answeredAt time.Time
 	// chunks[i] is the state of chunk Chunks.First+i.
 	chunks       []chunkState
 	missingCount int
@@ -131,8 +131,8 @@ func (t *transfer) run(ctx context.Context) error {
 	defer t.cancelRequests(func(*request) bool { return true })
 	timer := time.NewTimer(maxPlanInterval)
 	defer timer.Stop()
-	now := time.Now()
-	for answeredAt := now; t.missingCount > 0; t.refreshHolders(now) {
+	t.answeredAt = time.Now()
+	for now := t.answeredAt; t.missingCount > 0; t.refreshHolders(now) {
 		if t.followSuccessor(now) {
 			continue
 		}
@@ -140,29 +140,40 @@ func (t *transfer) run(ctx context.Context) error {
 			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
 				ErrUnavailable, len(t.holders), t.Chunks.First, t.Chunks.End-1, cmp.Or(t.failure, errNoResponse))
 		}
-		timer.Reset(t.computePlanInterval(now, answeredAt))
-		select {
-		case finished := <-t.results:
-			if t.finishRequest(finished); t.missingCount == 0 {
-				return nil
-			}
-			now = time.Now()
-			answeredAt = now
-		case <-timer.C:
-			now = time.Now()
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		timer.Reset(t.computePlanInterval(now))
+		if err := t.awaitNextPlan(ctx, timer.C, now); err != nil || t.missingCount == 0 {
+			return err
 		}
-		if t.mustDrop(now) {
+		if now = time.Now(); t.mustDrop(now) {
 			return admission.ErrDropped
 		}
 	}
 	return nil
 }
 
+// awaitNextPlan accepts responses until the range is complete, timeout fires, or a response calls for a new plan. One
+// that succeeds soon after plannedAt does not, unless it leaves its holder idle while chunks are open.
+func (t *transfer) awaitNextPlan(ctx context.Context, timeout <-chan time.Time, plannedAt time.Time) error {
+	for {
+		select {
+		case finished := <-t.results:
+			err := t.finishRequest(finished)
+			t.answeredAt = time.Now()
+			if err != nil || t.missingCount == 0 || t.answeredAt.Sub(plannedAt) >= t.Health.GetTailLatency()/4 ||
+				len(finished.holder.requests) == 0 && slices.ContainsFunc(t.chunks, func(c chunkState) bool { return c.isOpen() }) {
+				return nil
+			}
+		case <-timeout:
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
 // computePlanInterval returns the time until the plan is revised unless a response arrives. Little can change before
 // the first request is due. After that, the interval grows with the time since the last response.
-func (t *transfer) computePlanInterval(now, answeredAt time.Time) time.Duration {
+func (t *transfer) computePlanInterval(now time.Time) time.Duration {
 	tail := t.Health.GetTailLatency()
 	untilDue := tail
 	if t.getTimeLeft(now) < link.DeferredDeadline {
@@ -174,7 +185,7 @@ func (t *transfer) computePlanInterval(now, answeredAt time.Time) time.Duration 
 			}
 		}
 	}
-	return min(max(untilDue, now.Sub(answeredAt)/4, tail/8, minPlanInterval), maxPlanInterval)
+	return min(max(untilDue, now.Sub(t.answeredAt)/4, tail/8, minPlanInterval), maxPlanInterval)
 }
 
 // followSuccessor moves to a newer location if every holder is suspect, or if peers reported this one and the transfer
@@ -253,10 +264,11 @@ func (t *transfer) cancelRequests(isUnneeded func(*request) bool) {
 	}
 }
 
-func (t *transfer) finishRequest(finished *request) {
+// finishRequest returns the request's failure, which it has recorded.
+func (t *transfer) finishRequest(finished *request) error {
 	h, now, err := finished.holder, time.Now(), finished.err
 	if !slices.Contains(h.requests, finished) {
-		return
+		return nil
 	}
 	if err == nil {
 		err = t.acceptPayload(now, finished)
@@ -267,6 +279,7 @@ func (t *transfer) finishRequest(finished *request) {
 	if err != nil {
 		t.recordFailure(now, finished, err)
 	}
+	return err
 }
 
 // acceptPayload keeps every intact chunk of a response.
