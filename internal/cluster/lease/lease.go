@@ -35,7 +35,7 @@ var (
 	// delete, so deletes share calls once there would be more than 2,000 a second.
 	Files = Kind{Method: wire.RenewFileLeases, Duration: 4 * time.Second, RenewInterval: time.Second, callTimeout: 2500 * time.Millisecond, callSpacing: 500 * time.Microsecond}
 	// Names is short because an overwrite waits for it after a failover, or for a gateway that has failed.
-	Names = Kind{Method: wire.RenewNameLeases, Duration: 600 * time.Millisecond, RenewInterval: 200 * time.Millisecond, callTimeout: time.Second}
+	Names = Kind{Method: wire.RenewNameLeases, Duration: 600 * time.Millisecond, RenewInterval: 250 * time.Millisecond, callTimeout: time.Second}
 )
 
 // GetMaxWait returns how long a leader assumes that a lease lasts. The margin covers clock rates that differ.

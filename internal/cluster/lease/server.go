@@ -127,7 +127,7 @@ func (s *Server) runRounds(ctx context.Context) {
 			continue
 		}
 		tables := s.getTables()
-		finished, timeout := make(chan struct{}, len(tables)), time.After(s.kind.RenewInterval*3/4)
+		finished, timeout := make(chan struct{}, len(tables)), time.After(s.kind.RenewInterval/2)
 		for _, table := range tables {
 			table.mutex.Lock()
 			table.startConfirmation(func() { finished <- struct{}{} })
@@ -153,8 +153,8 @@ type call struct {
 	arrival, earliestStart time.Time
 }
 
-func (c call) getPoll(shard uint32) poll {
-	return poll{c.request, Cursor{c.request.CursorIds[shard], c.request.CursorCounts[shard]}, c.earliestStart}
+func (c call) getPoll(shard uint32, now time.Time) poll {
+	return poll{c.request, Cursor{c.request.CursorIds[shard], c.request.CursorCounts[shard]}, c.earliestStart, now}
 }
 
 func (c call) hasShard(shard uint32) bool { return int64(shard) < int64(len(c.request.CursorIds)) }
@@ -172,12 +172,12 @@ func (s *Server) renewLeases(ctx context.Context, request *wire.RenewLeasesReque
 		return nil, err
 	}
 	response := &wire.RenewLeasesResponse{ClockId: s.clockID, ArrivalNs: int64(c.arrival.Sub(s.origin)), LeaseMs: s.kind.Duration.Milliseconds()}
-	hasFailed, updateBytes := false, 0
+	hasFailed, updateBytes, answerTime := false, 0, time.Now()
 	for shard, table := range s.getTables() {
 		if !c.hasShard(shard) || updateBytes > maxUpdateBytes {
 			continue
 		}
-		start, update, err := table.answerPoll(c.getPoll(shard))
+		start, update, err := table.answerPoll(c.getPoll(shard, answerTime))
 		if err != nil {
 			s.logger.Warn("a shard's changes cannot be listed, so its lease is not renewed", "shard", shard, "error", err)
 			hasFailed = true
@@ -230,8 +230,9 @@ func (s *Server) waitForAnswer(ctx context.Context, c call) error {
 
 // checkPolls visits every shard, because each records the gateway's progress.
 func (s *Server) checkPolls(c call) (isReady bool) {
+	now := time.Now()
 	for shard, table := range s.getTables() {
-		isReady = c.hasShard(shard) && table.checkPoll(c.getPoll(shard)) || isReady
+		isReady = c.hasShard(shard) && table.checkPoll(c.getPoll(shard, now)) || isReady
 	}
 	return isReady
 }

@@ -148,6 +148,8 @@ type poll struct {
 	cursor  Cursor
 	// earliestStart is that of a lease which the gateway can use.
 	earliestStart time.Time
+	// now is a recent time, which the polls of one call share. An earlier one only grants leases that are of no use.
+	now time.Time
 }
 
 // checkPoll records the gateway's progress, and reports whether its call should be answered now.
@@ -177,13 +179,13 @@ func (t *Table) checkPoll(p poll) (isReady bool) {
 // hasLease requires t.mutex.
 func (t *Table) hasLease(p poll, latest Cursor) bool {
 	h := t.holders[p.request.GatewayId]
-	return p.cursor.ID == latest.ID && h != nil && time.Now().Before(h.expiry)
+	return p.cursor.ID == latest.ID && h != nil && p.now.Before(h.expiry)
 }
 
 // canGrant requires t.mutex. A new lease needs a recent confirmation, so that a deposed leader does not take gateways back from its successor.
 func (t *Table) canGrant(p poll, latest Cursor) bool {
-	return !t.confirmationStart.Before(p.earliestStart) && time.Since(t.confirmationStart) < t.kind.Duration &&
-		(t.hasLease(p, latest) || time.Since(t.confirmationEnd) < t.kind.RenewInterval/2)
+	return !t.confirmationStart.Before(p.earliestStart) && p.now.Sub(t.confirmationStart) < t.kind.Duration &&
+		(t.hasLease(p, latest) || p.now.Sub(t.confirmationEnd) < t.kind.RenewInterval/2)
 }
 
 // answerPoll returns the start of a lease, or zero, and the update that must precede it, or nil.

@@ -29,6 +29,8 @@ const (
 	messageOverheadBytes = 512
 	deliveryTimeout      = 10 * time.Second
 	laneIdleTimeout      = time.Minute
+	// heartbeatDelay lets the heartbeats of a host's groups, and then their responses, share one call. No read waits for those.
+	heartbeatDelay = 5 * time.Millisecond
 )
 
 // transport sends the messages of all of a host's groups. Sending never blocks.
@@ -49,6 +51,8 @@ type lane struct {
 	queue       []outboundMessage
 	queuedBytes uint64
 	wakeup      chan struct{}
+	// delayTimer notifies wakeup.
+	delayTimer *time.Timer
 }
 
 type outboundMessage struct {
@@ -69,6 +73,7 @@ func (t *transport) send(address string, envelope *consensuspb.Envelope, message
 	l := t.lanes[key]
 	if l == nil {
 		l = &lane{wakeup: make(chan struct{}, 1)}
+		l.delayTimer = time.AfterFunc(heartbeatDelay, func() { syncutil.Notify(l.wakeup) })
 		t.lanes[key] = l
 		t.host.startGoroutine(func() { t.runLane(key, l) })
 	}
@@ -76,7 +81,11 @@ func (t *transport) send(address string, envelope *consensuspb.Envelope, message
 		return false
 	}
 	l.queue, l.queuedBytes = append(l.queue, outboundMessage{envelope, message, size}), l.queuedBytes+size
-	syncutil.Notify(l.wakeup)
+	if isHeartbeat := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp; !isHeartbeat || len(message.Context) > 0 {
+		syncutil.Notify(l.wakeup)
+	} else if len(l.queue) == 1 {
+		l.delayTimer.Reset(heartbeatDelay)
+	}
 	return true
 }
 

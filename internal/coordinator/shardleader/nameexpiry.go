@@ -40,7 +40,7 @@ func (c retentionClock) needsRecord(recordedMs int64) bool {
 
 // expireVersions runs for the term. It proposes nothing while the shard has no version.
 func (n *nameService) expireVersions(ctx context.Context) {
-	for syncutil.Sleep(ctx, expiryCheckInterval) {
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(expiryCheckInterval)) {
 		// A fixed reading batches the versions that expire within one interval.
 		clockMs, state := n.retentionClock.readMs(), n.Shard.GetMeta().GetVersions()
 		for needsRecord := n.retentionClock.needsRecord(state.GetClockMs()); state.GetCount() > 0 && (needsRecord || state.NextExpiryClockMs <= clockMs); {

@@ -24,7 +24,8 @@ type nameLeases struct {
 	// changeCounts has the number of unfinished changes of each object's key.
 	changeCounts map[string]int
 	// readers is keyed by gateway ID.
-	readers map[uint64]*nameReader
+	readers   map[uint64]*nameReader
+	sweepTime time.Time
 }
 
 func newNameLeases(confirmTerm func(context.Context) error) *nameLeases {
@@ -35,14 +36,26 @@ func newNameLeases(confirmTerm func(context.Context) error) *nameLeases {
 
 // getReader requires n.mutex.
 func (n *nameLeases) getReader(request *wire.RenewLeasesRequest) *nameReader {
-	reader, now := n.readers[request.GatewayId], time.Now()
+	reader := n.readers[request.GatewayId]
 	if reader == nil {
-		maps.DeleteFunc(n.readers, func(_ uint64, other *nameReader) bool { return now.Sub(other.pollTime) > readerRetention })
+		n.forgetIdleReaders()
 		reader = newNameReader(request.CacheCapacity)
 		n.readers[request.GatewayId] = reader
 	}
-	reader.pollTime = now
+	reader.hasPolled = true
 	return reader
+}
+
+// forgetIdleReaders requires n.mutex. It forgets the readers without a poll since an earlier call, at least readerRetention ago.
+func (n *nameLeases) forgetIdleReaders() {
+	if time.Since(n.sweepTime) < readerRetention {
+		return
+	}
+	maps.DeleteFunc(n.readers, func(_ uint64, reader *nameReader) bool { return !reader.hasPolled })
+	for _, reader := range n.readers {
+		reader.hasPolled = false
+	}
+	n.sweepTime = time.Now()
 }
 
 func (n *nameLeases) GetCursor(request *wire.RenewLeasesRequest) lease.Cursor {

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -28,7 +27,8 @@ func hashNameKey(key []byte) uint64 { return maphash.Bytes(nameKeySeed, key) }
 
 // nameReader is what one gateway may have cached of a shard's names, and the sequence of names that are revoked there.
 type nameReader struct {
-	pollTime time.Time
+	// hasPolled is set by each poll, and cleared by each sweep of the readers.
+	hasPolled bool
 	// cursor is the end of the sequence, and of revokedNames.
 	cursor       lease.Cursor
 	revokedNames []*wire.RevokedName

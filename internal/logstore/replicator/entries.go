@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
@@ -48,7 +49,7 @@ func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
 		case <-probeTimer.C:
 			// A confirmation that found the store unchanged has shown what a probe would.
 			if confirmed := s.confirmedState.Swap(nil); probedState != nil && proto.Equal(confirmed, probedState) {
-				probeTimer.Reset(probeInterval)
+				probeTimer.Reset(syncutil.GetTimeToTick(probeInterval))
 			} else {
 				isProbeDue = inflightCount == 0
 			}
