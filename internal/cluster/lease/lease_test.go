@@ -185,14 +185,20 @@ func TestFrequentDeletesShareCalls(t *testing.T) {
 }
 
 func TestSlowShardKeepsItsLeaseAndStalledShardAffectsNoOther(t *testing.T) {
-	runCluster(t, Names, 2, 3*coordinatorCount, func(t *testing.T, c *testCluster) {
-		time.Sleep(Names.Duration)
+	// The second delay outlasts the wait of a round.
+	checkSlowShards(t, Names, Names.RenewInterval/2)
+	checkSlowShards(t, Files, Files.RenewInterval*9/10)
+}
+
+func checkSlowShards(t *testing.T, kind Kind, delay time.Duration) {
+	runCluster(t, kind, 2, 3*coordinatorCount, func(t *testing.T, c *testCluster) {
+		time.Sleep(kind.Duration)
 		slow, stalled, healthy := c.shards[0], c.shards[coordinatorCount], c.shards[2*coordinatorCount]
-		slow.confirmationDelay.Store(int64(Names.RenewInterval / 2))
+		slow.confirmationDelay.Store(int64(delay))
 		stalled.confirmationDelay.Store(int64(time.Hour))
 		c.callCount.Store(0)
 		const roundCount = 25
-		time.Sleep(roundCount * Names.RenewInterval)
+		time.Sleep(roundCount * kind.RenewInterval)
 		c.requireLeases(t, slow, healthy)
 		if holding := c.gateways[0].GetHolding(coordinatorCount); holding.IsValid() || !holding.HasFailed() {
 			t.Errorf("the stalled shard's lease is valid: %t, and has failed: %t; expected false and true", holding.IsValid(), holding.HasFailed())

@@ -127,7 +127,7 @@ func (s *Server) runRounds(ctx context.Context) {
 			continue
 		}
 		tables := s.getTables()
-		finished, timeout := make(chan struct{}, len(tables)), time.After(s.kind.RenewInterval/2)
+		finished, timeout := make(chan struct{}, len(tables)), time.After(s.kind.RenewInterval*3/4)
 		for _, table := range tables {
 			table.mutex.Lock()
 			table.startConfirmation(func() { finished <- struct{}{} })

@@ -24,7 +24,7 @@ func (s *Store) iterateRows(ctx context.Context, prefix, after []byte) iter.Seq2
 		request := &wire.ScanNamesRequest{Prefix: prefix, Start: slices.Concat(prefix, after, []byte{0})}
 		for hasMore := true; hasMore && err == nil; {
 			var rows []row
-			rows, hasMore, err = scanShards(ctx, shards, request, MaxListEntries)
+			rows, hasMore, err = scanShards(ctx, shards, request, computeShardLimit(MaxListEntries, shards))
 			for _, entry := range rows {
 				if request.Start = entry.computeNextKey(); !yield(entry, nil) {
 					return

@@ -95,10 +95,10 @@ func (s *Store) listTable(ctx context.Context, table wire.NameTable, bucket stri
 			request.Start = wire.ComputePrefixEnd(wire.MakeNameKey(table, bucket, options.Prefix+before+options.Delimiter))
 		}
 	}
-	for hasMore := true; hasMore; {
-		// The extra entry shows whether the page is truncated.
+	// The extra entry shows whether the page is truncated.
+	for hasMore, shardLimit := true, computeShardLimit(limit+1, shards); hasMore; {
 		var rows []row
-		if rows, hasMore, err = scanShards(ctx, shards, request, limit+1-len(page.Entries)); err != nil {
+		if rows, hasMore, err = scanShards(ctx, shards, request, shardLimit); err != nil {
 			return Page{}, err
 		}
 		for _, row := range rows {
@@ -114,6 +114,9 @@ func (s *Store) listTable(ctx context.Context, table wire.NameTable, bucket stri
 			page.Entries = append(page.Entries, entry)
 		}
 		if hasMore {
+			// A common prefix can be in every shard, so the next round follows the yield of this one.
+			missingCount := limit + 1 - len(page.Entries)
+			shardLimit = min(missingCount, max(computeShardLimit(missingCount, shards), shardLimit*missingCount/len(rows)*5/4))
 			request.Start = rows[len(rows)-1].computeNextKey()
 		}
 	}
@@ -130,13 +133,8 @@ func (r row) computeNextKey() []byte {
 	return slices.Concat(r.key, []byte{0})
 }
 
-// scanShards merges a page of each shard, up to the last key through which all pages are complete. It aims at rowCount rows.
-func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesRequest, rowCount int) (rows []row, hasMore bool, err error) {
-	// Keys are spread evenly by their hash, but a common prefix can be in every shard.
-	limit := rowCount
-	if len(request.Delimiter) == 0 {
-		limit = computeShardLimit(rowCount, shards)
-	}
+// scanShards merges a page of at most limit rows from each shard, up to the last key through which all pages are complete.
+func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesRequest, limit int) (rows []row, hasMore bool, err error) {
 	pages := make([]*wire.ScanNamesResponse, len(shards))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, shard := range shards {
