@@ -122,7 +122,13 @@ func (s *Server) wakeGateways(gatewayIDs iter.Seq[uint64]) {
 // runRounds confirms every shard once in each renewal interval, and then answers the waiting calls. A shard whose confirmation is
 // late delays no other, and is renewed by the next answer.
 func (s *Server) runRounds(ctx context.Context) {
-	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(s.kind.RenewInterval)) {
+	syncutil.Sleep(ctx, syncutil.GetTimeToTick(s.kind.RenewInterval)%s.kind.RenewInterval)
+	for ticks := time.Tick(s.kind.RenewInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
 		if !s.hasCalls.Swap(false) {
 			continue
 		}
