@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/base/ballast"
+	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
@@ -70,6 +71,7 @@ type coordinator struct {
 	positionReports upgrade.ReportTable
 	// fileLeases and nameLeases grant the leases of all shards in leaders.
 	fileLeases, nameLeases *lease.Server
+	absenceQueries         *batch.Batcher[absenceQuery, string]
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
 	// isBootstrapped is set if this process created its replicas, which then cannot be old.
@@ -121,7 +123,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	// A cold start asks outdated gateways for a log too.
 	c.pool = compat.NewPool(authority, logstore.ReportMethod.ID)
-	c.upgrader = c.newUpgrader()
+	c.upgrader, c.absenceQueries = c.newUpgrader(), newAbsenceBatcher(network{c}.findGateway)
 	c.indexBudget.Store(config.IndexedFiles)
 	defer c.pool.Close()
 	c.forwardingPool = compat.NewPool(authority)

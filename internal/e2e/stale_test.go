@@ -187,7 +187,7 @@ func TestDeleteIsPendingUntilEveryGatewayConfirms(t *testing.T) {
 	c.WaitUntil(func() error {
 		linkCount := 0
 		for _, address := range c.Client().GetDirectory().GatewayAddresses {
-			if seen, err := wire.GetLastSeen.Call(t.Context(), c.GetPool().Get(address), &wire.LastSeenRequest{PeerId: c.GetPeerID(offline)}); err == nil && seen.Seen {
+			if seen, err := wire.GetLastSeen.Call(t.Context(), c.GetPool().Get(address), &wire.LastSeenRequest{PeerIds: []uint64{c.GetPeerID(offline)}}); err == nil && len(seen.AbsencesMs) > 0 {
 				linkCount++
 			}
 		}

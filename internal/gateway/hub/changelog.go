@@ -125,15 +125,19 @@ func (l *changeLog) readChanges(request *wire.WatchPresenceRequest) *wire.WatchP
 func (l *changeLog) getLastSeen(_ context.Context, request *wire.LastSeenRequest) (*wire.LastSeenResponse, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if l.online[request.PeerId] != nil {
-		return &wire.LastSeenResponse{Seen: true}, nil
-	}
-	for _, departures := range []map[uint64]time.Time{l.departures, l.olderDepartures} {
-		if departedAt, ok := departures[request.PeerId]; ok {
-			return &wire.LastSeenResponse{Seen: true, AbsenceMs: time.Since(departedAt).Milliseconds()}, nil
+	response := &wire.LastSeenResponse{AbsencesMs: map[uint64]int64{}}
+	for _, peerID := range request.PeerIds {
+		departedAt, hasDeparted := l.departures[peerID]
+		if !hasDeparted {
+			departedAt, hasDeparted = l.olderDepartures[peerID]
+		}
+		if l.online[peerID] != nil {
+			response.AbsencesMs[peerID] = 0
+		} else if hasDeparted {
+			response.AbsencesMs[peerID] = time.Since(departedAt).Milliseconds()
 		}
 	}
-	return &wire.LastSeenResponse{}, nil
+	return response, nil
 }
 
 // watchPresence serves WatchPresence.

@@ -13,8 +13,8 @@ func TestLastSeenCountsFromTheLatestDeparture(t *testing.T) {
 		log := newChangeLog(4)
 		expect := func(isSeen bool, absence time.Duration) {
 			t.Helper()
-			response, err := log.getLastSeen(t.Context(), &wire.LastSeenRequest{PeerId: 1})
-			if err != nil || response.Seen != isSeen || response.AbsenceMs != absence.Milliseconds() {
+			response, err := log.getLastSeen(t.Context(), &wire.LastSeenRequest{PeerIds: []uint64{1}})
+			if absenceMs, isListed := response.GetAbsencesMs()[1]; err != nil || isListed != isSeen || absenceMs != absence.Milliseconds() {
 				t.Fatalf("response is %v (%v), expected seen %v and an absence of %v", response, err, isSeen, absence)
 			}
 		}

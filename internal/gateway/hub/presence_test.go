@@ -126,9 +126,9 @@ func TestSilentPeerIsOfflineButSendingPeerIsNot(t *testing.T) {
 		waitUntil(t, "the silent peer has been offline for three intervals", func() bool {
 			sending.expectRead(g.Route(sending.id))
 			state, _ := c.view.GetPeer(silent.id)
-			seen, err := wire.GetLastSeen.Call(c.ctx, &serverHandler{hub: g.Hub}, &wire.LastSeenRequest{PeerId: silent.id})
+			seen, err := wire.GetLastSeen.Call(c.ctx, &serverHandler{hub: g.Hub}, &wire.LastSeenRequest{PeerIds: []uint64{silent.id}})
 			expectCode(t, err, link.CodeOK)
-			return state == presence.Offline && seen.Seen && seen.AbsenceMs > 3*shortHeartbeat.Milliseconds()
+			return state == presence.Offline && seen.AbsencesMs[silent.id] > 3*shortHeartbeat.Milliseconds()
 		})
 	})
 }

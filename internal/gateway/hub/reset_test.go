@@ -70,8 +70,8 @@ func TestRestartedGatewayRemembersVisit(t *testing.T) {
 		g.stop()
 		c.startGateway(g)
 		defer g.stop() // It writes to the temporary directory.
-		seen, err := wire.GetLastSeen.Call(c.ctx, &serverHandler{hub: g.Hub}, &wire.LastSeenRequest{PeerId: peers[0].id})
-		if expectCode(t, err, link.CodeOK); !seen.Seen || seen.AbsenceMs < 9000 || seen.AbsenceMs > 11_000 {
+		seen, err := wire.GetLastSeen.Call(c.ctx, &serverHandler{hub: g.Hub}, &wire.LastSeenRequest{PeerIds: []uint64{peers[0].id}})
+		if expectCode(t, err, link.CodeOK); seen.AbsencesMs[peers[0].id] < 9000 || seen.AbsencesMs[peers[0].id] > 11_000 {
 			t.Errorf("the response is %v; expected an absence of 10 s", seen)
 		}
 	})

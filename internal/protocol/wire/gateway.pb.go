@@ -725,10 +725,10 @@ func (x *GatewayIdentity) GetEpochTimeMs() int64 {
 	return 0
 }
 
-// LastSeenRequest asks when a gateway last had a peer online. A shard's leader asks before it commits an expiry.
+// LastSeenRequest asks when a gateway last had some peers online. A shard's leader asks before it commits an expiry.
 type LastSeenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	PeerIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,19 +763,17 @@ func (*LastSeenRequest) Descriptor() ([]byte, []int) {
 	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *LastSeenRequest) GetPeerId() uint64 {
+func (x *LastSeenRequest) GetPeerIds() []uint64 {
 	if x != nil {
-		return x.PeerId
+		return x.PeerIds
 	}
-	return 0
+	return nil
 }
 
 type LastSeenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False when the peer has not been online since the gateway started.
-	Seen bool `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Zero while the peer is online.
-	AbsenceMs     int64 `protobuf:"varint,2,opt,name=absence_ms,json=absenceMs,proto3" json:"absence_ms,omitempty"`
+	// By peer ID, and zero while the peer is online. It omits the peers that have not been online since the gateway started.
+	AbsencesMs    map[uint64]int64 `protobuf:"bytes,360,rep,name=absences_ms,json=absencesMs,proto3" json:"absences_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,18 +808,11 @@ func (*LastSeenResponse) Descriptor() ([]byte, []int) {
 	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *LastSeenResponse) GetSeen() bool {
+func (x *LastSeenResponse) GetAbsencesMs() map[uint64]int64 {
 	if x != nil {
-		return x.Seen
+		return x.AbsencesMs
 	}
-	return false
-}
-
-func (x *LastSeenResponse) GetAbsenceMs() int64 {
-	if x != nil {
-		return x.AbsenceMs
-	}
-	return 0
+	return nil
 }
 
 // ReadSegmentRequest asks the owner of a block for plaintext within it. Release 1 accepts at most 1 MiB.
@@ -1192,13 +1183,15 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x8c\x01 \x01(\bR\visConfirmed\x12-\n" +
 	"\x12allows_public_read\x18\x8d\x01 \x01(\bR\x10allowsPublicRead\x12\x1c\n" +
 	"\tserves_s3\x18\x8e\x01 \x01(\bR\bservesS3\x12#\n" +
-	"\repoch_time_ms\x18\x8f\x01 \x01(\x03R\vepochTimeMs\"*\n" +
-	"\x0fLastSeenRequest\x12\x17\n" +
-	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"E\n" +
-	"\x10LastSeenResponse\x12\x12\n" +
-	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1d\n" +
-	"\n" +
-	"absence_ms\x18\x02 \x01(\x03R\tabsenceMs\"\xe1\x03\n" +
+	"\repoch_time_ms\x18\x8f\x01 \x01(\x03R\vepochTimeMs\",\n" +
+	"\x0fLastSeenRequest\x12\x19\n" +
+	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\"\xb0\x01\n" +
+	"\x10LastSeenResponse\x12Q\n" +
+	"\vabsences_ms\x18\xe8\x02 \x03(\v2/.holdfast.wire.LastSeenResponse.AbsencesMsEntryR\n" +
+	"absencesMs\x1a=\n" +
+	"\x0fAbsencesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xe1\x03\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1248,7 +1241,7 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_gateway_proto_goTypes = []any{
 	(ReadSegmentRequest_Kind)(0),  // 0: holdfast.wire.ReadSegmentRequest.Kind
 	(*WatchPresenceRequest)(nil),  // 1: holdfast.wire.WatchPresenceRequest
@@ -1264,23 +1257,25 @@ var file_wire_gateway_proto_goTypes = []any{
 	(*ReadSegmentResponse)(nil),   // 11: holdfast.wire.ReadSegmentResponse
 	(*RedirectTicket)(nil),        // 12: holdfast.wire.RedirectTicket
 	nil,                           // 13: holdfast.wire.CopyFilesResponse.Sha256Entry
-	(*PeerSpec)(nil),              // 14: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 15: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 16: holdfast.wire.FileEntry
+	nil,                           // 14: holdfast.wire.LastSeenResponse.AbsencesMsEntry
+	(*PeerSpec)(nil),              // 15: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 16: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 17: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.WatchPresenceRequest.coordinator:type_name -> holdfast.wire.WatchingCoordinator
 	4,  // 1: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	14, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	15, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	16, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	15, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	16, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	17, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
 	13, // 5: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
-	0,  // 6: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 6: holdfast.wire.LastSeenResponse.absences_ms:type_name -> holdfast.wire.LastSeenResponse.AbsencesMsEntry
+	0,  // 7: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_gateway_proto_init() }
@@ -1295,7 +1290,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
