@@ -92,12 +92,11 @@ type pendingRepair struct {
 // costs more than a repair, has no forecast to justify it or has lasted getMaxRepairDelay. A new holder never raises the
 // number of holders that have not expired above Target+Spare.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
-	transferLimit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
 	assessVolume := p.assessVolume
 	if p.isBaseline {
-		transferLimit, assessVolume = math.MaxInt, p.assessBaselineVolume
+		assessVolume = p.assessBaselineVolume
 	}
-	if len(volumes) == 0 || p.transferCount >= transferLimit {
+	if len(volumes) == 0 || p.IsAtTransferLimit() {
 		return nil
 	}
 	p.syncPopulation()
@@ -131,11 +130,16 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 		}
 		transfer := Transfer{VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes}
 		transfers = append(transfers, transfer)
-		if p.adjustBudgets(transfer, 1); p.transferCount >= transferLimit {
+		if p.adjustBudgets(transfer, 1); p.IsAtTransferLimit() {
 			break
 		}
 	}
 	return transfers
+}
+
+// IsAtTransferLimit reports whether PlanRepairs would return nothing, whatever its volumes.
+func (p *Planner) IsAtTransferLimit() bool {
+	return !p.isBaseline && p.transferCount >= max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
 }
 
 // FinishTransfer releases the budgets of a transfer that this Planner's PlanRepairs returned, whether it completed,

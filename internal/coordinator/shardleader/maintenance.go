@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,9 +51,9 @@ type maintenance struct {
 	suspects     *changeset.Set[holderKey, wire.CopyReport_Kind]
 	stopWatching func()
 	abortSlot    taskSlot
-	// unscanned is the rest of the current pass over working, and repairCandidates what the pass has found so far.
-	unscanned, repairCandidates []*volumeState
-	totals                      totals
+	// plannedTime is when repairs were last planned.
+	plannedTime time.Time
+	totals      totals
 }
 
 // watchChanges loads the volumes and peers, and subscribes to their changes until run returns.
@@ -74,27 +73,45 @@ func (m *maintenance) run(ctx context.Context) {
 	defer m.auditor.forgetAllAudits()
 	defer m.runner.tasks.Wait()
 	defer close(m.runner.stopped)
-	timer, sweepTicker := time.NewTimer(maintenanceInterval), time.NewTicker(sweepInterval)
+	timer, sweepTimer := time.NewTimer(maintenanceInterval), time.NewTimer(sweepInterval)
 	defer timer.Stop()
-	defer sweepTicker.Stop()
-	for {
+	defer sweepTimer.Stop()
+	for isTicking := true; ; {
+		// A leader without work has no ticks. Its next change starts them again.
+		var volumeChanged, peerChanged, suspected <-chan struct{}
+		if !isTicking {
+			volumeChanged, peerChanged, suspected = m.volumeChanges.Ready(), m.peerChanges.Ready(), m.suspects.Ready()
+		}
+		hasChange := false
 		select {
 		case <-ctx.Done():
 			return
+		case <-volumeChanged:
+			hasChange = true
+		case <-peerChanged:
+			hasChange = true
+		case <-suspected:
+			hasChange = true
 		case event := <-m.runner.events:
 			event()
 			m.startInventories(ctx)
 		case <-timer.C:
-			timer.Reset(syncutil.GetTimeToTick(maintenanceInterval))
+			isTicking = false
 			m.applyChanges()
 			m.startInventories(ctx)
 			m.startVolumeTasks(ctx)
-		case <-sweepTicker.C:
+		case <-sweepTimer.C:
+			sweepTimer.Reset(syncutil.GetTimeToTick(sweepInterval))
+			m.applyChanges()
 			m.runner.startTask(ctx, taskAbort, &m.abortSlot, m.abortStaleUploads, nil)
 			m.index.queuePeriodicInventories()
 			m.guard.evidence.deleteUnusedEntries()
 			m.auditor.startAudits(ctx)
 			m.releaser.pollReleases(ctx)
+		}
+		if !isTicking && (hasChange || m.index.hasWork()) {
+			isTicking = true
+			timer.Reset(syncutil.GetTimeToTick(maintenanceInterval))
 		}
 	}
 }
@@ -197,53 +214,55 @@ func (m *maintenance) addLoad(volume *catalog.Volume, sign int64) {
 	}
 }
 
-// startVolumeTasks starts what each volume with work needs, and forgets the volumes that need nothing more.
-// A pass that exceeds scanBudget continues in the next call. Repairs are planned at its end, from all candidates.
+// startVolumeTasks visits the volumes that are due, and then plans repairs. Visits beyond scanBudget continue in the next call, and
+// the plan waits for them for up to maxPlanningDelay, so that it sees the most urgent candidates.
 func (m *maintenance) startVolumeTasks(ctx context.Context) {
-	if len(m.unscanned) == 0 {
-		m.unscanned = slices.Collect(maps.Keys(m.index.working))
+	queue, start := m.index.queue, time.Now()
+	for queue.rotate(); time.Since(start) <= scanBudget; queue.visited = (queuedVolume{}) {
+		if queue.visited = queue.takeNext(m.runner.isAtTaskLimit); !queue.visited.isCurrent() {
+			break
+		}
+		m.visitVolume(ctx, queue.visited.state)
 	}
-	for start := time.Now(); len(m.unscanned) > 0; m.unscanned = m.unscanned[1:] {
-		if time.Since(start) > scanBudget {
-			return
-		}
-		state := m.unscanned[0]
-		m.transfers.noteOverdueDelivery(state)
-		work, cleanup := state.work, m.cleanups.planCleanup(state)
-		isIdle := cleanup.isEmpty()
-		m.cleanups.startCleanup(ctx, state, cleanup)
-		if undelivered := m.index.listUndelivered(state.volume); !undelivered.IsEmpty() {
-			isIdle = false
-			m.repairs.startCompletion(ctx, state, undelivered)
-		}
-		if !work.reconstruction.files.IsEmpty() {
-			isIdle = false
-			m.repairs.startReconstruction(ctx, state)
-		}
-		if !work.belowFloor.IsEmpty() && work.atRisk.IsEmpty() && work.waitUntil > m.index.policyTime {
-			m.index.waiting.addVolume(state, work.waitUntil)
-		} else if !work.belowFloor.IsEmpty() {
-			isIdle = false
-			m.repairCandidates = append(m.repairCandidates, state)
-			m.cleanups.startDistrustedEviction(ctx, state)
-		}
-		if isIdle && len(work.requests) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() &&
-			!work.transfer.isRunning() && work.delivery == nil && !work.completion.isRunning() {
-			maps.DeleteFunc(state.failedDestinations, func(_ uint64, failure destinationFailure) bool {
-				return failure.isPersistent() && time.Since(failure.retryTime) > destinationRetryDelay<<maxDestinationRetryDoubles
-			})
-			state.work = nil
-			delete(m.index.working, state)
-			if state.isPurged {
-				delete(m.index.volumes, state.volume.ID)
-				m.index.freeStates = append(m.index.freeStates, state)
-			}
+	if len(queue.ready) == 0 || start.Sub(m.plannedTime) > maxPlanningDelay {
+		m.plannedTime = start
+		m.repairs.startRepairs(ctx)
+	}
+}
+
+// visitVolume starts what a volume needs, and forgets its work if it needs nothing more.
+func (m *maintenance) visitVolume(ctx context.Context, state *volumeState) {
+	delete(m.repairs.candidates, state)
+	m.transfers.noteOverdueDelivery(state)
+	work, cleanup := state.work, m.cleanups.planCleanup(state)
+	isIdle := cleanup.isEmpty()
+	m.cleanups.startCleanup(ctx, state, cleanup)
+	if undelivered := m.index.listUndelivered(state.volume); !undelivered.IsEmpty() {
+		isIdle = false
+		m.repairs.startCompletion(ctx, state, undelivered)
+	}
+	if !work.reconstruction.files.IsEmpty() {
+		isIdle = false
+		m.repairs.startReconstruction(ctx, state)
+	}
+	if !work.belowFloor.IsEmpty() && work.atRisk.IsEmpty() && work.waitUntil > m.index.policyTime {
+		m.index.waiting.addVolume(state, work.waitUntil)
+	} else if !work.belowFloor.IsEmpty() {
+		isIdle = false
+		m.repairs.candidates[state] = struct{}{}
+		m.cleanups.startDistrustedEviction(ctx, state)
+	}
+	if isIdle && len(work.requests) == 0 && !work.cleanup.isRunning() && !work.trim.isRunning() && !work.purge.isRunning() &&
+		!work.transfer.isRunning() && work.delivery == nil && !work.completion.isRunning() {
+		maps.DeleteFunc(state.failedDestinations, func(_ uint64, failure destinationFailure) bool {
+			return failure.isPersistent() && time.Since(failure.retryTime) > destinationRetryDelay<<maxDestinationRetryDoubles
+		})
+		state.work = nil
+		if state.isPurged {
+			delete(m.index.volumes, state.volume.ID)
+			m.index.freeStates = append(m.index.freeStates, state)
 		}
 	}
-	m.repairs.startRepairs(ctx, slices.DeleteFunc(m.repairCandidates, func(state *volumeState) bool {
-		return state.work.belowFloor.IsEmpty() || !state.work.transfer.isReady() || m.index.isWaitingForDestination(state)
-	}))
-	m.repairCandidates = m.repairCandidates[:0]
 }
 
 // requestInventories may be called from any goroutine.

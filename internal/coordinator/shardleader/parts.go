@@ -33,10 +33,10 @@ func newSharedParts(access *shardAccess, term *leaderTerm) (p sharedParts) {
 }
 
 func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
-	runner := &taskRunner{shardAccess: access, events: make(chan func()), stopped: make(chan struct{})}
+	runner := &taskRunner{shardAccess: access, queue: &workQueue{}, events: make(chan func()), stopped: make(chan struct{})}
 	index := &stateIndex{
 		shardAccess: access, volumes: map[uint64]*volumeState{}, peerIndex: newPeerIndex(), dirty: map[*volumeState]struct{}{},
-		working: map[*volumeState]struct{}{}, releases: releaseTable{},
+		queue: runner.queue, releases: releaseTable{},
 	}
 	transfers := &transferScheduler{access, p.placer, runner, index}
 	m := &maintenance{
@@ -47,7 +47,7 @@ func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
 		shardAccess: access, peerClient: p.peerClient, copier: p.copier, runner: runner, index: index,
 		auditQueue: map[holderKey]struct{}{}, auditRecords: map[*peerState]*auditRecord{}, slowPeers: map[*peerState]*slowness{},
 	}
-	m.repairs = &repairScheduler{shardAccess: access, placer: p.placer, copier: p.copier, writer: p.writer, runner: runner, index: index, transfers: transfers}
+	m.repairs = &repairScheduler{shardAccess: access, placer: p.placer, copier: p.copier, writer: p.writer, runner: runner, index: index, transfers: transfers, candidates: map[*volumeState]struct{}{}}
 	m.cleanups = &cleanupScheduler{access, p.slots, p.remover, p.trimmer, runner, index}
 	m.releaser = &releaseScheduler{access, p.copier, p.guard, p.remover, p.writer, runner, index, transfers, m.applyChanges}
 	m.watchChanges()

@@ -15,6 +15,9 @@ import (
 const (
 	// repairPlanningShare bounds the planner's share of real time to one in this many parts.
 	repairPlanningShare = 10
+	// All shards' planners together take one part in totalPlanningShare of a core, as far as that delays none by over maxPlanningDelay.
+	totalPlanningShare = 4
+	maxPlanningDelay   = time.Second
 	// maxRepairClasses bounds the sets of files with equal holders that one volume presents to the policy at a time.
 	maxRepairClasses = 8
 )
@@ -29,21 +32,27 @@ type repairScheduler struct {
 	index     *stateIndex
 	transfers *transferScheduler
 
+	// candidates has the volumes that were below floor, and not waiting, at their last visit.
+	candidates    map[*volumeState]struct{}
 	nextRepairRun time.Time
 }
 
 // startRepairs asks the policy which of the volumes below floor to copy now.
-func (r *repairScheduler) startRepairs(ctx context.Context, candidates []*volumeState) {
+func (r *repairScheduler) startRepairs(ctx context.Context) {
 	start := time.Now()
-	if len(candidates) == 0 || start.Before(r.nextRepairRun) {
+	if len(r.candidates) == 0 || start.Before(r.nextRepairRun) {
 		return
 	}
-	volumes := make([]policy.Volume, 0, len(candidates))
+	var volumes []policy.Volume
 	// generations holds the file that each of volumes describes.
 	var generations []uint64
 	r.placer.plan(func(table *roster.Table) {
-		for _, state := range candidates {
-			if table.Now >= state.work.waitUntil && r.placer.growingVolumes[state.volume.ID] == 0 {
+		if r.placer.planner.IsAtTransferLimit() {
+			return
+		}
+		for state := range r.candidates {
+			if work := state.work; table.Now >= work.waitUntil && !work.belowFloor.IsEmpty() && work.transfer.isReady() &&
+				!r.index.isWaitingForDestination(state) && r.placer.growingVolumes[state.volume.ID] == 0 {
 				for _, generation := range r.listRepresentativeFiles(state) {
 					volumes, generations = append(volumes, r.describeFile(state, generation)), append(generations, generation)
 				}
@@ -70,7 +79,8 @@ func (r *repairScheduler) startRepairs(ctx context.Context, candidates []*volume
 			}
 		}
 	})
-	r.nextRepairRun = start.Add(repairPlanningShare * time.Since(start))
+	duration := time.Since(start)
+	r.nextRepairRun = start.Add(max(repairPlanningShare*duration, min(totalPlanningShare*time.Duration(r.Settings.ShardCount)*duration, maxPlanningDelay)))
 }
 
 // listRepairableFiles returns the files below floor that a new holder or an existing one could take.

@@ -33,6 +33,7 @@ type volumeState struct {
 type volumeWork struct {
 	cleanup, trim, purge, transfer, completion taskSlot
 	reconstruction                             reconstruction
+	position                                   queuePosition
 	// blockedVersion is the version of the volume for which the last trim returned errNoSurplusCopy, or 0.
 	blockedVersion uint64
 	// excessTime is when the volume's excess was noticed, or zero without one.
@@ -70,11 +71,12 @@ type stateIndex struct {
 	volumeList []*volumeState
 	// freeStates are the elements of volumeList whose volumes were purged.
 	freeStates []*volumeState
-	// dirty holds the volumes to assess, and working those whose work is not nil.
-	dirty, working map[*volumeState]struct{}
-	waiting        waitingVolumes
-	releases       releaseTable
-	departures     departureMeter
+	// dirty holds the volumes to assess, and queue those whose work is not nil.
+	dirty      map[*volumeState]struct{}
+	queue      *workQueue
+	waiting    waitingVolumes
+	releases   releaseTable
+	departures departureMeter
 }
 
 // isReleasing reports whether a peer asks, or may be about to ask, for the release of a volume.
@@ -228,12 +230,13 @@ func (x *stateIndex) putVolume(volume *catalog.Volume) {
 	x.dirty[state] = struct{}{}
 }
 
-// getWork returns a volume's work, which it creates if necessary.
+// getWork returns a volume's work, which it creates if necessary, and has the volume visited.
 func (x *stateIndex) getWork(state *volumeState) *volumeWork {
 	if state.work == nil {
 		state.work = &volumeWork{}
-		x.working[state] = struct{}{}
+		x.queue.rotation = append(x.queue.rotation, queuedVolume{state, state.work})
 	}
+	x.queue.markReady(queuedVolume{state, state.work})
 	return state.work
 }
 
@@ -255,4 +258,9 @@ func (x *stateIndex) listRemainingHolders(volume *catalog.Volume, includesLeavin
 		}
 	})
 	return holders
+}
+
+// hasWork reports whether anything needs the next tick.
+func (x *stateIndex) hasWork() bool {
+	return len(x.dirty)+len(x.queue.rotation)+len(x.waiting)+len(x.inventoryQueue) > 0
 }

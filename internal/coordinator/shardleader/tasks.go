@@ -66,6 +66,7 @@ func (s *taskSlot) isReady() bool { return !s.isRunning() && !time.Now().Before(
 type taskRunner struct {
 	*shardAccess
 
+	queue      *workQueue
 	events     chan func()
 	stopped    chan struct{}
 	tasks      sync.WaitGroup
@@ -74,12 +75,17 @@ type taskRunner struct {
 	onlineCount int
 }
 
+// isAtTaskLimit also has the visited volume, if there is one, visited again when the limit has room.
 func (r *taskRunner) isAtTaskLimit(kind taskKind) bool {
 	limit := taskLimits[kind]
 	if kind == taskCompletion {
 		limit = max(limit, r.onlineCount/(peersPerCompletion*int(r.Settings.ShardCount)))
 	}
-	return r.taskCounts[kind] >= limit
+	if r.taskCounts[kind] < limit {
+		return false
+	}
+	r.queue.blockVisited(kind)
+	return true
 }
 
 // startTask runs task in a goroutine unless its slot or its kind is busy. finish, if not nil, runs afterwards on the
@@ -91,6 +97,7 @@ func (r *taskRunner) startTask(ctx context.Context, kind taskKind, slot *taskSlo
 	taskContext, cancel := context.WithCancel(ctx)
 	slot.cancel, slot.isReset = cancel, false
 	r.taskCounts[kind]++
+	visited := r.queue.visited
 	r.tasks.Go(func() {
 		defer cancel()
 		err := task(taskContext)
@@ -110,7 +117,7 @@ func (r *taskRunner) startTask(ctx context.Context, kind taskKind, slot *taskSlo
 			} else {
 				slot.failureCount = 0
 			}
-			if finish != nil {
+			if r.queue.markReady(visited); finish != nil {
 				finish(err)
 			}
 		}

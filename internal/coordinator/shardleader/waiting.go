@@ -6,7 +6,7 @@ import (
 )
 
 // waitingVolumes is a min-heap of the volumes whose only work is to wait below floor. At night those are most volumes,
-// so they are not in maintenance.working, which is scanned continuously.
+// so they are not in the workQueue.
 type waitingVolumes []waitingVolume
 
 // waitingVolume is obsolete if dueTime differs from its state's.
