@@ -59,7 +59,7 @@ func makeLogKey(index uint64) []byte {
 
 func (h *Host) newDatabaseOptions(groupID uint32) *pebble.Options {
 	options := newDatabaseOptions(h.config.filesystem, h.cache.memTableBytes, h.config.Logger.With("group", groupID))
-	options.Cache = h.cache.Cache
+	options.Cache, options.Experimental.CompactionScheduler = h.cache.Cache, pebbleutil.NewCompactionScheduler()
 	return options
 }
 

@@ -110,7 +110,16 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if err := measure("deletes", load.runChanges); err != nil {
 		return report, err
 	}
-	return report, errors.Join(measure("listings", load.runListings), ctx.Err())
+	if err := measure("listings", load.runListings); err != nil || settings.ReplicaCount == 1 {
+		return report, errors.Join(err, ctx.Err())
+	}
+	var pauseErr error
+	err = measure("failover", func(ctx context.Context, requests *recorder) {
+		if pauseErr = cluster.PauseNode(localcluster.RoleCoordinator + "-0"); pauseErr == nil {
+			load.useEveryShard(ctx, requests)
+		}
+	})
+	return report, errors.Join(pauseErr, err, ctx.Err())
 }
 
 // WriteSummary writes the report as text.
@@ -123,7 +132,7 @@ func (r Report) WriteSummary(writer io.Writer) error {
 			phase.BusiestPeerBitsPerSecond/1000)
 		for _, kind := range slices.Sorted(maps.Keys(phase.Operations)) {
 			operation := phase.Operations[kind]
-			table.AddRow("", "%s: %.1f/s, %d failed; p50 %.1f ms, p99 %.1f ms", kind, operation.PerSecond, operation.FailureCount, operation.LatencyMs.P50, operation.LatencyMs.P99)
+			table.AddRow("", "%s: %.1f/s, %d failed; p50 %.1f ms, at most %.1f ms", kind, operation.PerSecond, operation.FailureCount, operation.LatencyMs.P50, operation.LatencyMs.Max)
 		}
 	}
 	return table.WriteRows(writer)

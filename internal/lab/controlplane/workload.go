@@ -157,36 +157,56 @@ func (w *workload) runChanges(ctx context.Context, requests *recorder) {
 // updateCachedNames uploads no bytes, which would count as the peers' traffic.
 func (w *workload) updateCachedNames(ctx context.Context, requests *recorder) {
 	for index, endTime := 0, time.Now().Add(w.options.PhaseDuration-time.Second); time.Now().Before(endTime) && syncutil.Sleep(ctx, time.Second); index++ {
-		name, contentType := w.cachedNames[index%len(w.cachedNames)], fmt.Sprint("application/x-version-", index)
-		object, readErr := w.chooseGateway().StatObject(ctx, name)
-		requests.timeRequest("change of a name that all cache", func() error {
-			if object.ContentType = contentType; readErr != nil {
-				return readErr
-			}
-			_, err := w.chooseGateway().UpdateObject(ctx, object)
-			return err
-		}, func() error {
-			current, err := w.chooseGateway().StatObject(ctx, name)
-			if err == nil && current.ContentType != contentType {
-				err = fmt.Errorf("%w: %v has the content type %q; expected %q", errWrongAnswer, name, current.ContentType, contentType)
-			}
-			return err
+		name := w.cachedNames[index%len(w.cachedNames)]
+		w.updateName(ctx, requests, "change of a name that all cache", name, fmt.Sprint("application/x-version-", index))
+	}
+}
+
+// updateName times a read of name and the change of its content type.
+func (w *workload) updateName(ctx context.Context, requests *recorder, kind string, name client.Name, contentType string) {
+	requests.timeRequest(kind, func() error {
+		object, err := w.chooseGateway().StatObject(ctx, name)
+		if object.ContentType = contentType; err == nil {
+			_, err = w.chooseGateway().UpdateObject(ctx, object)
+		}
+		return err
+	}, func() error {
+		current, err := w.chooseGateway().StatObject(ctx, name)
+		if err == nil && current.ContentType != contentType {
+			err = fmt.Errorf("%w: %v has the content type %q; expected %q", errWrongAnswer, name, current.ContentType, contentType)
+		}
+		return err
+	})
+}
+
+// useEveryShard lists a page, and at the same time changes a cached name in each shard.
+func (w *workload) useEveryShard(ctx context.Context, requests *recorder) {
+	var changes sync.WaitGroup
+	defer changes.Wait()
+	for _, name := range w.cachedNames {
+		changes.Go(func() {
+			w.updateName(ctx, requests, "change of a name in each shard", name, "application/x-after-failover")
 		})
 	}
+	w.listPage(ctx, requests)
 }
 
 // runListings lists one full page after another, through one gateway.
 func (w *workload) runListings(ctx context.Context, requests *recorder) {
 	for endTime := time.Now().Add(w.options.PhaseDuration); time.Now().Before(endTime) && ctx.Err() == nil; {
-		var page client.Page
-		requests.timeRequest("page of 1,000 keys", func() (err error) {
-			page, err = w.gateways[0].ListPage(ctx, bucket, client.ListOptions{Prefix: "listed/"})
-			return err
-		}, func() error {
-			if len(page.Objects) != listedKeyCount {
-				return fmt.Errorf("%w: a page has %d keys; expected %d", errWrongAnswer, len(page.Objects), listedKeyCount)
-			}
-			return nil
-		})
+		w.listPage(ctx, requests)
 	}
+}
+
+func (w *workload) listPage(ctx context.Context, requests *recorder) {
+	var page client.Page
+	requests.timeRequest("page of 1,000 keys", func() (err error) {
+		page, err = w.gateways[0].ListPage(ctx, bucket, client.ListOptions{Prefix: "listed/"})
+		return err
+	}, func() error {
+		if len(page.Objects) != listedKeyCount {
+			return fmt.Errorf("%w: a page has %d keys; expected %d", errWrongAnswer, len(page.Objects), listedKeyCount)
+		}
+		return nil
+	})
 }

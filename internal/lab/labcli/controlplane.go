@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/controlplane"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func newControlPlaneCommand() *cobra.Command {
@@ -15,8 +16,8 @@ func newControlPlaneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "control-plane",
 		Short: "Measure what many gateways and shards cost the coordinators and the peers (Linux)",
-		Long: `Starts a cluster of real processes, and measures it in four phases: idle; while every gateway uses cached names of every shard;
-with deletes as well; and with one client that lists keys. It checks each answer. 256 gateways need about 30 GB of memory.`,
+		Long: `Starts a cluster of real processes, and measures it in five phases: idle; while every gateway uses cached names of every shard;
+with deletes as well; with one client that lists keys; and just after one coordinator is paused. It checks each answer. 256 gateways need about 30 GB of memory.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -25,7 +26,7 @@ with deletes as well; and with one client that lists keys. It checks each answer
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of the cluster's ports (default: free ports)")
 	flags.IntVar(&options.GatewayCount, "gateways", 16, "number of gateways")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "number of coordinators")
-	flags.Uint32Var(&options.ShardCount, "shards", 80, "number of shards")
+	flags.Uint32Var(&options.ShardCount, "shards", wire.NewArchiveSettings().ShardCount, "number of shards")
 	flags.IntVar(&options.PeerCount, "peers", 200, "number of peers")
 	flags.Float64Var(&options.DeletesPerSecond, "deletes", 10, "deletes each second, half by hash and half by name")
 	flags.DurationVar(&options.PhaseDuration, "duration", 15*time.Second, "length of each phase")
