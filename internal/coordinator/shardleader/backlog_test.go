@@ -31,14 +31,17 @@ func TestLargeBacklogIsScannedInSeveralCalls(t *testing.T) {
 	for len(index.queue.ready) > 0 {
 		m.startVolumeTasks(t.Context())
 	}
-	if index.queue.rotate(); index.hasWork() {
+	for range volumeCount / minRotatedVolumes {
+		index.queue.rotate()
+	}
+	if index.hasWork() {
 		t.Errorf("%d idle volumes remain after their visits; expected 0", len(index.queue.rotation))
 	}
 }
 
 func TestWaitingVolumesAreVisitedByEventAndOtherwiseRarely(t *testing.T) {
-	const volumeCount = 20_000
-	queue, isAtLimit := &workQueue{}, true
+	const volumeCount = 2000
+	queue, isAtLimit := &workQueue{shardCount: 1}, true
 	states := addBacklog(&stateIndex{queue: queue}, volumeCount)
 	changed, blocked := states[volumeCount-1], states[volumeCount-2]
 	runTick := func() map[*volumeState]bool {
@@ -55,21 +58,23 @@ func TestWaitingVolumesAreVisitedByEventAndOtherwiseRarely(t *testing.T) {
 	if visitCount := len(runTick()); visitCount != volumeCount {
 		t.Fatalf("the first tick visited %d volumes; expected all %d", visitCount, volumeCount)
 	}
-	if visitCount := len(runTick()); visitCount != minRotatedVolumes {
-		t.Errorf("a tick without events visited %d volumes; expected %d", visitCount, minRotatedVolumes)
+	for range revisitDivisor * maxRevisitTicks {
+		runTick()
 	}
-	queue.markReady(queuedVolume{changed, changed.work})
+	visitCounts := map[*volumeState]int{}
+	for range maxRevisitTicks + maxRotationTicks {
+		for state := range runTick() {
+			visitCounts[state]++
+		}
+	}
+	for _, state := range states {
+		if visitCounts[state] < 1 || visitCounts[state] > 2 {
+			t.Fatalf("%d ticks without events visited a volume %d times; expected once or twice", maxRevisitTicks+maxRotationTicks, visitCounts[state])
+		}
+	}
+	queue.noteEvent(queuedVolume{changed, changed.work})
 	isAtLimit = false
 	if isVisited := runTick(); !isVisited[changed] || !isVisited[blocked] {
 		t.Errorf("the changed volume was visited: %t, and the one that waited for a limit: %t; expected both", isVisited[changed], isVisited[blocked])
-	}
-	isRotated := map[*volumeState]bool{}
-	for range maxRotationTicks {
-		for state := range runTick() {
-			isRotated[state] = true
-		}
-	}
-	if len(isRotated) != volumeCount {
-		t.Errorf("%d ticks visited %d volumes; expected all %d", maxRotationTicks, len(isRotated), volumeCount)
 	}
 }

@@ -33,7 +33,7 @@ func newSharedParts(access *shardAccess, term *leaderTerm) (p sharedParts) {
 }
 
 func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
-	runner := &taskRunner{shardAccess: access, queue: &workQueue{}, events: make(chan func()), stopped: make(chan struct{})}
+	runner := &taskRunner{shardAccess: access, queue: &workQueue{shardCount: int(access.Settings.ShardCount)}, events: make(chan func()), stopped: make(chan struct{})}
 	index := &stateIndex{
 		shardAccess: access, volumes: map[uint64]*volumeState{}, peerIndex: newPeerIndex(), dirty: map[*volumeState]struct{}{},
 		queue: runner.queue, releases: releaseTable{},

@@ -236,7 +236,7 @@ func (x *stateIndex) getWork(state *volumeState) *volumeWork {
 		state.work = &volumeWork{}
 		x.queue.rotation = append(x.queue.rotation, queuedVolume{state, state.work})
 	}
-	x.queue.markReady(queuedVolume{state, state.work})
+	x.queue.noteEvent(queuedVolume{state, state.work})
 	return state.work
 }
 

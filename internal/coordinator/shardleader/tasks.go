@@ -117,7 +117,7 @@ func (r *taskRunner) startTask(ctx context.Context, kind taskKind, slot *taskSlo
 			} else {
 				slot.failureCount = 0
 			}
-			if r.queue.markReady(visited); finish != nil {
+			if r.queue.noteEvent(visited); finish != nil {
 				finish(err)
 			}
 		}

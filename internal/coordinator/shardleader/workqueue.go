@@ -1,9 +1,14 @@
 package shardleader
 
-// Each tick revisits minRotatedVolumes of the volumes with work, or as many as reach all of them in maxRotationTicks.
 const (
-	minRotatedVolumes = 64
-	maxRotationTicks  = 600
+	// Each tick examines minRotatedVolumes of the volumes with work, or as many as reach all of them in maxRotationTicks.
+	minRotatedVolumes = 256
+	maxRotationTicks  = 20
+	// While all shards together have about smallBacklog volumes with work or fewer, each tick visits them all. Otherwise a volume
+	// waits for one part in revisitDivisor of the time since its last event, and at most for maxRevisitTicks.
+	smallBacklog    = 64
+	revisitDivisor  = 4
+	maxRevisitTicks = 600
 )
 
 // queuedVolume is obsolete once its state has another work.
@@ -26,24 +31,36 @@ func (f *volumeFIFO) takeFirst() (first queuedVolume) {
 
 // queuePosition is a volumeWork's membership of the lists of workQueue.
 type queuePosition struct {
-	isReady   bool
-	isBlocked [taskKindCount]bool
+	// eventTick is the tick of the last event, and revisitTick the earliest at which the rotation visits the volume.
+	eventTick, revisitTick int64
+	isReady                bool
+	isBlocked              [taskKindCount]bool
 }
 
 // workQueue decides which volumes maintenance visits, so that a backlog that only waits costs almost nothing. A visit follows each
 // assessment, the end of each task, and the end of a limit that refused one. Only the maintenance goroutine may use it.
 type workQueue struct {
-	ready volumeFIFO
+	shardCount int
+	tick       int64
+	ready      volumeFIFO
 	// blocked has the volumes whose task was refused at its kind's limit.
 	blocked [taskKindCount]volumeFIFO
-	// rotation has every volume with work. Its slow cycle covers whatever only needs time to pass.
+	// rotation has every volume with work. Its visits, ever further apart, cover whatever only needs time to pass.
 	rotation volumeFIFO
 	// visited is the volume whose tasks are being started, or the zero value.
 	visited queuedVolume
 }
 
+// noteEvent has a volume, which may be obsolete, visited at the next tick.
+func (q *workQueue) noteEvent(volume queuedVolume) {
+	if volume.isCurrent() {
+		volume.work.position.eventTick, volume.work.position.revisitTick = q.tick, q.tick
+		q.markReady(volume)
+	}
+}
+
 func (q *workQueue) markReady(volume queuedVolume) {
-	if volume.isCurrent() && !volume.work.position.isReady {
+	if !volume.work.position.isReady {
 		volume.work.position.isReady, q.ready = true, append(q.ready, volume)
 	}
 }
@@ -57,11 +74,17 @@ func (q *workQueue) blockVisited(kind taskKind) {
 
 // rotate runs once for each tick.
 func (q *workQueue) rotate() {
-	quota := max(minRotatedVolumes, len(q.rotation)/maxRotationTicks)
-	for remainingCount := len(q.rotation); remainingCount > 0 && quota > 0; remainingCount-- {
-		if volume := q.rotation.takeFirst(); volume.isCurrent() {
+	q.tick++
+	isSmall := len(q.rotation)*q.shardCount <= smallBacklog
+	for range min(len(q.rotation), max(minRotatedVolumes, len(q.rotation)/maxRotationTicks)) {
+		volume := q.rotation.takeFirst()
+		if !volume.isCurrent() {
+			continue
+		}
+		q.rotation = append(q.rotation, volume)
+		if position := &volume.work.position; isSmall || position.revisitTick <= q.tick {
+			position.revisitTick = q.tick + min((q.tick-position.eventTick)/revisitDivisor, maxRevisitTicks)
 			q.markReady(volume)
-			q.rotation, quota = append(q.rotation, volume), quota-1
 		}
 	}
 }
