@@ -49,3 +49,43 @@ As before, the gateway refuses to cache an answer whose cursor is before its own
 
 **6. Forgetting is a revocation of everything.** A full filter or queue is cleared, and that takes a position in the gateway's sequence, at which the gateway drops all of the shard's names. Until
 the gateway has acknowledged that position, every change awaits it, as if the filter had every key. A leader forgets a gateway only long after its lease has ended, and its next cursor has a new ID.
+
+## What the first design of each part missed
+
+| Guess or attempt | Result |
+| --- | --- |
+| Route each poll to its shards' presumed leader, and follow redirects | Rejected on paper. A failover would split a poll into one for each shard, just when the coordinators need their CPU for elections. Naming every shard to every coordinator costs 10 bytes for each. |
+| Count a lease from the call that it answers | A gateway that is woken often then never waits long enough for a confirmation. Rule 1 lets any answer carry the latest one. |
+| Pass a coordinator's time of confirmation as an age | Unsafe if its clock stands still between the confirmation and the answer. |
+| Poll through the coordinator's liveness monitor | The monitor probes every 100 ms while a call is open, which would have been 7,700 calls a second. |
+| Wait a quarter of an interval for a round's confirmations | A shard that takes longer is renewed one round late, and its name leases lapse. The round now waits for three quarters. |
+| Put overwrites of unread names in the batch of uploads | Dropped: the audit log records a change's intent before a call of its own. |
+| Record every key that a gateway asks for | Requests for absent names would fill its filter. The leader now records only keys that exist, and reads them again. |
+
+Weakening the reset rule, the inherited wait or the check of the term makes `TestCachedNamesAreLinearizable` fail on most seeds. It noticed the last only after it could cut a gateway off
+from one coordinator. It misses the second read and rule 4, so those have tests of their own.
+
+## Tombstones
+
+Every gateway scanned every volume of every shard, at each term and every 10 minutes, and read a manifest entry for each dead copy. It kept 148 bytes for each, until the last holder had removed its copy.
+
+A search checks a peer's claim of a volume and a generation, so it needs no file ID. A shard now keeps the unremoved dead generations of each volume in memory, and a gateway loads those sets.
+File IDs remain for the latest deletes and for bounds. A load that names no file cannot drop a cached result of a search, so each load ends those results.
+
+| One gateway's load, 300,000 volumes without dead copies, one run | Coordinator's CPU |
+| --- | --- |
+| Scan of the volumes | 0.4 s |
+| Index | Under 0.05 s, the resolution of the measurement |
+
+A cursor over the changes was not built. By computation, 500,000 volumes with dead copies are about 6 MB for each load, and 25 MB in a gateway; neither was measured.
+Partitioning the tombstones by owner was rejected, because a gateway that is cut off must still hide every deleted file.
+
+## Other costs with gateways times shards
+
+| Cost | Now |
+| --- | --- |
+| Every gateway swept every shard each five minutes, with a Raft entry each: 72 entries a second at 256 × 84 | The shard's leader asks one gateway. |
+| Each leader ranked all log stores ten times a second, with a SHA-256 for each | Every two seconds while its stores work |
+| A new leader asked every gateway about each expired holder of each volume | One call to each gateway for up to 2,048 peers of all shards |
+
+The presence feeds are for each pair of gateway and coordinator already, and three gateways poll each shard for the location index. Neither grows with the product.

@@ -1,0 +1,45 @@
+# Idle shards, and their default number
+
+## Problem
+
+Shards cannot be added, and one holds about 12 million named files. The default of 4 therefore ended an archive at 50 million files. A default of 84 holds a billion, but every
+archive then pays for 85 Raft groups from its first day. [Leases](leases.md) were the largest part of that; this entry has the rest.
+
+The figures are from `holdfast-lab control-plane` with three coordinators. Unless a row says otherwise, they are single runs on 20 shared cores with a load average of 40 to 160, where equal runs differ by half.
+
+## Wakeups
+
+An idle coordinator does almost no work. It pays for waking up: 47% of its profile was Go's scheduler.
+
+| Step; 84 shards, 3 gateways, idle | Cores | Writes a second |
+| --- | --- | --- |
+| Shared lease polls; a steady replica runs its four ticks in one wakeup; a log store confirms all groups in one call, which also replaces its probes | 0.67 | 2,600 |
+| Heartbeats wait 5 ms for each other; no timer in Pebble's compaction scheduler; periodic work shares ticks | 0.37 | 700 |
+
+The changes of each row were not measured apart. The Pebble timer was a surprise: each database ticks every 100 ms at its own phase, so 85 of them wake a sleeping process 850 times a second, while the replicas' own timers share ten wakeups.
+
+**Not built: groups without heartbeats.** A follower could rely on its leader's host, as in CockroachDB. About half of what remains is heartbeats, so that would save 0.05 cores for each coordinator. But a heartbeat also carries storage
+faults, the reachability of stores and incarnations, and each would need its own path. Slower heartbeats were rejected too, because they shorten the pause that a leader survives.
+
+## Maintenance
+
+Each leader visited every volume with work every 50 ms, and described all candidates for repair even while no transfer could start. A volume is now visited after an event: its assessment, the end of its task, or room under a limit
+that refused one. Whatever only needs time to pass is found by a rotation, whose interval for a volume is a quarter of the time since its last event, and at most 30 s. So no list of timers has to be complete.
+
+| One coordinator, 16 shards, 300,000 generated volumes, 10,000 mock peers; the 15 s after a third has left, with 5,900 open repairs | Cores |
+| --- | --- |
+| Before | 0.91 |
+| Events, and a fixed rotation of 64 volumes for each tick | 0.36 |
+| A rotation that slows down | 0.20 |
+
+The same coordinator used 0.17 cores when idle before, and 0.04 afterwards; part of that is the smaller table of peers, which changed at the same time.
+
+## What 84 shards cost a small archive
+
+| Measure | Result |
+| --- | --- |
+| Repair, in the simulator with 999 members and 21 days | 7.8% of the bytes a day against 8.0% with 4 shards; expected loss 58 against 56 ppm. One peer ended over its quota, and none with 4. |
+| A listing with a delimiter | Each shard returned a whole page, so 84,000 rows for 1,000 keys. Each now returns its share, and a second round follows the first one's yield: under 3,000 rows. A page of directories that are in every shard still reads them all. |
+| Batching a listing's calls by coordinator | Not built. Each shard must confirm its leadership either way. |
+
+`cluster up` and the tests keep 4 shards and fewer, because a local cluster cannot become an archive.
