@@ -19,6 +19,8 @@ import threading
 import time
 
 PEER_COUNT = 12
+# A volume then has as many of the uploaded files as one of the archive has.
+VOLUME_BYTES = 40_000
 
 
 def read_usage(pid):
@@ -40,7 +42,7 @@ class Cluster:
     def __init__(self, options):
         self.options, self.directory, self.processes = options, options.directory, {}
         self.cluster_flag = f"--cluster-file={self.directory}/cluster-file.json"
-        self.size_flags = [f"--records={options.records}", f"--volumes={max(options.records // 200, options.shards)}"]
+        self.size_flags = [f"--records={options.records}", f"--volumes={options.volumes or max(options.records // 200, options.shards)}"]
         self.coordinators = [f"127.0.0.1:{options.base_port + index}" for index in range(options.coordinators)]
         self.gateway_urls = [f"http://127.0.0.1:{options.base_port + 20 + index}" for index in range(options.gateways)]
         self.environment = dict(os.environ, HOLDFAST_GATEWAY=self.gateway_urls[0], TMPDIR=self.directory)
@@ -48,9 +50,14 @@ class Cluster:
     def run_command(self, *arguments, check=True):
         return subprocess.run([self.options.executable, *arguments], capture_output=True, text=True, check=check, env=self.environment)
 
+    def get_data_directory(self, name):
+        if name.startswith("gateway") and self.options.gateway_directory:
+            return f"{self.options.gateway_directory}/{self.options.base_port}-{name}"
+        return f"{self.directory}/{name}"
+
     def start_process(self, name, *arguments):
         with open(f"{self.directory}/{name}.log", "a") as log:
-            command = [self.options.executable, *arguments, f"--data-directory={self.directory}/{name}"]
+            command = [self.options.executable, *arguments, f"--data-directory={self.get_data_directory(name)}"]
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def stop_processes(self, role, removes_data=False):
@@ -59,7 +66,7 @@ class Cluster:
             process.kill()
             process.wait()
             if removes_data:
-                shutil.rmtree(f"{self.directory}/{name}")
+                shutil.rmtree(self.get_data_directory(name), ignore_errors=True)
 
     def start_coordinators(self):
         for index, address in enumerate(self.coordinators):
@@ -83,6 +90,7 @@ class Cluster:
         self.run_command("init", self.cluster_flag, "--coordinators", ",".join(self.coordinators), "--timeout=1s", check=False)
         start = time.monotonic()
         fills = [subprocess.Popen([self.options.lab_executable, "catalog", "fill", self.cluster_flag, *self.size_flags, "--names", "--json",
+                                   f"--max-volume-bytes={VOLUME_BYTES}",
                                    f"--shards={self.options.shards}", f"--data-directory={self.directory}/coordinator-{index}",
                                    f"--advertise-address={address}", f"--upload-end={time.strftime('%Y-%m-%d', time.gmtime())}"],
                                   stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) for index, address in enumerate(self.coordinators)]
@@ -100,7 +108,16 @@ class Cluster:
             self.start_process(f"peer-{index}", "peer", f"--invitation={invitation}", f"--time-zone={index * 2 - 11}", f"--isp=isp-{index}", "--updates=false")
         while json.loads(self.run_command("status", "--json", check=False).stdout or "{}").get("peers_online") != PEER_COUNT:
             time.sleep(0.5)
-        print_result(step="start", seconds=round(time.monotonic() - start, 1), store_bytes=measure_directory(f"{self.directory}/gateway-0"))
+        print_result(step="start", seconds=round(time.monotonic() - start, 1), store_bytes=measure_directory(self.get_data_directory("gateway-0")))
+        self.wait_until_idle()
+
+    def wait_until_idle(self):
+        """Waits until the files are on disk, and the servers have loaded their indexes."""
+        os.sync()
+        previous = float("-inf")
+        while (seconds := sum(read_usage(process.pid)[0] for process in self.processes.values())) - previous > 1:
+            previous = seconds
+            time.sleep(2)
 
     def measure_command(self, step, *arguments, executable=None):
         """Runs a command, and returns the last line of its output."""
@@ -213,6 +230,21 @@ def run_uploads(cluster):
     measure_load(cluster, "uploads", "--lookup-clients=0", "--upload-clients=256", f"--duration={cluster.options.seconds}s")
 
 
+def compare_uploads(cluster):
+    """Alternates between a second cluster, which is empty at first, and this one."""
+    options = cluster.options
+    empty = Cluster(argparse.Namespace(**dict(vars(options), records=1000, volumes=0, base_port=options.base_port + 100, directory=f"{options.directory}/empty")))
+    try:
+        empty.fill_catalog()
+        empty.start_cluster()
+        for _ in range(3):
+            for measured, step in ((empty, "uploads-empty"), (cluster, "uploads-full")):
+                measure_load(measured, step, "--lookup-clients=0", "--upload-clients=256", f"--duration={options.seconds}s")
+    finally:
+        empty.stop_processes("", removes_data=True)
+        shutil.rmtree(empty.directory)
+
+
 def run_lookups(cluster):
     measure_load(cluster, "lookups", "--batch-size=16", "--lookup-clients=64", "--duration=10s")
 
@@ -228,6 +260,7 @@ def run_failover(cluster):
         cluster.start_coordinators()
         # The leadership returns to its preferred coordinator meanwhile.
         time.sleep(10)
+        cluster.wait_until_idle()
 
 
 def evict_pages(cluster):
@@ -246,7 +279,7 @@ def hold_cluster(cluster):
 
 STEPS = {
     "fsck": run_fsck, "queries": run_queries, "changes": run_changes, "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
-    "restore-store": run_restore_from_store, "recover": run_recover, "uploads": run_uploads, "lookups": run_lookups, "failover": run_failover,
+    "restore-store": run_restore_from_store, "recover": run_recover, "uploads": run_uploads, "compare": compare_uploads, "lookups": run_lookups, "failover": run_failover,
     "evict": evict_pages, "hold": hold_cluster,
 }
 
@@ -254,9 +287,10 @@ STEPS = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", required=True, help="new directory, which is removed at the end")
+    parser.add_argument("--gateway-directory", help="directory for the gateways' data, if that is to be on another disk")
     parser.add_argument("--executable", default="bin/holdfast")
     parser.add_argument("--lab-executable", default="bin/holdfast-lab")
-    for name, default in dict(records=2_000_000, shards=16, coordinators=3, gateways=3, seconds=30, base_port=7500).items():
+    for name, default in dict(records=2_000_000, volumes=0, shards=16, coordinators=3, gateways=3, seconds=30, base_port=7500).items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
     parser.add_argument("--coordinator-flag", action="append", default=[])
     parser.add_argument("--gateway-flag", action="append", default=[])
@@ -273,7 +307,7 @@ def main():
     except subprocess.CalledProcessError as error:
         sys.exit(f"{error}\n{error.stderr}")
     finally:
-        cluster.stop_processes("")
+        cluster.stop_processes("", removes_data=True)
         shutil.rmtree(cluster.directory)
 
 

@@ -40,7 +40,8 @@ sleep 5
 kill -KILL "$(find_leader_pid 0)"
 while :; do
 	run_fsck --job status | jq -c --argjson days "$(awk "BEGIN { printf \"%.1f\", ($SECONDS - $start) / $day_seconds }")" '{$days} + (.verification |
-		{state, verified: .verified_copies, pending: .pending_copies, unread: .unread_copies, bad: .bad_copies, peers: .unverified_peer_count})' | tee "$directory/status"
+		{state, verified: .verified_copies, pending: .pending_copies, unread: .unread_copies, bad: .bad_copies, peers: .unverified_peer_count,
+		first: [.unverified_peers[:4][] | "\(.name) \(.state) \(.pending_copies)"]})' | tee "$directory/status"
 	if ! grep -q running "$directory/status" || [ $((SECONDS - start)) -ge "$seconds" ]; then break; fi
 	run_load --read-rate "$read_rate" --duration ${day_seconds}s >/dev/null
 done
