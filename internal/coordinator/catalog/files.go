@@ -226,7 +226,10 @@ func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecor
 func (t *shardTransaction) writeReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
 	if len(reference) == 0 {
 		file.HasHashReference = true
-	} else if key := makeReferenceKey(fileID, reference); !t.read(key, &wire.Empty{}) {
+		return
+	}
+	// A new file needs no read, which in a large shard goes to the disk.
+	if key := makeReferenceKey(fileID, reference); file.NameReferenceCount == 0 || !t.read(key, &wire.Empty{}) {
 		file.NameReferenceCount++
 		file.ReferenceVersion++
 		t.trackReference(fileID, reference)

@@ -207,6 +207,15 @@ func (s *Shard) GetVolume(id uint64) *Volume {
 	return s.volumes[id]
 }
 
+// VisitVolumes calls visit, which must not call the Shard, for every volume.
+func (s *Shard) VisitVolumes(visit func(*Volume)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, volume := range s.volumes {
+		visit(volume)
+	}
+}
+
 // WatchVolumes returns every volume and calls onChange with each later version of one, nil once purged, until stop is called.
 // There is one watcher at a time. onChange must neither block nor call the Shard.
 func (s *Shard) WatchVolumes(onChange func(id uint64, volume *Volume)) (volumes []*Volume, stop func()) {

@@ -79,6 +79,8 @@ func newDatabaseOptions(filesystem vfs.FS, memTableBytes int64, logger *slog.Log
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		options.Levels[level].IndexBlockSize = indexBlockBytes
 	}
+	// Get reads no filter of the last level.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	options.EnsureDefaults()
 	return options
 }

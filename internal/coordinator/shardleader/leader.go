@@ -75,6 +75,8 @@ type Leader struct {
 	term        *leaderTerm
 	history     *historyMonitor
 	maintenance *maintenance
+	// isLoaded is closed once maintenance may run.
+	isLoaded <-chan struct{}
 }
 
 // New returns a leader for a replica that leads and has applied an entry of its term. The caller must call Run.
@@ -89,7 +91,7 @@ func New(config Config) *Leader {
 	checks := &checkService{shardAccess: access, peerClient: parts.peerClient, copier: parts.copier, history: parts.history}
 	maintenance := newMaintenance(access, parts)
 	return &Leader{
-		shardAccess: access, term: term, history: parts.history, maintenance: maintenance, nameService: names,
+		shardAccess: access, term: term, history: parts.history, maintenance: maintenance, isLoaded: maintenance.startLoading(), nameService: names,
 		checkService: checks, verificationService: &verificationService{checks, maintenance.listPeerVolumes},
 		deleteService: deletes, takedownService: newTakedownService(names, deletes),
 		uploadService: &uploadService{
@@ -108,6 +110,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.maintenance.runner.tasks.Go(func() { l.expireVersions(ctx) })
 	l.maintenance.runner.tasks.Go(func() { l.completeNameIndex(ctx); l.removeBlockedNames(ctx) })
 	l.maintenance.runner.tasks.Go(func() { l.resumeTakedowns(ctx) })
+	<-l.isLoaded
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.
 	_ = l.term.proposals.Acquire(context.WithoutCancel(ctx), math.MaxInt64) // Only its context could fail it.

@@ -50,6 +50,5 @@ func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
 	m.repairs = &repairScheduler{shardAccess: access, placer: p.placer, copier: p.copier, writer: p.writer, runner: runner, index: index, transfers: transfers, candidates: map[*volumeState]struct{}{}}
 	m.cleanups = &cleanupScheduler{access, p.slots, p.remover, p.trimmer, runner, index}
 	m.releaser = &releaseScheduler{access, p.copier, p.guard, p.remover, p.writer, runner, index, transfers, m.applyChanges}
-	m.watchChanges()
 	return m
 }

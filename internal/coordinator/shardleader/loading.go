@@ -1,0 +1,48 @@
+package shardleader
+
+import (
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+)
+
+// maxLoadingDelay bounds the time for which a new leader's requests wait for maintenance, which takes 20 µs for each volume.
+// Until that is done, the few new volumes are placed with part of the peers' loads.
+const maxLoadingDelay = 100 * time.Millisecond
+
+// startLoading runs watchChanges in a goroutine, and returns a channel that is closed after it.
+func (m *maintenance) startLoading() <-chan struct{} {
+	// Requests rely on a row for every holder.
+	for _, peerID := range m.listHoldersWithoutRow() {
+		m.Roster.AddPeer(peerID)
+	}
+	isLoaded := make(chan struct{})
+	go func() {
+		defer close(isLoaded)
+		m.Logger.Debug("loading the volumes")
+		m.watchChanges()
+	}()
+	select {
+	case <-isLoaded:
+	case <-time.After(maxLoadingDelay):
+	}
+	return isLoaded
+}
+
+func (m *maintenance) listHoldersWithoutRow() (peerIDs []uint64) {
+	hasRow := map[uint64]bool{}
+	m.Roster.Read(func(table *roster.Table) {
+		for index := range table.Peers {
+			hasRow[table.Peers[index].ID] = true
+		}
+	})
+	m.Shard.VisitVolumes(func(volume *catalog.Volume) {
+		for index := range volume.Holders {
+			if peerID := volume.Holders[index].PeerID; !hasRow[peerID] {
+				hasRow[peerID], peerIDs = true, append(peerIDs, peerID)
+			}
+		}
+	})
+	return peerIDs
+}
