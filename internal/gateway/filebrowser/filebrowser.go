@@ -84,7 +84,7 @@ func Wrap(config Config, api http.Handler) http.Handler {
 
 // extendDeadline gives a client the time for a small response.
 func extendDeadline(writer http.ResponseWriter, request *http.Request) {
-	httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout).ExtendDeadline(httpbody.MinProgressBytes)
+	httpbody.NewWriter(writer, httpbody.DefaultStallTimeout).ExtendDeadline(httpbody.MinProgressBytes)
 }
 
 var errInvalidRequest = errors.New("invalid request")
@@ -124,7 +124,7 @@ func (h *handler) classifyError(err error) client.Error {
 
 func writeJSON(writer http.ResponseWriter, request *http.Request, status int, body any) {
 	writer.Header().Set("Content-Type", "application/json")
-	output := httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout)
+	output := httpbody.NewWriter(writer, httpbody.DefaultStallTimeout)
 	output.WriteHeader(status)
 	_ = json.NewEncoder(output).Encode(body) // A failure means that the client left.
 }
@@ -137,7 +137,7 @@ func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, 
 // serveJSON requires a token.
 func (h *handler) serveJSON(getBody func(*http.Request, *auth.Credential) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout).ClearDeadline()
+		httpbody.NewWriter(writer, httpbody.DefaultStallTimeout).ClearDeadline()
 		var body any
 		credential, err := h.Keyring.AuthenticateBearer(request.Header.Get("Authorization"))
 		if err == nil {

@@ -146,7 +146,7 @@ func (p *Proxy) forwardRequest(writer http.ResponseWriter, request *http.Request
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) { failure = err },
 		ErrorLog:     slog.NewLogLogger(p.config.Logger.Handler(), slog.LevelDebug),
 	}
-	proxy.ServeHTTP(pacedWriter{writer, httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout)}, request.WithContext(ctx))
+	proxy.ServeHTTP(pacedWriter{writer, httpbody.NewWriter(writer, httpbody.DefaultStallTimeout)}, request.WithContext(ctx))
 	return failure
 }
 

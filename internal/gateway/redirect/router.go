@@ -124,7 +124,7 @@ func (r *Router) ServeTickets(next http.Handler) http.Handler {
 		} else if err := r.serveTicket(writer, request, text); err != nil {
 			writer.Header().Set("Content-Type", "application/json")
 			writer.Header().Set("Cache-Control", "no-store")
-			output := httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout)
+			output := httpbody.NewWriter(writer, httpbody.DefaultStallTimeout)
 			output.WriteHeader(http.StatusForbidden)
 			_ = json.NewEncoder(output).Encode(client.Error{Code: "forbidden", Message: err.Error()}) // A failure means that the client left.
 		}

@@ -59,7 +59,7 @@ func (s *mockSource) serveRange(writer http.ResponseWriter, request *http.Reques
 	}
 	defer body.Close()
 	body.SetHeaders(writer.Header())
-	return body.Send(request.Context(), writer, request, time.Minute)
+	return body.Send(request.Context(), writer, time.Minute)
 }
 
 func newPlayerRequest(t *testing.T, origin, ranges string) *http.Request {

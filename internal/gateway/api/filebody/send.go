@@ -20,8 +20,8 @@ const (
 
 // Send writes the status and the body, which the client must receive at the minimum rate for stallTimeout. After an error, the
 // body is short, so httpserver aborts the response.
-func (b *Body) Send(ctx context.Context, writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) error {
-	output := httpbody.NewWriter(writer, request, stallTimeout)
+func (b *Body) Send(ctx context.Context, writer http.ResponseWriter, stallTimeout time.Duration) error {
+	output := httpbody.NewWriter(writer, stallTimeout)
 	if b.part.Body == nil {
 		output.WriteHeader(b.Status)
 		return nil

@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -46,6 +47,8 @@ type Transport interface {
 	io.Reader
 	// WriteBatch sends what write has written to its argument, with few system calls. It fails if the client stalls.
 	WriteBatch(write func(io.Writer) error) error
+	// GetDeadlines returns the times before which no stream's deadline passes, because the connection has kept moving.
+	GetDeadlines() (read, write time.Time)
 	// Close interrupts the other methods, and does not block.
 	Close() error
 	RemoteAddr() net.Addr
@@ -80,6 +83,8 @@ type conn struct {
 	writeLock   chan struct{}
 	encoder     *hpack.Encoder
 	headerBlock bytes.Buffer
+	// waitingCount counts the streams that wait for writeLock.
+	waitingCount atomic.Int64
 
 	// mutex guards the remaining fields, and those of the streams.
 	mutex sync.Mutex

@@ -35,6 +35,8 @@ type pipeTransport struct{ net.Conn }
 
 func (t pipeTransport) WriteBatch(write func(io.Writer) error) error { return write(t.Conn) }
 
+func (pipeTransport) GetDeadlines() (read, write time.Time) { return }
+
 func (pipeTransport) ConnectionState() tls.ConnectionState { return tls.ConnectionState{} }
 
 // startServer returns the client's end of a connection, and the function that drains it.

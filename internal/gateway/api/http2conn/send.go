@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	// maxBatchBytes is the most that one stream sends before the others have their turn.
-	maxBatchBytes = 256 << 10
+	// The streams that wait to write divide roundBytes, but each sends a whole frame in its turn. That bounds the wait of a
+	// small response on a slow link.
+	roundBytes = 256 << 10
 	// maxControlBytes bounds the answers that wait for a client that does not read them.
 	maxControlBytes = 64 << 10
 )
@@ -115,6 +117,17 @@ type batch struct {
 	endsStream bool
 }
 
+// acquireWriteLock returns the number of streams that still wait for it. It fails when ctx ends.
+func (c *conn) acquireWriteLock(ctx context.Context) (waitingCount int64, isLocked bool) {
+	c.waitingCount.Add(1)
+	select {
+	case c.writeLock <- struct{}{}:
+		isLocked = true
+	case <-ctx.Done():
+	}
+	return c.waitingCount.Add(-1), isLocked
+}
+
 // sendFrames sends a header unless fields is nil, and then data as the windows allow. It does not use data after its return.
 func (s *stream) sendFrames(fields []hpack.HeaderField, data []byte, endsStream bool) error {
 	c := s.conn
@@ -126,9 +139,8 @@ func (s *stream) sendFrames(fields []hpack.HeaderField, data []byte, endsStream 
 				}
 			})
 		}
-		select {
-		case c.writeLock <- struct{}{}:
-		case <-s.ctx.Done():
+		waitingCount, isLocked := c.acquireWriteLock(s.ctx)
+		if !isLocked {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			return cmp.Or(s.err, s.ctx.Err())
@@ -140,7 +152,7 @@ func (s *stream) sendFrames(fields []hpack.HeaderField, data []byte, endsStream 
 			<-c.writeLock
 			return err
 		}
-		length := max(min(int64(len(data)), maxBatchBytes, s.sendWindow, c.sendWindow), 0)
+		length := max(min(int64(len(data)), max(roundBytes/maxFrameBytes/(waitingCount+1), 1)*maxFrameBytes, s.sendWindow, c.sendWindow), 0)
 		next := batch{s, fields, data[:length], endsStream && length == int64(len(data))}
 		s.sendWindow, c.sendWindow, data = s.sendWindow-length, c.sendWindow-length, data[length:]
 		s.hasResponse, isDone = s.hasResponse || fields != nil && !isInterim(fields), len(data) == 0

@@ -94,24 +94,29 @@ func (d *deadlineTimer) stopTimer() {
 	}
 }
 
-// setDeadline calls expire, under the mutex, at deadline unless that is zero or has been replaced.
+// setDeadline calls expire, under the mutex, once both deadline and the connection's have passed, unless deadline is
+// zero or has been replaced.
 func (s *stream) setDeadline(d *deadlineTimer, deadline time.Time, expire func()) {
 	c := s.conn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d.stopTimer()
-	if d.hasPassed = false; deadline.IsZero() || s.ctx.Err() != nil && c.writingStream != s {
-		return
-	}
-	if d.hasPassed = !deadline.After(time.Now()); d.hasPassed {
-		expire()
+	if d.hasPassed = false; deadline.IsZero() || s.ctx.Err() != nil {
 		return
 	}
 	var timer *time.Timer
 	timer = time.AfterFunc(time.Until(deadline), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if d.timer == timer {
+		shared, writeDeadline := c.transport.GetDeadlines()
+		if d == &s.writeTimer {
+			shared = writeDeadline
+		}
+		switch timeLeft := time.Until(shared); {
+		case d.timer != timer:
+		case timeLeft > 0:
+			timer.Reset(timeLeft)
+		default:
 			d.hasPassed = true
 			expire()
 		}

@@ -49,7 +49,7 @@ func (h *Handler) checkUnusedBody(current exchange) error {
 }
 
 func (h *Handler) newBodyWriter(current exchange) *httpbody.Writer {
-	return httpbody.NewWriter(current.writer, current.request, h.config.StallTimeout)
+	return httpbody.NewWriter(current.writer, h.config.StallTimeout)
 }
 
 // writeHeader starts a response without a body, and returns status.

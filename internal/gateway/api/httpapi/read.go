@@ -85,7 +85,7 @@ func (e exchange) selectRange(rangeHeader string, sha256 [32]byte, size int64) (
 // sendBody completes a response, and returns the status to record.
 func (h *Handler) sendBody(current exchange, body *filebody.Body) int {
 	body.SetHeaders(current.writer.Header())
-	if err := body.Send(current.ctx, current.writer, current.request, h.config.StallTimeout); err != nil {
+	if err := body.Send(current.ctx, current.writer, h.config.StallTimeout); err != nil {
 		h.config.Logger.Debug("response body interrupted", "path", current.request.URL.Path, "error", err)
 		return statusClientClosedRequest
 	}

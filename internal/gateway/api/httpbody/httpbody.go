@@ -44,7 +44,6 @@ func LimitUnreadBody(writer http.ResponseWriter, request *http.Request, stallTim
 type Reader struct {
 	writer       http.ResponseWriter
 	request      *http.Request
-	shared       *SharedConnection
 	stallTimeout time.Duration
 	// waitTime and progressBytes are counted since the last multiple of MinProgressBytes.
 	waitTime      time.Duration
@@ -54,7 +53,7 @@ type Reader struct {
 
 // NewReader returns a reader of the request's body. Finish must be called before the response starts.
 func NewReader(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) *Reader {
-	return &Reader{writer: writer, request: request, shared: getSharedConnection(request.Context()), stallTimeout: stallTimeout}
+	return &Reader{writer: writer, request: request, stallTimeout: stallTimeout}
 }
 
 // Read implements io.Reader.
@@ -63,7 +62,8 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		return 0, r.err
 	}
 	controller, startTime := http.NewResponseController(r.writer), time.Now()
-	count, err := r.readBefore(startTime.Add(r.stallTimeout-r.waitTime), controller, buffer)
+	_ = controller.SetReadDeadline(startTime.Add(r.stallTimeout - r.waitTime))
+	count, err := r.request.Body.Read(buffer)
 	r.err = err
 	r.waitTime += time.Since(startTime)
 	if r.progressBytes += count; r.progressBytes >= MinProgressBytes {
@@ -74,15 +74,6 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		_ = controller.SetReadDeadline(time.Time{})
 	}
 	return count, err
-}
-
-func (r *Reader) readBefore(deadline time.Time, controller *http.ResponseController, buffer []byte) (int, error) {
-	if r.shared == nil {
-		_ = controller.SetReadDeadline(deadline)
-	} else {
-		defer r.shared.received.watchCall(deadline, controller.SetReadDeadline)()
-	}
-	return r.request.Body.Read(buffer)
 }
 
 // Finish keeps the connection open if the body was read to its end, and otherwise bounds the wait for the rest.
@@ -118,15 +109,14 @@ func (r *Reader) HasTimedOut() bool { return errors.Is(r.err, os.ErrDeadlineExce
 // of earlier writes from the socket buffers, so its deadline allows for those too; see journal/http-timeouts.md.
 type Writer struct {
 	writer       http.ResponseWriter
-	shared       *SharedConnection
 	stallTimeout time.Duration
 	// drainTime is when a client at the minimum rate has read all that was written.
 	drainTime time.Time
 }
 
 // NewWriter returns a writer of the response's body.
-func NewWriter(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration) *Writer {
-	return &Writer{writer: writer, shared: getSharedConnection(request.Context()), stallTimeout: stallTimeout}
+func NewWriter(writer http.ResponseWriter, stallTimeout time.Duration) *Writer {
+	return &Writer{writer: writer, stallTimeout: stallTimeout}
 }
 
 // Write implements io.Writer.
@@ -134,21 +124,11 @@ func (w *Writer) Write(data []byte) (writtenBytes int, err error) {
 	for err == nil && writtenBytes < len(data) {
 		part := data[writtenBytes:min(len(data), writtenBytes+MaxWriteBytes)]
 		var count int
-		count, err = w.writePart(part)
+		w.ExtendDeadline(len(part))
+		count, err = w.writer.Write(part)
 		writtenBytes += count
 	}
 	return writtenBytes, err
-}
-
-func (w *Writer) writePart(part []byte) (int, error) {
-	if w.shared == nil {
-		w.ExtendDeadline(len(part))
-	} else {
-		// The server may still have to flush the end of the part.
-		defer w.ExtendDeadline(0)
-		defer w.shared.sent.watchCall(w.addBacklog(len(part)), http.NewResponseController(w.writer).SetWriteDeadline)()
-	}
-	return w.writer.Write(part)
 }
 
 // addBacklog returns the deadline of a write of byteCount bytes.
@@ -161,11 +141,7 @@ func (w *Writer) addBacklog(byteCount int) time.Time {
 
 // ExtendDeadline allows the time that byteCount bytes take at the minimum rate.
 func (w *Writer) ExtendDeadline(byteCount int) {
-	deadline := w.addBacklog(byteCount)
-	if w.shared != nil {
-		deadline = w.shared.sent.getDeadline(deadline)
-	}
-	_ = http.NewResponseController(w.writer).SetWriteDeadline(deadline)
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(w.addBacklog(byteCount))
 }
 
 // ClearDeadline ends the timeout until the next write. Over HTTP/2, it would reset the stream even between writes.

@@ -17,7 +17,10 @@ import (
 const http2FieldBytes = 32
 
 // http2Transport implements http2conn.Transport.
-type http2Transport struct{ *tls.Conn }
+type http2Transport struct {
+	*tls.Conn
+	*httpbody.SharedConnection
+}
 
 func (t http2Transport) WriteBatch(write func(io.Writer) error) error {
 	_ = t.SetWriteDeadline(time.Now().Add(httpbody.MaxWriteTimeout)) // It fails only on a closed connection, which the write reports.
@@ -31,11 +34,11 @@ func (t http2Transport) Close() error { return t.NetConn().Close() }
 func (s *Server) serveHTTP2(secure *tls.Conn) {
 	socket := secure.NetConn().(*coalescingConn)
 	defer socket.entry.removeEntry()
-	ctx := admission.WithClient(httpbody.WithSharedConnection(s.closed, &socket.progress), secure.RemoteAddr(), true)
+	ctx := admission.WithClient(s.closed, secure.RemoteAddr(), true)
 	ctx = changeguard.WithConnection(ctx, changeguard.Connection{Socket: socket.entry.socket, ProcessedBytes: &socket.processedBytes})
 	// With this value, a reverse proxy aborts a response whose source fails.
 	ctx = context.WithValue(ctx, http.ServerContextKey, s.standard)
-	http2conn.Serve(ctx, http2Transport{secure}, http2conn.Config{
+	http2conn.Serve(ctx, http2Transport{secure, &socket.progress}, http2conn.Config{
 		Handler:        http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.serveOnEntry(socket.entry, writer, request) }),
 		PrefaceTimeout: s.standard.ReadHeaderTimeout, IdleTimeout: s.standard.IdleTimeout, MaxHeaderBytes: maxHeaderBytes + 10*http2FieldBytes,
 		Workers: &s.workers, Draining: s.draining, Logger: s.logger,

@@ -38,7 +38,8 @@ type pacedConn struct {
 func (c pacedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 // countTransfers starts photoCount requests on one HTTP/2 connection, and returns the number whose bodies the server transferred.
-func countTransfers(t *testing.T, method string, bytesPerSecond int) int64 {
+// Meanwhile it calls during, unless that is nil.
+func countTransfers(t *testing.T, method string, bytesPerSecond int, during func(*http.Transport)) int64 {
 	photo, listener := makeContent(photoBytes), testutil.NewPipeListener()
 	var successCount atomic.Int64
 	// The last paced reads end after the shutdown.
@@ -47,9 +48,10 @@ func countTransfers(t *testing.T, method string, bytesPerSecond int) int64 {
 		var err error
 		switch request.Method {
 		case http.MethodHead:
+			httpbody.NewWriter(writer, httpbody.DefaultStallTimeout).WriteHeader(http.StatusOK)
 			return
 		case http.MethodGet:
-			_, err = httpbody.NewWriter(writer, request, httpbody.DefaultStallTimeout).Write(photo)
+			_, err = httpbody.NewWriter(writer, httpbody.DefaultStallTimeout).Write(photo)
 		default:
 			_, err = io.Copy(io.Discard, httpbody.NewReader(writer, request, httpbody.DefaultStallTimeout))
 		}
@@ -80,6 +82,9 @@ func countTransfers(t *testing.T, method string, bytesPerSecond int) int64 {
 		}
 		requests.Go(func() { sendRequest(method, body) })
 	}
+	if during != nil {
+		during(transport)
+	}
 	requests.Wait()
 	synctest.Wait()
 	return successCount.Load()
@@ -91,10 +96,31 @@ func TestStreamsOfOneConnectionShareTheMinimumRate(t *testing.T) {
 			// Each stream gets under a quarter of the minimum rate in both cases.
 			for bytesPerSecond, expectedCount := range map[int]int64{100_000: photoCount, 4000: 0} {
 				synctest.Test(t, func(t *testing.T) {
-					if count := countTransfers(t, method, bytesPerSecond); count != expectedCount {
+					if count := countTransfers(t, method, bytesPerSecond, nil); count != expectedCount {
 						t.Errorf("at %d bytes per second, %d bodies were transferred; expected %d", bytesPerSecond, count, expectedCount)
 					}
 				})
+			}
+		})
+	}
+}
+
+func TestSmallResponseWaitsForOneFrameOfEachStream(t *testing.T) {
+	// At the lower rate, that takes longer than the stall timeout.
+	for _, bytesPerSecond := range []int{250_000, 12_000} {
+		synctest.Test(t, func(t *testing.T) {
+			count := countTransfers(t, http.MethodGet, bytesPerSecond, func(transport *http.Transport) {
+				time.Sleep(time.Second)
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, "https://example.com/", nil)
+				testutil.RequireNoError(t, err)
+				startedAt := time.Now()
+				maxTime := (photoCount*17_000 + 512<<10) * time.Second / time.Duration(bytesPerSecond)
+				if _, err := transport.RoundTrip(request); err != nil || time.Since(startedAt) > maxTime {
+					t.Errorf("at %d bytes per second, HEAD returned %v after %v; expected success within %v", bytesPerSecond, err, time.Since(startedAt), maxTime)
+				}
+			})
+			if count != photoCount {
+				t.Errorf("at %d bytes per second, %d photos were sent; expected %d", bytesPerSecond, count, photoCount)
 			}
 		})
 	}

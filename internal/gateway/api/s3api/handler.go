@@ -131,7 +131,7 @@ func (e *exchange) getBodyReader() io.Reader {
 }
 
 func (e *exchange) newBodyWriter() *httpbody.Writer {
-	return httpbody.NewWriter(e.writer, e.request, httpbody.DefaultStallTimeout)
+	return httpbody.NewWriter(e.writer, httpbody.DefaultStallTimeout)
 }
 
 // writeEmpty answers without a body.

@@ -114,7 +114,7 @@ func (h *Handler) getObject(e *exchange) error {
 		e.setObjectHeaders(object, body.Length)
 		body.SetHeaders(e.writer.Header())
 		e.setStatus(body.Status)
-		if err := body.Send(e.ctx, e.writer, e.request, httpbody.DefaultStallTimeout); err != nil {
+		if err := body.Send(e.ctx, e.writer, httpbody.DefaultStallTimeout); err != nil {
 			h.Logger.Debug("S3 response body interrupted", "error", err)
 		}
 		return nil
