@@ -243,10 +243,19 @@ func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 	return isNeeded
 }
 
-// selectSubstitute returns the next gateway in turn that may be dialed now. The peer dials homeLinkCount of them at once,
-// and then as many in each maximum backoff. Without that limit, every peer would dial every gateway when all restart
+// selectSubstitute returns the next gateway in turn that may be dialed now. The peer dials at most homeLinkCount of them at
+// a time, and as many in each maximum backoff. Without those limits, every peer would dial every gateway when all restart
 // or answer slowly, and so keep them slow; see journal/swarm.md.
 func (m *linkManager) selectSubstitute(substitutes []string, isVisited map[string]bool) (address string, ok bool) {
+	pendingCount := 0
+	for _, address := range substitutes {
+		if g := m.gateways[address]; g.hasSession() && !g.isLinked() {
+			pendingCount++
+		}
+	}
+	if pendingCount >= homeLinkCount {
+		return "", false
+	}
 	dialCost := min(m.heartbeatInterval, maxBackoff) / homeLinkCount
 	for offset := range substitutes {
 		address = substitutes[(m.substituteIndex+offset)%len(substitutes)]

@@ -71,3 +71,15 @@ func TestSubstitutesAreDialedInTurnAtALimitedRate(t *testing.T) {
 	isOutage.Store(false)
 	c.waitForLinks(ranked[:homeLinkCount]...)
 }
+
+func TestFewSubstitutesAreDialedAtATime(t *testing.T) {
+	m := &linkManager{gateways: map[string]*gateway{"a": {session: &session{}}, "b": {session: &session{}}}, heartbeatInterval: time.Second}
+	substitutes, isVisited := []string{"a", "b", "c"}, map[string]bool{"a": true, "b": true}
+	if address, ok := m.selectSubstitute(substitutes, isVisited); ok {
+		t.Errorf("%s was selected while two dials are pending", address)
+	}
+	m.gateways["a"].session.isLinked.Store(true)
+	if address, _ := m.selectSubstitute(substitutes, isVisited); address != "c" {
+		t.Errorf("%q was selected after a dial had ended; expected c", address)
+	}
+}

@@ -21,6 +21,8 @@ const (
 	maxViolationExamples = 10
 	// connectionHeadroom is the stall that the connections opened before a run can absorb.
 	connectionHeadroom = 50 * time.Millisecond
+	// The pools keep up to 1/idleDivisor of Options.MaxInFlight as idle connections.
+	idleDivisor = 4
 	// preparationTime is how long before Options.StartTime the connections are opened.
 	preparationTime = 3 * time.Second
 )
@@ -74,6 +76,7 @@ func NewGenerator(options Options) (*Generator, error) {
 		if err != nil {
 			return nil, err
 		}
+		pool.maxIdleCount = max(options.MaxInFlight/idleDivisor, options.BulkConcurrency)/len(options.Gateways) + 1
 		g.pools = append(g.pools, pool)
 	}
 	g.healthyPools.Store(&g.pools)

@@ -30,6 +30,8 @@ type gatewayPool struct {
 	// headerText is the end of the request line and the headers common to all requests.
 	headerText    string
 	inFlightCount atomic.Int64
+	// maxIdleCount, unless zero, bounds idle. A burst at one gateway would otherwise keep the descriptors that the next needs.
+	maxIdleCount int
 
 	mutex sync.Mutex
 	idle  []*connection
@@ -127,8 +129,12 @@ func (p *gatewayPool) sendOnConnection(conn *connection, r *request, deadline ti
 	}
 	conn.idleSince = time.Now()
 	p.mutex.Lock()
-	p.idle = append(p.idle, conn)
-	p.mutex.Unlock()
+	defer p.mutex.Unlock()
+	if p.maxIdleCount > 0 && len(p.idle) >= p.maxIdleCount {
+		_ = conn.Close()
+	} else {
+		p.idle = append(p.idle, conn)
+	}
 	return nil
 }
 

@@ -49,6 +49,9 @@ type hostedPeer struct {
 
 // Serve runs peers for the Swarm that started this process, which ends it. The peers dial from sourceAddress.
 func Serve(sourceAddress netip.Addr) error {
+	if err := lowerPriority(); err != nil {
+		return fmt.Errorf("lower the host's priority: %w", err)
+	}
 	debug.SetGCPercent(hostGCPercent)
 	fdtable.Reserve()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))

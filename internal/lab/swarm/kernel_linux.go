@@ -9,6 +9,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// hostNiceness keeps hundreds of busy hosts from starving the servers, which real peers cannot do.
+const hostNiceness = 15
+
+// lowerPriority applies to every thread of the host, which childprocess gave its own process group. New threads inherit the value.
+func lowerPriority() error {
+	if unix.Getpgrp() != os.Getpid() {
+		return errors.New("the process does not lead its process group")
+	}
+	if err := unix.Setpriority(unix.PRIO_PGRP, 0, hostNiceness); !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	return nil // The priority is lower already.
+}
+
 // deferPortSelection makes connect choose the source port, which need then be unique only for its destination.
 func deferPortSelection(_, _ string, socket syscall.RawConn) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) {
