@@ -40,6 +40,8 @@ The same coordinator used 0.17 cores when idle before, and 0.04 afterwards; part
 | --- | --- |
 | Repair, in the simulator with 999 members and 21 days | 7.8% of the bytes a day against 8.0% with 4 shards; expected loss 58 against 56 ppm. One peer ended over its quota, and none with 4. |
 | A listing with a delimiter | Each shard returned a whole page, so 84,000 rows for 1,000 keys. Each now returns its share, and a second round follows the first one's yield: under 3,000 rows. A page of directories that are in every shard still reads them all. |
+| A listing of 1,000 keys | About 30 ms of the coordinators' CPU with 3 gateways, and 60 ms with 256, where each shard has other log stores. An earlier release needed 10 to 24 ms with 16 shards. |
 | Batching a listing's calls by coordinator | Not built. Each shard must confirm its leadership either way. |
+| Uploads | Not measured. Fewer of them share a Raft entry. |
 
 `cluster up` and the tests keep 4 shards and fewer, because a local cluster cannot become an archive.

@@ -89,3 +89,19 @@ Partitioning the tombstones by owner was rejected, because a gateway that is cut
 | A new leader asked every gateway about each expired holder of each volume | One call to each gateway for up to 2,048 peers of all shards |
 
 The presence feeds are for each pair of gateway and coordinator already, and three gateways poll each shard for the location index. Neither grows with the product.
+
+## Result
+
+[The figures](../docs/scale.md#gateways-times-shards) are from an otherwise idle machine. The earlier design ran once there, with 256 gateways and 84 shards. It saturated the 32 cores, took 74 s instead of about 20 to start its servers,
+and had not finished the second phase when the run was ended after 125 s, so it has no figures at that size. On shared cores, one run each:
+
+| 32 gateways, 80 shards; load average over 100 | Before | Shared polls alone |
+| --- | --- | --- |
+| Idle: coordinators' cores; writes a second | 2.14; 17,300 | 0.89; 4,000 |
+| Cached names | 2.76; 27,100 | 1.00; 3,400 |
+| Name leases that lapsed with cached names | 2,253 | 36,814 |
+
+The second run had about twice the load, and still waited only a quarter of an interval for confirmations. Name leases still lapse whenever a gateway or coordinator is stalled for about 350 ms. Reads then go to the leader.
+
+**The target of one core is met only when idle.** With cached names, 3,100 polls and 1,000 confirmations of log stores each second add 0.6 cores: about 140 µs for each call, most of it system calls and Go's scheduler. Five deletes by hash a second add 0.75:
+each wakes 256 gateways, and takes about ten commits, one for each holder's removal. A floor for the polls, at 20 µs a call, would be under 0.1 cores. The next steps would be one commit for a delete's removals, and answering a round's polls from one goroutine.
