@@ -3,7 +3,7 @@ package cache
 import (
 	"bufio"
 	"flag"
-	"os"
+	"io"
 	"runtime"
 	"testing"
 	"time"
@@ -23,7 +23,7 @@ func BenchmarkOpenDisk(b *testing.B) {
 	getCipher := func(key Key) *crypt.FileCipher { return crypt.Key{}.NewFileCipher(key.ID, photoSegments*SegmentBytes) }
 	files, err := openSlotFiles(directory)
 	testutil.RequireNoError(b, err)
-	records := bufio.NewWriter(files[dataFileCount].(*os.File))
+	records := bufio.NewWriter(io.NewOffsetWriter(files[dataFileCount], 0))
 	for slot := range slotCount {
 		key := getKey(slot)
 		r := newRecord(key, SegmentBytes, 1)

@@ -70,7 +70,7 @@ func countBlocks(plainBytes int) uint8 {
 	return uint8((crypt.ComputeSealedSize(int64(plainBytes)) + blockBytes - 1) / blockBytes)
 }
 
-// openFile is an os.File. Every method fails if that is nil.
+// openFile is an fsutil.RandomFile, because readahead would read the slots of other files.
 type openFile interface {
 	io.ReaderAt
 	io.WriterAt
@@ -94,7 +94,7 @@ func getFilePath(directory string, fileIndex int) string {
 func openSlotFiles(directory string) (*slotFiles, error) {
 	files, err := new(slotFiles), os.MkdirAll(filepath.Join(directory, slotDirectoryName), 0o700)
 	for index := range files {
-		file, openErr := os.OpenFile(getFilePath(directory, index), os.O_RDWR|os.O_CREATE, 0o600)
+		file, openErr := fsutil.OpenRandomFile(getFilePath(directory, index), os.O_RDWR|os.O_CREATE)
 		files[index], err = file, errors.Join(err, openErr)
 	}
 	return files, err

@@ -36,7 +36,7 @@ func newCachedFixture(t *testing.T, file testFile) (*fixture, *os.File) {
 	f.expectCode(err, link.CodeOK)
 	t.Cleanup(func() { _ = packFile.Close() })
 	_, err = unix.Preadv2(int(packFile.Fd()), [][]byte{{0}}, 0, unix.RWF_NOWAIT)
-	if err != nil || !isCached(packFile.Fd(), 0, 1) {
+	if err != nil || unix.Cachestat(uint(packFile.Fd()), &unix.CachestatRange{}, &unix.Cachestat_t{}, 0) != nil {
 		t.Skip("the kernel or the file system lacks cachestat or RWF_NOWAIT")
 	}
 	return f, packFile

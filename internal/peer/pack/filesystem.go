@@ -130,6 +130,16 @@ func (OSFileSystem) ListDirectory(path string) ([]string, error) {
 	return names, err
 }
 
+type osFile struct{ fsutil.RandomFile }
+
+func openOSFile(path string, flags int) (File, error) {
+	file, err := fsutil.OpenRandomFile(path, flags)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
 func (f osFile) PunchHole(offset, length int64) error { return fsutil.PunchHole(f, offset, length) }
 
 func (f osFile) GetSize() (int64, error) {

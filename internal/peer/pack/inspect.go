@@ -45,7 +45,7 @@ func Inspect(dataDirectory string) ([]CopyStatus, error) {
 			saved, _ = readIndexCopy(indexCopy, volumeID) // The records before an error are usable.
 			_ = indexCopy.Close()
 		}
-		found, err := inspectPack(zeroFillingReader{file, osFile{File: file}.GetSize}, volumeID, saved)
+		found, err := inspectPack(zeroFillingReader{file, osFile{fsutil.RandomFile{File: file}}.GetSize}, volumeID, saved)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("inspect %s: %w", file.Name(), err)
 		}

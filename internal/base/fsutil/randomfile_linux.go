@@ -1,4 +1,4 @@
-package pack
+package fsutil
 
 import (
 	"errors"
@@ -10,35 +10,39 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-type osFile struct {
+// RandomFile is a file that is read at random offsets. The methods of its zero value fail.
+type RandomFile struct {
 	*os.File
 	// raw is nil if a read of cached bytes could wait for the file system.
 	raw syscall.RawConn
 }
 
-func openOSFile(path string, flags int) (File, error) {
+// OpenRandomFile is os.OpenFile for a private file, without readahead or access times.
+func OpenRandomFile(path string, flags int) (RandomFile, error) {
 	// Without O_NOATIME, a read may wait for the journal to record its time. Only the file's owner may set the flag.
 	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
 	if errors.Is(err, unix.EPERM) {
 		if file, err = os.OpenFile(path, flags, 0o600); err == nil {
-			return osFile{File: file}, nil
+			return RandomFile{File: file}, nil
 		}
 	}
 	if err != nil {
-		return nil, err
+		return RandomFile{}, err
 	}
 	// With readahead, a read of cached bytes may wait for the disk's queue to take the request for the next ones.
 	raw, err := file.SyscallConn()
 	if err != nil || raw.Control(func(fd uintptr) { err = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) }) != nil || err != nil {
 		raw = nil
 	}
-	return osFile{file, raw}, nil
+	return RandomFile{file, raw}, nil
 }
 
-// ReadCached uses raw system calls, because an ordinary one wakes the runtime's monitor thread, which costs more than the
+// ReadCached fills buffer if that needs no wait for the disk or the file system, and reports whether it did.
+//
+// It uses raw system calls, because an ordinary one wakes the runtime's monitor thread, which costs more than the
 // read. A raw call that waits stops a process with one processor, and RWF_NOWAIT still starts the I/O for a missing
 // page, so cachestat (Linux 6.5) is asked first. See journal/link-cost.md.
-func (f osFile) ReadCached(buffer []byte, offset int64) (isFilled bool) {
+func (f RandomFile) ReadCached(buffer []byte, offset int64) (isFilled bool) {
 	if f.raw == nil || len(buffer) == 0 || offset < 0 {
 		return false
 	}
