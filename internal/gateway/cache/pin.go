@@ -88,7 +88,9 @@ func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32
 
 // writeSegment ends the pin if it fails. A concurrent writer of the slot writes the same bytes.
 func (p Pin) writeSegment(r record, cipher *crypt.FileCipher, plain []byte) error {
-	sealed := cipher.Seal(bufferpool.Get(int(crypt.ComputeSealedSize(int64(len(plain)))))[:0], plain, p.firstChunk)
+	// The file system would have to read a block that is only partly overwritten.
+	sealed := bufferpool.Get(int(r.getDiskBytes()))
+	clear(sealed[len(cipher.Seal(sealed[:0], plain, p.firstChunk)):])
 	if err := p.disk.guard.Run(func() error {
 		defer bufferpool.Put(sealed)
 		return p.index.files.writeSlot(p.slot, r, sealed)
