@@ -37,9 +37,9 @@ type trial struct {
 	home    *homelink.Home
 	link    homelink.Link
 	// conns are the gateways' ends.
-	conns                         []*link.Conn
-	receivedBytes, latePhotoCount atomic.Int64
-	pings, photos                 latencyLog
+	conns          []*link.Conn
+	latePhotoCount atomic.Int64
+	pings, photos  latencyLog
 }
 
 type latencyLog struct {
@@ -93,11 +93,11 @@ func (t *trial) measureScenario(result *Result, rate float64) error {
 
 	scenarios[result.Scenario](t)
 	t.home.TakeStatistics()
-	t.receivedBytes.Store(0)
+	initialBytes := t.sumReceivedBytes()
 	t.tasks.Go(t.sendPings)
 	syncutil.Sleep(t.ctx, t.options.Duration)
 	traffic := t.home.TakeStatistics()
-	result.Utilization = float64(t.receivedBytes.Load()) / traffic.Uplink.Duration.Seconds() / rate
+	result.Utilization = float64(t.sumReceivedBytes()-initialBytes) / traffic.Uplink.Duration.Seconds() / rate
 	result.DownlinkUtilization = float64(traffic.Downlink.DeliveredBytes) / traffic.Downlink.Duration.Seconds() / float64(t.link.DownlinkBytesPerSecond)
 	result.UplinkDelayP95Ms = traffic.Uplink.GetDelayQuantile(0.95).Milliseconds()
 	result.DownlinkDelayP95Ms = traffic.Downlink.GetDelayQuantile(0.95).Milliseconds()
@@ -113,7 +113,7 @@ func (t *trial) connectGateways(uplink *link.Uplink) error {
 	}
 	opened := make(chan *link.Conn, t.options.GatewayCount)
 	t.tasks.Go(func() {
-		t.stop(link.Serve(t.ctx, countingListener{listener, &t.receivedBytes}, authority.NewServerTLS(), func(tls.ConnectionState) (link.Options, error) {
+		t.stop(link.Serve(t.ctx, listener, authority.NewServerTLS(), func(tls.ConnectionState) (link.Options, error) {
 			return link.Options{OnOpen: func(conn *link.Conn) { opened <- conn }}, nil
 		}))
 	})
@@ -170,24 +170,9 @@ func (t *trial) readBytes(ctx context.Context, conn *link.Conn, length int, dead
 	}
 }
 
-// countingListener adds the bytes that its connections receive to total.
-type countingListener struct {
-	net.Listener
-	total *atomic.Int64
-}
-
-func (l countingListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	return countingConn{socket, l.total}, err
-}
-
-type countingConn struct {
-	net.Conn
-	total *atomic.Int64
-}
-
-func (c countingConn) Read(p []byte) (int, error) {
-	count, err := c.Conn.Read(p)
-	c.total.Add(int64(count))
-	return count, err
+func (t *trial) sumReceivedBytes() (total int64) {
+	for _, conn := range t.conns {
+		total += conn.GetReceivedBytes()
+	}
+	return total
 }

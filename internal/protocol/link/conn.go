@@ -365,3 +365,6 @@ func (c *Conn) Ping(ctx context.Context) error {
 func (c *Conn) GetIdleTime() time.Duration {
 	return time.Duration(readClock() - c.transport.lastReceive.Load())
 }
+
+// GetReceivedBytes returns the TCP payload that the connection has read.
+func (c *Conn) GetReceivedBytes() int64 { return c.transport.receivedBytes.Load() }

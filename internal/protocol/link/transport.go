@@ -55,6 +55,7 @@ type transport struct {
 	net.Conn
 	// lastReceive and lastSend are values of readClock.
 	lastReceive, lastSend atomic.Int64
+	receivedBytes         atomic.Int64
 	reader                bufferedReader
 	writer                nonblockingWriter
 	traffic               *TrafficCounter // may be nil
@@ -94,7 +95,7 @@ func (t *transport) discardUnsent() {
 func (t *transport) Read(p []byte) (int, error) {
 	if t.reader.hasUnread() {
 		n, err := t.reader.Read(p)
-		t.traffic.countReceived(n)
+		t.countReceived(n)
 		return n, err
 	}
 	if t.beforeReceive != nil {
@@ -102,13 +103,18 @@ func (t *transport) Read(p []byte) (int, error) {
 	}
 	n, err := t.reader.Read(p)
 	if n > 0 {
-		t.traffic.countReceived(n)
+		t.countReceived(n)
 		t.lastReceive.Store(readClock())
 		if t.nextReceive.Load() != nil {
 			close(*t.nextReceive.Swap(nil))
 		}
 	}
 	return n, err
+}
+
+func (t *transport) countReceived(size int) {
+	t.receivedBytes.Add(int64(size))
+	t.traffic.countReceived(size)
 }
 
 func (t *transport) Write(p []byte) (int, error) {
