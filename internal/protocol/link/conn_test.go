@@ -261,7 +261,7 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 
 func TestHandshakeTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := acceptConn(t.Context(), newSilentSocket(t), testAuthority.NewServerTLS(), new(poller), acceptWith(Options{}))
+		_, err := acceptConn(t.Context(), newSilentSocket(t), testAuthority.NewServerTLS(), acceptWith(Options{}))
 		if !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("handshake returned %v", err)
 		}

@@ -89,8 +89,6 @@ func connect(ctx context.Context, address string, config *tls.Config, options Op
 // accept authorizes a client after its handshake, and may be called concurrently. Its error is sent to the client,
 // with CodeDenied unless it has another code.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, accept func(tls.ConnectionState) (Options, error)) error {
-	var distant poller
-	defer distant.close()
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -112,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, accep
 		handshakeSlots <- struct{}{} // Every handshake ends promptly with ctx.
 		connections.Go(func() {
 			defer func() { <-handshakeSlots }()
-			conn, err := acceptConn(ctx, socket, config, &distant, accept)
+			conn, err := acceptConn(ctx, socket, config, accept)
 			if err != nil {
 				slog.Debug("refused connection", "remote", socket.RemoteAddr(), "error", err)
 				_ = socket.Close()
@@ -145,7 +143,7 @@ func handleAcceptError(ctx context.Context, listener net.Listener, err error) er
 }
 
 // acceptConn returns neither a connection nor an error after Options.TakeOver.
-func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, distant *poller, accept func(tls.ConnectionState) (Options, error)) (*Conn, error) {
+func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, accept func(tls.ConnectionState) (Options, error)) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	transport := newTransport(socket)
@@ -163,7 +161,6 @@ func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, distan
 		options.TakeOver(stream)
 		return nil, nil
 	}
-	distant.adoptDistant(transport)
 	return newConn(stream, transport, options), nil
 }
 

@@ -85,7 +85,7 @@ func (w *socketWriter) writeAvailable(fd uintptr) bool {
 
 // socketReader is a buffered reader that holds a buffer only while it has unread bytes.
 type socketReader struct {
-	socket net.Conn
+	socket *net.TCPConn
 	raw    syscall.RawConn
 	// tryRead is readAvailable, stored to avoid an allocation for each read.
 	tryRead func(fd uintptr) bool

@@ -87,7 +87,7 @@ func newTransport(socket net.Conn) *transport {
 // discardUnsent makes Close drop what the remote side has not acknowledged. The kernel would otherwise retransmit it
 // after a partition, when the callers have given up or retried.
 func (t *transport) discardUnsent() {
-	if tcp, ok := t.Conn.(interface{ SetLinger(seconds int) error }); ok {
+	if tcp, ok := t.Conn.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0) // It only makes late requests rarer; methods are fenced against them.
 	}
 }
