@@ -42,6 +42,9 @@ The same coordinator used 0.17 cores when idle before, and 0.04 afterwards; part
 | A listing with a delimiter | Each shard returned a whole page, so 84,000 rows for 1,000 keys. Each now returns its share, and a second round follows the first one's yield: under 3,000 rows. A page of directories that are in every shard still reads them all. |
 | A listing of 1,000 keys | About 30 ms of the coordinators' CPU with 3 gateways, and 60 ms with 256, where each shard has other log stores. An earlier release needed 10 to 24 ms with 16 shards. |
 | Batching a listing's calls by coordinator | Not built. Each shard must confirm its leadership either way. |
-| Uploads | Not measured. Fewer of them share a Raft entry. |
+| 10,000 named uploads of 1 kB from 128 clients; 24 peers, 2 gateways; three alternating runs | **7.4, 8.6 and 6.0 ms of the coordinators' CPU each, against 2.3, 2.3 and 2.7 with 4 shards**, because fewer share a Raft entry. The rates were 240, 146 and 635 a second against 913, 479 and 522, and followed the machine's load. |
+| `cluster up` with three coordinators | Ready after 2.2 to 3.2 s, against 1.3 to 1.8 s |
+
+The archive's 167 uploads a second so need about one core more. That is a price that hardware can pay, and a full shard is not. Splitting shards online would avoid it.
 
 `cluster up` and the tests keep 4 shards and fewer, because a local cluster cannot become an archive.
