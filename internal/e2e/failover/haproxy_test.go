@@ -82,7 +82,8 @@ func startBalancer(c *clustertest.Cluster, apiURLs, s3URLs []string) balancer {
 		"/etc/haproxy/site.pem", sitePath, "abns@", "abns@" + apiAddress,
 	}
 	if strings.HasPrefix(apiURLs[0], "https:") {
-		replacements = append(replacements, "@system-ca", sitePath)
+		// These servers are mocks in the test's process, whose handshakes take over 500 ms on a busy machine.
+		replacements = append(replacements, "@system-ca", sitePath, "inter 500ms", "inter 4s", "timeout connect 1s", "timeout connect 4s")
 	} else {
 		replacements = append(replacements, " ssl ca-file @system-ca", "")
 	}
