@@ -36,6 +36,9 @@ Three later changes were not timed separately:
 - A fence cost a round of heartbeats, half of a single delete's rounds. It is safe without one, but a shard that has lost its quorum would then take changes that apply after the outage. So one confirmation serves for 250 ms.
 - The commands of one batch read the same few records. They now share those reads.
 
+With all three, on a busy machine (load average 55 to 100), `rclone delete` with 3 coordinators took 1.9, 4.9 and 2.2 times MinIO's time. The coordinators used 4.4 to 6.0 ms for each key, against 5.7 to 6.6 ms with `7a9061de`.
+That is too noisy to show the target of 2. rclone has 8 requests in flight, so over 16 shards each has a Raft round of its own.
+
 A delete through rclone makes one commit, not several: with retention it removes no reference.
 
 **Roofline.** All eight cores are busy. Half of the coordinators' time is the state machine on three replicas, and over half of that is searches of Pebble's memtables, mostly for request keys and recent changes that do not exist.
