@@ -97,6 +97,8 @@ type testNode struct {
 	pool *link.Pool
 	// isIsolated drops the Raft messages and snapshots to and from the node. isPaused blocks calls to it.
 	isIsolated, isPaused atomic.Bool
+	// isCutOff fails every call between the node and the others, those of recovery too.
+	isCutOff atomic.Bool
 	// blocksStores makes the node's connections to the stores fail.
 	blocksStores atomic.Bool
 	// dropsAppends loses the appends to the node, which then follows a leader without catching up.
@@ -203,7 +205,7 @@ func (n *testNode) Call(ctx context.Context, request link.Request) (link.Respons
 	}
 	mux := n.mux.Load()
 	isSenderIsolated := slices.ContainsFunc(n.cluster.nodes, func(other *testNode) bool { return other.address == sender && other.isIsolated.Load() })
-	if mux == nil || isSenderIsolated || sender != "" && n.isIsolated.Load() {
+	if mux == nil || n.isCutOff.Load() || isSenderIsolated || sender != "" && n.isIsolated.Load() {
 		return link.Response{}, link.Errorf(link.CodeUnavailable, "node %s is stopped or isolated", n.address)
 	}
 	return mux.Call(ctx, request)

@@ -154,7 +154,9 @@ func testIsolatedLeader(t *testing.T) {
 	c.bootstrap(3)
 	testutil.WaitUntil(t, "Lead is called", func() bool { return leadContext.Load() != nil })
 	leader, firstContext := c.waitForLeader(), *leadContext.Load()
+	// An election that takes 2 s starts a recovery. If that reached the leader, it would choose a log that no Raft message can bring.
 	leader.isIsolated.Store(true)
+	leader.isCutOff.Store(true)
 	readErr := make(chan error)
 	go func() { readErr <- leader.getGroup().ConfirmLeadership(t.Context()) }()
 	_, err := leader.getGroup().Propose(t.Context(), []byte("fail")) // fatal if it is ever applied
@@ -165,6 +167,7 @@ func testIsolatedLeader(t *testing.T) {
 	}
 	c.commitCommands(5)
 	leader.isIsolated.Store(false)
+	leader.isCutOff.Store(false)
 	c.verifyReplicas(c.nodes...)
 	c.changeMembers(append([]*testNode{leader}, c.listOtherNodes(leader)...), nil)
 	if _, err := leader.getGroup().Propose(firstContext, []byte("fail")); err == nil {

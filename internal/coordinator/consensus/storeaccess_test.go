@@ -28,6 +28,8 @@ func (n *testNode) dialSocket(ctx context.Context, address string) (net.Conn, er
 	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	if err == nil && slices.Contains(listStoreAddresses(n.cluster.stores), address) {
 		conn = blockableConn{conn, &n.blocksStores}
+	} else if err == nil {
+		conn = blockableConn{conn, &n.isCutOff}
 	}
 	return conn, err
 }
