@@ -1,5 +1,7 @@
 # The disk cache
 
+[Slots](large-cache.md) have since replaced the file for each segment.
+
 **Problem.** The spool reserved a response's whole length, so two slow uploads blocked every large transfer. A retry started at zero, and
 the aws CLI fetched 879 MB for a 500 MB file without finishing it. And a memory cache of 5% of the archive would be 15 TB.
 

@@ -50,7 +50,7 @@ requests that are signed in a header. Its gain showed only on one core; on two i
 | GET and PUT in turn, so that the connection changes owners each time | 80–87, 15 KB allocated | 83–86, 5 KB |
 
 Reads of 1.5 MiB are unchanged within the noise: 706, 712 and 1,159 µs against 671, 741 and 796. A client that leaves is noticed up to 50 ms later
-than before. HTTP/2, which browsers choose over TLS, gains nothing and was not measured.
+than before. HTTP/2, which browsers choose over TLS, has [its own entry](http2.md).
 
 ## Tried and dropped
 
