@@ -180,6 +180,10 @@ def run_queries(cluster):
     for page in ("overview", "risks"):
         cluster.measure_command(f"dashboard-{page}", "--fail", "--noproxy", "*", "--header", f"Authorization: Bearer {cluster.environment['HOLDFAST_TOKEN']}",
                                 f"{cluster.gateway_urls[0]}/dashboard/api/{page}", executable="curl")
+
+
+def run_takedown(cluster):
+    """Removes a generated file, whose later lookups count as wrong answers."""
     cluster.measure_command("takedown", "takedown", compute_hash(8), "--reason=test")
 
 
@@ -278,7 +282,8 @@ def hold_cluster(cluster):
 
 
 STEPS = {
-    "fsck": run_fsck, "queries": run_queries, "changes": run_changes, "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
+    "fsck": run_fsck, "queries": run_queries, "changes": run_changes, "takedown": run_takedown,
+    "backup": run_backup, "restore": run_restore, "restore-backup": run_restore_from_backup,
     "restore-store": run_restore_from_store, "recover": run_recover, "uploads": run_uploads, "compare": compare_uploads, "lookups": run_lookups, "failover": run_failover,
     "evict": evict_pages, "hold": hold_cluster,
 }
