@@ -19,6 +19,9 @@ import (
 // WaitTimeout is generous: it only bounds a failing test.
 const WaitTimeout = 60 * time.Second
 
+// startTimeout is longer, because all packages start their first clusters at once.
+const startTimeout = 3 * WaitTimeout
+
 // Cluster is a running cluster that belongs to one test. Its methods end the test when they fail.
 type Cluster struct {
 	*localcluster.Cluster
@@ -41,9 +44,12 @@ func Start(t *testing.T, configure func(*localcluster.Options)) *Cluster {
 // Open starts the nodes of Options, with their existing data if the cluster was stopped.
 func (c *Cluster) Open() {
 	c.T.Helper()
-	ctx, cancel := context.WithTimeout(c.T.Context(), WaitTimeout)
+	ctx, cancel := context.WithTimeout(c.T.Context(), startTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, c.Options)
+	if err != nil {
+		printLogs(c.T, c.Options.Directory)
+	}
 	c.Require(err)
 	c.T.Cleanup(func() {
 		cluster.Stop()
@@ -75,11 +81,25 @@ func NewOptions(t *testing.T, configure func(*localcluster.Options)) localcluste
 	return options
 }
 
+// printLogs is PrintServerLogs for a cluster that did not start.
+func printLogs(t *testing.T, directory string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "logs", "[cg]*.log")) // The pattern is valid.
+	for _, path := range paths {
+		printLogEnd(t, path)
+	}
+}
+
+func printLogEnd(t *testing.T, path string) {
+	if log, err := os.ReadFile(path); err == nil {
+		t.Logf("end of %s:\n%s", filepath.Base(path), log[max(0, len(log)-3000):])
+	}
+}
+
 // PrintServerLogs logs the end of each gateway's and coordinator's log.
 func PrintServerLogs(t *testing.T, cluster *localcluster.Cluster) {
 	for _, node := range cluster.Manifest().Nodes {
-		if log, err := os.ReadFile(node.LogFile); err == nil && node.Role != localcluster.RolePeer {
-			t.Logf("log of %s:\n%s", node.Name, log[max(0, len(log)-3000):])
+		if node.Role != localcluster.RolePeer {
+			printLogEnd(t, node.LogFile)
 		}
 	}
 }
