@@ -54,7 +54,7 @@ Two finds came from reading the code, and the third from a failed test's log. Ea
 | Behind 60 photos on a link of 2 Mbit/s, a `HEAD`, a small `GET` and a committed `PUT` were reset after 46 s. They had taken 4 to 7 s with net/http. | Each stream wrote 256 KiB in its turn, and a header waited under a deadline that did not follow the connection's progress. |
 | A coordinator accepts connections, but a firewall drops those that it opens to the other two. They restart, and uploads fail until the rule is removed, which was after 55 s. With both directions cut, they resume in 2 s. | Recovery's calls reach it, so each cold start selects its log, the longest. Its Raft messages never arrive, and the others stay below that floor. The bug is older than these changes. |
 
-`TestReplication/IsolatedLeader` once reached the third state by chance, and now cuts off recovery too, so no test covers it. A voter could copy the winning log over its own connection, as it does from a store.
+`TestReplication/IsolatedLeader` once reached the third state by chance, and now cuts off recovery too. `TestMajorityRecoversBesideVoterThatCannotSend` has it as an expected failure. A voter could copy the winning log over its own connection, as it does from a store.
 
 Wrong guesses: the key that a bulk change derives is not constant without an `Idempotency-Key`, because the gateway then draws one. A connection's receive window, which is that of one stream, starved no upload.
 A drain did not truncate a download at 4 Mbit/s.
