@@ -37,6 +37,8 @@ The first run on an idle machine missed both targets: 1,564 and 1,433 uploads/s 
 | Bloom filters of the last level were built and never read, because `Get` ignores them | Not built any more | 5.42 GB became 5.33. |
 | The measurement began while the gateways loaded their location indexes, and its files of 200 bytes made volumes of thousands, whose fragmented sets took 30% of the CPU | It waits for idle servers, and volumes have 180 files as in the archive. | This changed the test, not the product. |
 
+Afterwards only the saturated machine was available: 82%, 89% and 95% of the empty rate, at 17 to 36% more coordinator CPU for each upload. An idle machine may well stay below 80%.
+
 Reading those filters through an iterator was rejected: one table's filter is a block of 1.4 MB, the cache has 128 shards of 4 MB, and a miss would cost far more than the 4 KiB block that it saves.
 
 ## `fsck --names`
