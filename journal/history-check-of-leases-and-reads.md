@@ -64,6 +64,7 @@ A drain did not truncate a download at 4 Mbit/s.
 - **Remaining initial copies stall on saturated downlinks; the cause is unknown.** Two further histories filled each peer's downlink of 100 Mbit/s with UDP, for round trips of up to 50 ms.
   The first was ended early. Its reads were right, but it failed the rule for multipart objects: one had four copies, 100 s after the last fault. In the second, two had four after 160 s,
   and two active transfers completed no byte for 110 s. With the same seed and no UDP, no file stayed below `floor`. The harness may starve those writes; no earlier build was compared.
+  A third run of that seed with UDP, on a quieter machine, had no file below `floor` after 39 s. `7a9061de` did not start in the harness.
 - In that control, 48 files kept six copies for 160 s, with all peers online and no transfer. They may have been placed while only six peers were online.
 - A part that is at risk gets copies only until it has three reachable ones again. `docs/s3.md` can be read as promising all of them.
 - The eviction of a failing copy after ten minutes was only read. Its time belongs to the file, so a second peer's passing failure may inherit that of the first.

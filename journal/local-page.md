@@ -73,3 +73,6 @@ That repeats every 11 minutes with four shards, and every 3 once the shards have
 
 That was then built: all leaders derive a peer's window from its ID and the clock, and the budget accumulates between windows. The delay matters only in a quiet archive. In a busy one each peer gets
 several reads a second, and the first that fails starts its audits. A peer that could decline audits as idle was rejected, because a modified program would always be idle.
+
+Four real peers were traced from their 9th to their 28th minute. Three only opened the pack directory and the reserve file twice a minute, without a read or write; that needs no disk while the entries are cached.
+The fourth had its audits in one span of about ten minutes. No real hard disk was observed. Each had 5.3 MiB of its own memory, and a proportional size of 8 MiB among 11 processes of the program.

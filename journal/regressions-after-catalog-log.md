@@ -14,6 +14,7 @@ So each that did not pass also ran as an *adapted copy*, which keeps the trigger
 | --- | --- | --- | --- |
 | 2d3316f | 127 | 2 | 16 |
 | 65ec282 | 128 | 2 | 15 |
+| cfd084f | 128 | 2 | 15 |
 
 ## Scripts that expect a rollback
 
@@ -53,6 +54,7 @@ These five runs passed at b2fc85d. The first two rows are availability that the 
 | `known_13_late_delete` | It restarts the only coordinator while one of two gateways is down. That cold start needs both log stores. | Three gateways | `TestFailedChangeDoesNotApplyAfterItsAnswer` |
 | `known_38_dead_home_gateways` (two runs) | It kills two of three gateways, and so two log stores. Reads by hash continue, but the catalog waits, so **nothing is repaired**. | Three standalone stores | `TestDepartureOutlastsLossOfHomeGateways`, `TestPeerThatVanishesWithBothHomeGatewaysBecomesOffline`, `TestCatalogWaitsForTwoOfThreeStoresAndStatusSaysSo` |
 | `unregistered_gateway_serves_deleted` | It removes a gateway that recorded no orderly stop. | `--confirm-stopped` | `TestDeleteAwaitsGatewayThatOldDisksLack`, `TestRunningGatewaysFollowAcceptedLoss` |
+| `late_request`, since `cfd084f` | Its relay waits for a DELETE, and `rm -r` now sends a bulk POST. | The relay waits for that; two runs | `TestHeldRequestOfFailedChangeKeepsLaterUpload` |
 | `repair_continues_at_floor` | It assumes that the default `floor` is 3. That [is now 6](durability.md), so its files are still below it. | `--floor 3` | `TestRunningRepairOmitsFilesThatAreBackAtFloor` |
 
 ## The hour-long scripts
