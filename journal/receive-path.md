@@ -98,4 +98,33 @@ It may pay on gateways with many processors, where a wake-up also starts a spinn
 
 ## Distance to the roofline
 
-ROOFLINE
+The aim was twice the third release's bytes for each CPU second, and 2.5 s/GB. Both were missed. With the changes of [HTTP/2](http2.md), [the hop](redirects.md) and
+[the disk cache](disk-cache.md), [the main job](../docs/main-job.md) takes 6.3, 6.6 and 8.5 s/GB against 8.0, 7.8 and 8.2: about five times the roofline.
+
+The last profile is of a commit shortly before that one, on the loaded Intel development machine, with gateways that were a third busy:
+
+| Cause | s/GB | Of which cryptography | Of which kernel |
+| --- | --- | --- | --- |
+| Receiving from home links | 1.54 | 0.14 | 0.57 |
+| HTTP/2, names, lookups and handshakes | 1.52 | 0.22 | 0.52 |
+| Scheduler and monitor thread | 1.20 | | 0.91 |
+| The hop, and other calls between servers | 1.17 | 0.25 | 0.40 |
+| Planning fetches, sending requests, opening chunks | 0.73 | 0.23 | 0.06 |
+| Disk cache | 0.56 | 0.24 | 0.24 |
+| Content hash | 0.42 | 0.42 | |
+| All else | 0.54 | 0.01 | 0.08 |
+| Total | 7.68 | 1.51 | 2.79 |
+
+Cryptography alone exceeds the roofline, which has no content hash and no hop. Go's AES-GCM does not use the VAES instructions, with which OpenSSL is twice as fast, and `crypto/tls` takes no other implementation.
+Most of the rest is paid for each event. A 1 MB read that misses is about twelve requests to peers and thirty markers, so the next large step is fewer and larger exchanges, or batching them in time.
+
+These results of the final runs are not explained, and each is from one run:
+
+| Result | What is known |
+| --- | --- |
+| Seed 4 cost 8.5 s/GB, more than the third release's 8.2 | The machine reported no more waiting for its host than in the other runs. Hit rate and hop were as with the other seeds. |
+| With six gateways on three cores, both builds used 6.8 to 6.9 s/GB, and Holdfast missed 2,467 reads against 1,235 | It was the next phase on the same clusters. Holdfast's largest classes of misses were 503s, and the third release's were late reads. So no gain in capacity at saturation has been shown. |
+| With slow uplinks, video downloads had a median first byte of 5.2 s against 0.3 s | A run has few of them, and one popular video decides the median. Gateways that fetch a cold range themselves no longer share the owner's fetch, which may be the cause. |
+| The runs of 120 to 150 s on 600 files had 17 to 34 late video downloads | They had no control on the earlier commit. |
+
+The median upload was 87 ms for both this commit and `ba8cc53`, in simultaneous runs of 15 s with 60 members and `uploads=20`.
