@@ -4,7 +4,7 @@
 
 `restore` always lost the changes after its backup, and `recover` then tried to repeat the lost deletes from the peers' tombstones. Peers can forge
 those, so deletes got MACs; an upload can follow an undone delete, so uploads got marks; marks could be lost too. The operator's side of that had about
-1,950 lines, and each fix added state that the next restore also lost ([rollback](rollback.md), [its limits](bug-rollback-limits.md)). With log stores,
+1,950 lines, and each fix added state that the next restore also lost ([rollback](rollback.md), [its limits](bugs/rollback-limits.md)). With log stores,
 the loss of the coordinators loses nothing, and the remaining case is rare enough for an operator to decide.
 
 ## Which history continues?

@@ -4,7 +4,7 @@
 | --- | --- | --- | --- |
 | A forgotten file's only copy had read errors for 45 minutes. `recover --finish` ignored it, and the file answered 404. | `recover` lists damaged copies too, and verifies them itself. One that fails keeps the recovery open, and its peer awaited. | An earlier design refused this because one bad sector would keep the recovery open for good. `--force` now ends it. | `TestForgottenFileWhoseOnlyCopyIsDamagedIsNotAbsent` |
 | Holders that had left in the lost time blocked repairs. After `--finish`, they also justified the eviction of real copies. | An excess of a file from before the loss expires its holders that no gateway has seen since. That replaces the exemption in the eviction plan. | Expiring only as many as the excess proves was built. It leaves the file at the limit, so the test's file stayed at two copies. | `TestHoldersThatLeftAfterBackupBlockNoRepair`, `TestHoldersThatLeftAfterBackupJustifyNoEvictionAfterRecovery` |
-| The former holders refused a file whose delete was lost, so its upload got 503 in a small cluster. | If such an upload finds too few targets, it writes a new generation in another volume, with the catalog's [earlier rule](bug-refused-generation.md). The old one dies only at the acknowledgement. No tombstone is read. | Letting `recover` upload it covers only unrecorded files. | `TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders`, `TestNamedFileWhoseDeleteWasLostCanBeUploadedBeforeRecover` |
+| The former holders refused a file whose delete was lost, so its upload got 503 in a small cluster. | If such an upload finds too few targets, it writes a new generation in another volume, with the catalog's [earlier rule](bugs/refused-generation.md). The old one dies only at the acknowledgement. No tombstone is read. | Letting `recover` upload it covers only unrecorded files. | `TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders`, `TestNamedFileWhoseDeleteWasLostCanBeUploadedBeforeRecover` |
 | Each loss put the placement numbers 8.5 minutes ahead of the clock, so a later loss that discarded it started below them. | The step is 64, or half a minute, unless the base is far ahead. | A faster clock: peers store 32 bits. Raising numbers to those that peers list: they do not list the fences of dropped volumes. | `TestLossSkipsPlacementsOfLossesMinutesEarlier` |
 | Any `--shards` passed if none of 32 peers had a file. | Peers are asked until 32 have files, and the count must fit more files than any other. | | `TestRunningGatewayFollowsShardCountOfSecondRestore` |
 | An upgrade in mid-recovery left the credentials valid. | It suspends them before it raises the root group's version. | | `TestStoredClustersOpen/v3-recovering` |

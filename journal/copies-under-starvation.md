@@ -63,4 +63,4 @@ The original runs had counted 12 and 36 kB.
 | Observation | Attempts |
 | --- | --- |
 | Seed 931757 made a copy at `floor` | One run with `--media --uplink 4Mbit/s`, 336,502 requests: none. Three ranges took over 20 s on the saturated uplinks. The fourth fix above has the same symptom. |
-| [Two tests](bug-setup-uploads-under-overload.md) failed in their set-up | `TestReadFromOnlyHolderSurvivesAnyStalledConnection` passed 3 times and `TestFilesDeletedInLossCanBeForgotten` 10 times, beside two checker runs. The test that had seven of eight copies no longer exists, and its vacancy is fixed. |
+| [Two tests](bugs/setup-uploads-under-overload.md) failed in their set-up | `TestReadFromOnlyHolderSurvivesAnyStalledConnection` passed 3 times and `TestFilesDeletedInLossCanBeForgotten` 10 times, beside two checker runs. The test that had seven of eight copies no longer exists, and its vacancy is fixed. |

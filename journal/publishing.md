@@ -47,6 +47,6 @@ A real fix needs a file ID for each bucket, which gives up deduplication and cop
 
 ## nginx
 
-With `proxy_cache`, nginx drops `Range` and the conditions, and fetches the whole object. The example selected its cache, [since removed](bug-proxy-joins-versions.md), through a `map`, so that
+With `proxy_cache`, nginx drops `Range` and the conditions, and fetches the whole object. The example selected its cache, [since removed](bugs/proxy-joins-versions.md), through a `map`, so that
 ranges passed with all of their headers. Chromium read a range with a preflight, drew a photo on a canvas and loaded a video from another origin,
 through nginx and from both endpoints. `?v=3` on a public URL was refused at first, and is now ignored.

@@ -73,7 +73,7 @@ A script that restores a backup, and does not check that anything was lost, now 
 `second_restore_deletes_upload`, `backup_loses_renamed_object`, `restore_voids_tombstones` and `known_6_expired_holders_404` pass.
 
 `unrecorded_copy_never_cleared` then fails, for a new reason. `recover` records the one copy that missed a lost delete, and the other holders' tombstones refuse that generation.
-With 8 peers, the file stayed at one copy, and its upload got 503. With 16, it was repaired and the upload succeeded. b2fc85d [replaced such a generation](bug-refused-generation.md).
+With 8 peers, the file stayed at one copy, and its upload got 503. With 16, it was repaired and the upload succeeded. b2fc85d [replaced such a generation](bugs/refused-generation.md).
 
 | Option | Outcome |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Resuming a large file's repair
 
-**Problem.** A file is one batch, so any interruption discarded all of its parts. A [wait for the source](bug-large-repair-restarts-after-disconnect.md) covered a minute of one cause.
+**Problem.** A file is one batch, so any interruption discarded all of its parts. A [wait for the source](bugs/large-repair-restarts-after-disconnect.md) covered a minute of one cause.
 A 2 GB video needs 27 minutes at 10 Mbit/s, in which a source, the destination, a gateway or the leader often changes.
 
 **Cause.** Four layers each forgot the progress. The gateway chose a new writer ID. The peer discarded a write after 2 minutes. The leader fenced the staged holder, which deleted the staged pack.

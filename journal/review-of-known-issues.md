@@ -11,7 +11,7 @@ All modified tests were searched for changed durations, seed counts and skips. T
 
 | Case | Attempted refutation | Result | Test of the bound |
 | --- | --- | --- | --- |
-| A repeated or held change without a key | Recognizing a signature [lost an upload](bug-proxy-repeats-delete.md), and a client's own retry is signed anew. A held request looks like a new one, and a shorter validity only shrinks the window. | Limit | `TestUndeleteReturnsUploadThatRepeatedSignedRequestDeleted`, `TestUndeleteReturnsUploadThatHeldRequestDeleted` |
+| A repeated or held change without a key | Recognizing a signature [lost an upload](bugs/proxy-repeats-delete.md), and a client's own retry is signed anew. A held request looks like a new one, and a shorter validity only shrinks the window. | Limit | `TestUndeleteReturnsUploadThatRepeatedSignedRequestDeleted`, `TestUndeleteReturnsUploadThatHeldRequestDeleted` |
 | A response loses the gateway's disk and every holder | 16 GiB do not fit in memory, and a second local copy only needs a second fault. No reachable copy of the bytes is left. | Limit | `TestResponseThatLosesItsDiskAndHoldersEndsWithoutWrongByte` |
 | An upload reveals stored content | Dummy writes would hide the timing, but not the refusal, which the acknowledgement and the copy limit force while all slots are on departed peers. A file ID for each bucket multiplies the copies of one content. | Limit | `TestRefusalForOfflineHoldersRevealsOnlyThatContentIsStored` |
 | A holder stops before it confirms a removal | Recording the removal first exceeds the limit if it never ran. Removing only the returning copy fails too: that peer is then recently departed, so its copy counts. | Limit | `TestUnconfirmedRemovalOfSurplusCopyCostsAtMostOneCopy` |

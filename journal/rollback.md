@@ -28,4 +28,4 @@ Missed at first:
 - Gateways ignore lower directory versions, so a revocation after a rollback of the root group had no effect. They now apply such revocations (`c890be9`).
 - Within one volume, `recover` chose the earlier generation, whose merge the catalog must refuse. A verified file on too few peers answered 404 once the recovery ended (both `c2a0b37`).
 
-"Safety needs no detection" later proved wrong for references and pending uploads; see [the witnesses](bug-removals-before-detection.md).
+"Safety needs no detection" later proved wrong for references and pending uploads; see [the witnesses](bugs/removals-before-detection.md).

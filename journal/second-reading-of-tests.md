@@ -81,7 +81,7 @@ Another model, which wrote none of them, read every change since `32061f1` to a 
 | Four `pack` tests of an old or absent index copy | They create that state explicitly. | As strict |
 | `shardleader` `TestAcknowledgementFailsUntilHoldersStoreMark` | A new name needs a mark only after a rollback, before the confirmation or during a retention. | The rule is looser, and the test is as exact. |
 | `catalog` `TestTermWithTagOfLostTermRepeatsNoGeneration` | The new term begins a minute later. | Narrower. The burst of volumes is an expected failure, and no test has a term that begins at the same time. |
-| `lab/check` exemptions for `read-errors` and `full-peer` | A copy may be evicted, or arrive late. | Each applies only with its new fault. An eviction must still keep three groups or free a needed slot, and the copy limit still applies. That of `read-errors` was too wide, and [now requires a repair that needs the slot](bug-read-error-drops-intact-copy.md). |
+| `lab/check` exemptions for `read-errors` and `full-peer` | A copy may be evicted, or arrive late. | Each applies only with its new fault. An eviction must still keep three groups or free a needed slot, and the copy limit still applies. That of `read-errors` was too wide, and [now requires a repair that needs the slot](bugs/read-error-drops-intact-copy.md). |
 | Other changes of `lab/check`, other former expected failures, skips that now fail in CI | | As strict or stricter |
 
 Two scripts that reproduce bugs were corrected, and were only read. That of partly damaged copies is stricter: it checks that both copies are still damaged. That of the early sweep accepts 503
@@ -136,8 +136,8 @@ A third model, which wrote none of them, read every change since `ac2e2cd` to a 
 | `shardleader` late writes; slow destinations | The mock peer fences, and the mock gateway abandons. | As strict. `pack` and `gateway` test the real ones. |
 | `presence` `TestPartitionOutlastsRestartOfCoordinator` | The view gets a history. | Justified: the roster always passes one. |
 | `catalog` `TestOnlyTombstonesOfInheritedSlotsDeleteFile`; `shardleader` `TestRetentionEnds` | Replaced with the rules that they asserted | Stricter |
-| `presence` `TestRestartResumesNoOtherPartition` | One case waits for the partition's window. | It follows the [documented cost](bug-restart-at-partition-start.md) of a fix. |
-| `e2e/recovery` `TestForgedGenerationRemovesNoOtherCopy` | It lost three cases, and expects a duplicate again. | It follows an [undone fix](bug-forged-generation.md). The bug has its expected failure again. |
+| `presence` `TestRestartResumesNoOtherPartition` | One case waits for the partition's window. | It follows the [documented cost](bugs/restart-at-partition-start.md) of a fix. |
+| `e2e/recovery` `TestForgedGenerationRemovesNoOtherCopy` | It lost three cases, and expects a duplicate again. | It follows an [undone fix](bugs/forged-generation.md). The bug has its expected failure again. |
 | Other changes of `lab/check`, other former expected failures | | As strict or stricter |
 
 The two tests of forwarded hedges, `TestBackupFailsIfRepeatedReadSkipsChunk`, `TestUnrecordedUpdateIsRepeatedOnlyAtNextVersion` and `TestOfflinePeersOfEarlierReleaseDoNotPreventQuorum` each failed with its fix disabled.
