@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -168,7 +166,6 @@ func TestHolderThatCannotDeliverChunkInTimeStopsCounting(t *testing.T) {
 			runSimulation(t, layout{8, 8, 3, 4}, func(s *simulation) {
 				file := s.uploadFiles(1, volumeFileSize)[0]
 				s.editPeers(func(peer *mockPeer) {
-					peer.spec = proto.CloneOf(peer.spec)
 					peer.spec.UplinkBytesPerSecond, peer.uplink = test.limit, test.uplink
 				}, s.listDiskCopies(file)[0])
 				time.Sleep(policyDay)

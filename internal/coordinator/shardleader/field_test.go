@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -200,7 +198,6 @@ func TestSwappedAddressesKeepHistoryAndCopyNothing(t *testing.T) {
 		s.replayHours(3*24, func(index, hour int) bool { return index != 1 || hour%24 >= 18 }, nil)
 		before := [2]float64{s.getAvailability(1), s.getAvailability(2)}
 		s.editPeers(func(peer *mockPeer) {
-			peer.spec = proto.CloneOf(peer.spec)
 			peer.spec.Network = map[uint64]string{1: "network1", 2: "network0"}[peer.id]
 			peer.connectionID++
 		}, 1, 2)

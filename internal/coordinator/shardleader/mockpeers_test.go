@@ -337,10 +337,14 @@ func (n *mockNetwork) withLock(visit func()) {
 	visit()
 }
 
-// editPeers changes peers and announces the change.
+// editPeers changes peers and announces the change. edit gets a copy of the spec, because the leader shares the announced one.
 func (n *mockNetwork) editPeers(edit func(*mockPeer), peerIDs ...uint64) {
 	for _, peerID := range peerIDs {
-		n.withLock(func() { edit(n.peers[peerID-1]) })
+		n.withLock(func() {
+			peer := n.peers[peerID-1]
+			peer.spec = proto.CloneOf(peer.spec)
+			edit(peer)
+		})
 	}
 	for _, peerID := range peerIDs {
 		n.changedPeers.Put(peerID, struct{}{})

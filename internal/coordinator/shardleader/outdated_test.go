@@ -9,14 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func (s *simulation) setOutdated(isOutdated bool, peerIDs ...uint64) {
 	s.editPeers(func(peer *mockPeer) {
-		peer.spec = proto.CloneOf(peer.spec)
 		peer.spec.IsOutdated = isOutdated
 		peer.connectionID++
 	}, peerIDs...)

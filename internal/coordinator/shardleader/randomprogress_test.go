@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
@@ -103,7 +101,6 @@ func (r *progressRun) changeSpace(random *rand.Rand) {
 func (r *progressRun) changeUplink(random *rand.Rand) {
 	rate := pickRandom(random, []int64{0, minServingRate - 1})
 	r.editFaultyPeer(random, fmt.Sprint("has an uplink of ", rate), func(peer *mockPeer) {
-		peer.spec = proto.CloneOf(peer.spec)
 		peer.spec.UplinkBytesPerSecond, peer.uplink, peer.hidesUplink = rate, rate, false
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -87,7 +85,6 @@ func (r *progressRun) changeRefusal(random *rand.Rand) {
 
 func (r *progressRun) hideSlowUplink(random *rand.Rand) {
 	r.editFaultyPeer(random, "has a slow uplink that it does not report", func(peer *mockPeer) {
-		peer.spec = proto.CloneOf(peer.spec)
 		peer.spec.UplinkBytesPerSecond, peer.uplink, peer.hidesUplink = 0, hiddenUplink, true
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -47,7 +45,6 @@ func TestRepairKeepsSlowDestinationIfNoOtherHasCapacity(t *testing.T) {
 		others := slices.DeleteFunc(s.ListOnlinePeers(), func(peerID uint64) bool { return slices.Contains(holders, peerID) })
 		s.editPeers(func(peer *mockPeer) { peer.downlink = slowDownlink }, others[0])
 		s.editPeers(func(peer *mockPeer) {
-			peer.spec = proto.CloneOf(peer.spec)
 			peer.spec.QuotaBytes = largeFileSize - 1
 		}, others[1])
 		time.Sleep(time.Minute)
