@@ -18,8 +18,6 @@ const (
 	maxExpiredHolders = 32
 	// discardTimeout bounds the request to discard a fenced transfer, which the peer does by itself later.
 	discardTimeout = 2 * time.Second
-	// minObstructionTime is the policy time for which a peer must fail before a repair evicts its copy, which may be intact after a passing read error.
-	minObstructionTime = 10 * time.Minute
 	// trimInventoryTimeout bounds the time for which an eviction waits for the holders' inventories, which show empty slots.
 	trimInventoryTimeout = time.Second
 )
@@ -172,20 +170,25 @@ func (c *cleanupScheduler) startDistrustedEviction(ctx context.Context, state *v
 	// Unless a file is at risk, its departed holders may yet return it to floor.
 	useful := countCopies(state.volume, c.index.getAssessedClass, classCounted|classTrusted|classTimely)
 	lacking := state.work.atRisk.Union(state.work.belowFloor.Intersect(useful.listBelow(int(c.Settings.Floor))))
-	var files seqset.Set
+	failingSlots := map[uint64]seqset.Set{}
 	for _, holder := range state.volume.Holders {
 		switch peer := c.index.peers[holder.PeerID]; {
 		case !peer.IsOnline():
 		case peer.Distrusted:
-			files = files.Union(holder.SelectReserved(lacking))
+			failingSlots[peer.ID] = holder.SelectReserved(lacking)
 		case !holder.Corrupt.IsEmpty() && (!peer.Accepting || state.isFailedDestination(peer.ID)):
-			files = files.Union(holder.SelectReserved(lacking).Intersect(holder.Corrupt))
+			failingSlots[peer.ID] = holder.SelectReserved(lacking).Intersect(holder.Corrupt)
 		}
 	}
-	if files = state.work.selectLastingObstructions(files, c.index.policyTime); files.IsEmpty() || state.work.transfer.isRunning() {
+	var files seqset.Set
+	lastingSlots := state.work.obstructions.update(failingSlots, c.index.policyTime)
+	for _, slots := range lastingSlots {
+		files = files.Union(slots)
+	}
+	if files.IsEmpty() || state.work.transfer.isRunning() {
 		return
 	}
-	job := &trimJob{trimmer: c.trimmer, volumeID: state.volume.ID, slotCount: c.Settings.GetCopyLimit() - 1, isForRepair: true}
+	job := &trimJob{trimmer: c.trimmer, volumeID: state.volume.ID, slotCount: c.Settings.GetCopyLimit() - 1, isForRepair: true, obstructingSlots: lastingSlots}
 	if job.files = files.Subtract(c.index.listFilesWithFreeSlot(state.volume)); job.files.IsEmpty() {
 		job.slotCount--
 		job.files = files.Intersect(c.listFilesWithReserve(state)).Intersect(c.index.listUnexpirableExcess(state.volume, job.slotCount))
@@ -193,18 +196,6 @@ func (c *cleanupScheduler) startDistrustedEviction(ctx context.Context, state *v
 	if !job.files.IsEmpty() {
 		c.runner.startTask(ctx, taskTrim, &state.work.cleanup, job.run, nil)
 	}
-}
-
-// selectLastingObstructions returns those of files that every call has had for minObstructionTime. The others' time starts
-// when none of those is left.
-func (w *volumeWork) selectLastingObstructions(files seqset.Set, now time.Duration) seqset.Set {
-	if w.obstructed = w.obstructed.Intersect(files); w.obstructed.IsEmpty() {
-		w.obstructed, w.obstructedTime = files, now
-	}
-	if now-w.obstructedTime < minObstructionTime {
-		return ""
-	}
-	return w.obstructed
 }
 
 // listFilesWithReserve returns the files whose last spare slot the policy does not spend: those with two reachable

@@ -79,7 +79,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
 			isCorrupt:   splitBy(holder.Corrupt),
-			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID),
+			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID) && (!j.isForRepair || splitBy(j.obstructingSlots[peer.ID])),
 			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
 			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
 			isUnwritten: !j.isForRepair && splitBy(j.slots.listUnwrittenSlots(volume, holder).Union(j.slots.listEmptyRestoredSlots(volume, holder))),

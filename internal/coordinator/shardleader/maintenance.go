@@ -196,7 +196,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	work := m.index.getWork(state)
 	work.reconstruction.update(reconstructible, sourcePeerIDs)
 	work.belowFloor, work.atRisk, work.waitUntil = belowFloor, belowFloor.Intersect(expected.listBelow(m.Settings.GetUrgentFloor())), 0
-	work.obstructed = work.obstructed.Intersect(belowFloor)
+	work.obstructions.retainFiles(belowFloor)
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
 	if work.repair != nil {
 		if work.repair.lacking.Store(&lacking); work.repair.listNeededFiles().IsEmpty() {

@@ -44,9 +44,8 @@ type volumeWork struct {
 	belowFloor seqset.Set
 	// atRisk is those of them that are below the urgent floor.
 	atRisk seqset.Set
-	// obstructed is those of them whose repair has needed a failing peer's slot without interruption since the policy time obstructedTime.
-	obstructed     seqset.Set
-	obstructedTime time.Duration
+	// obstructions has those of them whose repair needs a failing peer's slot.
+	obstructions obstructionTable
 	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
 	waitUntil time.Duration
 	// repair is the running repair, or nil.

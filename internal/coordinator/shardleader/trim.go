@@ -44,10 +44,11 @@ type trimJob struct {
 	slotCount int
 	// isForUpload keeps the churn groups that an upload can use, and evicts nothing unless slotCount is reached.
 	isForUpload bool
-	// isForRepair evicts only the slots of distrusted peers, and damaged copies.
-	isForRepair bool
 	// failedPeerIDs failed that upload.
 	failedPeerIDs []uint64
+	// isForRepair evicts only obstructingSlots, which is keyed by peer ID, and only while the peer is distrusted or the copy damaged.
+	isForRepair      bool
+	obstructingSlots map[uint64]seqset.Set
 
 	// unresponsivePeerIDs failed a request of this job.
 	unresponsivePeerIDs []uint64
