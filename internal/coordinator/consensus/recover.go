@@ -25,8 +25,10 @@ const (
 	leaderlessSurveyInterval = 2 * time.Second
 	// A replica leaves a cold start to another voter for between one and two preemptionDelay. The delay doubles with every
 	// second cold start that yields no leader, so that slow disks cannot make them interrupt each other for ever.
-	maxPreemptionDoublings  = 4
-	preemptionDelay         = time.Second
+	maxPreemptionDoublings = 4
+	preemptionDelay        = time.Second
+	// candidateDelayFactor lets the others go first after a cold start whose candidate was this replica, because only they can omit its log.
+	candidateDelayFactor    = 4
 	recoveryWarningInterval = 10 * time.Second
 	// confirmationLifetime keeps ConfirmCurrent from covering a later cold start. The operator's command repeats the call.
 	confirmationLifetime = 5 * time.Second
@@ -53,6 +55,8 @@ type recoverySchedule struct {
 	confirmationExpiry time.Time
 	// incarnationCount counts the incarnations since the replica last had a leader.
 	incarnationCount int
+	// failedCandidates has the candidates of the cold starts since then.
+	failedCandidates []string
 	// waitReason is why the latest attempt failed.
 	waitReason string
 
@@ -63,8 +67,8 @@ type recoverySchedule struct {
 	completionEntry entryID
 }
 
-func (s *recoverySchedule) postponePreemption(now time.Time) {
-	delay := preemptionDelay << min(s.incarnationCount/2, maxPreemptionDoublings)
+func (s *recoverySchedule) postponePreemption(now time.Time, baseDelay time.Duration) {
+	delay := baseDelay << min(s.incarnationCount/2, maxPreemptionDoublings)
 	s.preemptionTime = now.Add(delay + rand.N(delay))
 }
 
@@ -86,7 +90,7 @@ func (g *Group) ConfirmCurrent() {
 func (r *replica) beginIncarnation() error {
 	r.member, r.durableIndex = recovery.Member{Ballot: recovery.GetBallot(r.getTerm()), Incarnation: rand.Uint64() | 1}, 0
 	now := time.Now()
-	r.recovery.postponePreemption(now)
+	r.recovery.postponePreemption(now, preemptionDelay)
 	r.recovery.incarnationCount++
 	if next := now.Add(firstSurveyInterval); next.Before(r.recovery.nextAttemptTime) {
 		r.recovery.nextAttemptTime = next
@@ -179,6 +183,12 @@ func (r *replica) acceptDecision(decision *consensuspb.Decision) error {
 		return nil
 	}
 	r.recovery.nextAttemptTime, r.recovery.waitReason = time.Now().Add(leaderlessSurveyInterval), ""
+	if !slices.Contains(r.recovery.failedCandidates, decision.Candidate) {
+		r.recovery.failedCandidates = append(r.recovery.failedCandidates, decision.Candidate)
+	}
+	if decision.Candidate == r.address {
+		r.recovery.postponePreemption(time.Now(), candidateDelayFactor*preemptionDelay)
+	}
 	if r.log.last != recovery.GetEntryID(decision.Floor) {
 		return nil
 	}
@@ -204,7 +214,8 @@ func (r *replica) startAttemptIfDue() {
 	schedule, now := &r.recovery, time.Now()
 	if r.member.IsSurveyed && r.isLeaderActive() {
 		schedule.nextAttemptTime, schedule.waitReason, schedule.incarnationCount = now.Add(leaderlessSurveyInterval), "", 0
-		schedule.postponePreemption(now)
+		schedule.failedCandidates = nil
+		schedule.postponePreemption(now, preemptionDelay)
 	}
 	restore := schedule.restore
 	if schedule.isAttemptRunning || restore == nil && (now.Before(schedule.nextAttemptTime) || len(r.contacts) == 0) {
@@ -218,6 +229,7 @@ func (r *replica) startAttemptIfDue() {
 	options := recovery.Options{
 		GroupID: r.id, Address: r.address, Own: r.describeState(), BallotSuffix: rand.N[uint16](recovery.TrustedSuffix), Destroyed: r.destroyed.addresses,
 		MayPreempt: now.After(schedule.preemptionTime), IsStoreless: r.host.config.ListPossibleStores == nil, IsConfirmedCurrent: now.Before(schedule.confirmationExpiry),
+		FailedCandidates: slices.Clone(schedule.failedCandidates),
 	}
 	// The delay gives the stores a chance to answer.
 	options.TrustsDisk = schedule.origin == originTrusted && options.MayPreempt

@@ -27,6 +27,9 @@ type Options struct {
 	BallotSuffix uint16
 	// MayPreempt is true once the replica has waited, for a random time, for another voter to start the group.
 	MayPreempt bool
+	// FailedCandidates are the voters that cold starts have asked to campaign since the replica last had a leader.
+	// Any list is safe: it only makes the attempt discard answers, as the network could.
+	FailedCandidates []string
 
 	// PossibleStores could be stores of the group that an old log does not name. IsStoreless is true if it never gets any.
 	PossibleStores []string
@@ -236,6 +239,7 @@ func (a *Attempt) finishSurvey() []Call {
 		a.Err = errDeferred
 		return nil
 	}
+	a.dropFailedCandidates()
 	highestTerm := max(a.Survey.Term, o.Own.Term)
 	for _, state := range a.surveyed.stores {
 		highestTerm = max(highestTerm, state.Ballot)
@@ -257,6 +261,21 @@ func (a *Attempt) dropReservedStores() (err error) {
 		}
 	}
 	return err
+}
+
+// dropFailedCandidates treats the failed candidates whose logs would win as silent, if the other answers suffice for a cold start.
+// A voter that answers calls but cannot send Raft messages would otherwise win each one, and leave the others below the floor.
+func (a *Attempt) dropFailedCandidates() {
+	o, winner := a.options, a.winner
+	remaining := reports{maps.Clone(a.surveyed.replicas), a.surveyed.stores}
+	for !winner.isStore && winner.address != o.Address && slices.Contains(o.FailedCandidates, winner.address) {
+		delete(remaining.replicas, winner.address)
+		winner = o.selectWinner(remaining)
+	}
+	// Without the stores' quorum, or against the evidence of a dropped answer, the longer log may have the only copy of an acknowledged entry.
+	if !o.TrustsDisk && o.checkWinner(remaining, winner) == nil && o.checkPossibleStores(remaining, winner) == nil && checkHistories(a.surveyed, winner) == nil {
+		a.surveyed, a.winner = remaining, winner
+	}
 }
 
 // mustDefer keeps cold starts from interrupting each other, or a group that works. It matters only for availability.

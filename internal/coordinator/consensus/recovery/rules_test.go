@@ -179,3 +179,34 @@ func TestBallotsExceedEarlierTerms(t *testing.T) {
 		}
 	}
 }
+
+// The voter c has the longest log, and is a failed candidate. The asker a and the voter b lack its last entry.
+func TestFailedCandidateIsDroppedOnlyIfOtherAnswersSuffice(t *testing.T) {
+	first, last := &logstorepb.Position{Term: 1, Index: 1}, &logstorepb.Position{Term: 1, Index: 2}
+	for name, test := range map[string]struct {
+		edit           func(*Options, reports)
+		expectedWinner string
+	}{
+		"a majority and the store remain": {func(*Options, reports) {}, "a:1"},
+		"b is silent":                     {func(_ *Options, r reports) { delete(r.replicas, "b:1") }, "c:1"},
+		"b is empty":                      {func(_ *Options, r reports) { r.replicas["b:1"] = &Answer{} }, "c:1"},
+		"c has applied its last entry":    {func(_ *Options, r reports) { r.replicas["c:1"].AppliedEntry = last }, "c:1"},
+		"disks are trusted":               {func(o *Options, r reports) { o.TrustsDisk = true; clear(r.stores) }, "c:1"},
+		"c is the asker":                  {func(o *Options, _ reports) { o.Address = "c:1" }, "c:1"},
+		"the store shares a host": {func(_ *Options, r reports) {
+			r.replicas["a:1"].Membership.Stores[0], r.stores["b:2"] = "b:2", r.stores["x:2"]
+		}, "c:1"},
+	} {
+		configuration := &Configuration{Index: 1, Voters: []string{"a:1", "b:1", "c:1"}, Stores: []string{"x:2"}}
+		attempt := &Attempt{options: Options{Address: "a:1", FailedCandidates: []string{"c:1"}}, surveyed: newReports()}
+		for address, position := range map[string]*logstorepb.Position{"a:1": first, "b:1": first, "c:1": last} {
+			attempt.surveyed.replicas[address] = &Answer{LastEntry: position, AppliedEntry: first, Membership: configuration}
+		}
+		attempt.surveyed.stores["x:2"] = &logstorepb.State{Last: first, Snapshots: []*logstorepb.Snapshot{{}}, Configurations: []*Configuration{configuration}}
+		test.edit(&attempt.options, attempt.surveyed)
+		attempt.winner = attempt.options.selectWinner(attempt.surveyed)
+		if attempt.dropFailedCandidates(); attempt.winner.address != test.expectedWinner {
+			t.Errorf("%s: the winner is %s; expected %s", name, attempt.winner.address, test.expectedWinner)
+		}
+	}
+}

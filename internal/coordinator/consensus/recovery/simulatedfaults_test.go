@@ -38,8 +38,11 @@ func (w *world) injectFault() {
 				w.sides[r.address] = 2
 			}
 		}
+	case "block egress":
+		w.egressBlocked = w.drawAddresses(configuration.Voters, w.random.IntN(3))
 	case "heal":
 		clear(w.sides)
+		w.egressBlocked = nil
 	case "change stores":
 		w.drawIntendedStores()
 	case "change voters":

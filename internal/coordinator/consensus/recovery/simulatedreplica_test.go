@@ -87,7 +87,9 @@ type simulatedReplica struct {
 	attempt      *Attempt
 	// failureCount counts the attempts of this incarnation.
 	failureCount int
-	leader       *simulatedLeader
+	// failedCandidates has the candidates of the cold starts since the replica last had a leader.
+	failedCandidates []string
+	leader           *simulatedLeader
 }
 
 type envelope struct {
@@ -217,7 +219,7 @@ func (r *simulatedReplica) processReady(snapshot chain) {
 		if status := r.node.BasicStatus(); status.RaftState != raft.StateLeader {
 			r.leader = nil
 		} else if r.leader == nil || r.leader.term != r.term {
-			r.leader = newSimulatedLeader(r)
+			r.leader, r.failedCandidates = newSimulatedLeader(r), nil
 		}
 		for _, state := range ready.ReadStates {
 			if r.leader != nil && r.leader.read != nil && slices.Equal(r.leader.read.context, state.RequestCtx) {
@@ -311,7 +313,9 @@ func (r *simulatedReplica) handleMessage(received envelope) {
 			r.durableIndex = max(r.durableIndex, received.durableIndex)
 		}
 		r.member.CorrectInbound(message, r.log.getLast())
-		r.hasHeardLeader = r.hasHeardLeader || isFromLeader && message.GetTerm() >= r.term
+		if isFromLeader && message.GetTerm() >= r.term {
+			r.hasHeardLeader, r.failedCandidates = true, nil
+		}
 		r.stepMessage(message, received.snapshot)
 	}
 }
@@ -374,9 +378,12 @@ func (r *simulatedReplica) answerSurvey(request *consensuspb.SurveyRequest) *Ans
 	case r.node == nil:
 	case request.Decision == nil:
 		r.advanceTerm(request.FenceTerm)
-	case r.member.AcceptDecision(request.Decision) && r.log.getLast() == GetEntryID(request.Decision.Floor):
-		r.startNode(max(r.commitIndex, ComputeWinnerCommit(r.address, r.log.getLastIndex(), r.listPending())))
-		r.processReady(nil)
+	case r.member.AcceptDecision(request.Decision):
+		r.failedCandidates = listDistinct(r.failedCandidates, []string{request.Decision.Candidate})
+		if r.log.getLast() == GetEntryID(request.Decision.Floor) {
+			r.startNode(max(r.commitIndex, ComputeWinnerCommit(r.address, r.log.getLastIndex(), r.listPending())))
+			r.processReady(nil)
+		}
 	}
 	answer := r.describeState()
 	answer.IsFenced = isFenced
@@ -395,6 +402,11 @@ func (r *simulatedReplica) startAttempt(restoreStores []string) {
 		Address: r.address, Own: r.describeState(), Contacts: r.contacts, BallotSuffix: w.drawSuffix(), MayPreempt: r.failureCount > w.random.IntN(4),
 		PossibleStores: w.storeAddresses, Destroyed: w.destroyed, RestoreStores: restoreStores,
 		IsConfirmedCurrent: w.isInjecting || w.hasEmptiedStore || len(w.history.getLastConfiguration().Stores) == 0,
+	}
+	if w.blocksEgress {
+		if options.FailedCandidates = r.failedCandidates; w.drawFault(2) {
+			options.FailedCandidates = w.drawSubset(w.replicaAddresses)
+		}
 	}
 	if w.losesHosts {
 		options.FilledStores = filterAddresses(w.storeAddresses, func(address string) bool { return !w.hasLostLog(address) })

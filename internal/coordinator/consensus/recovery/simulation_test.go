@@ -35,11 +35,15 @@ type world struct {
 	queued, held []packet
 	// sides has 1 or 2 for the nodes on each side of a partition. Others reach all.
 	sides map[string]int
+	// egressBlocked has the voters that answer calls, but whose own calls and Raft messages are lost.
+	egressBlocked []string
 
 	// Each run draws its own mix of faults.
 	isInjecting, failsVoters, failsStores, mixesFaults bool
 	// losesHosts adds the destruction of hosts, on each of which a voter and a store may run, and of retired stores' disks.
 	losesHosts bool
+	// blocksEgress adds that fault, and gives the attempts their failed candidates or, while faults are drawn, arbitrary ones.
+	blocksEgress bool
 	// hidesStores keeps the stores that a replica cannot reach, and that its log does not name, from its attempts.
 	// The operator then confirms disks that are current, and old ones only if a store was emptied and all answer again.
 	// Otherwise every cold start has that confirmation while faults are drawn. Afterwards, old voters alone must start without it.
@@ -66,6 +70,7 @@ type world struct {
 type packet struct {
 	sender, receiver string
 	deliver, drop    func()
+	isReply          bool
 }
 
 func newWorld(seed uint64, counts map[string]int) *world {
@@ -108,6 +113,9 @@ func newWorld(seed uint64, counts map[string]int) *world {
 	if w.hidesStores {
 		w.faultKinds = append(w.faultKinds, "change stores", "empty retired stores", "hide successors")
 	}
+	if w.blocksEgress = seed/8%4 == 2; w.blocksEgress {
+		w.faultKinds = append(w.faultKinds, "block egress", "crash")
+	}
 	mode := w.random.IntN(3)
 	w.failsVoters, w.failsStores = mode != 0, mode != 1
 	w.faultInterval, w.lossInterval, w.maxBatchCount = 20<<w.random.IntN(4), 10<<w.random.IntN(5), 1<<w.random.IntN(4)
@@ -139,7 +147,7 @@ func (w *world) drawSubset(addresses []string) []string {
 
 // send queues a packet. drop, which may be nil, runs instead of deliver if the packet is lost.
 func (w *world) send(sender, receiver string, deliver, drop func()) {
-	w.queued = append(w.queued, packet{sender, receiver, deliver, drop})
+	w.queued = append(w.queued, packet{sender, receiver, deliver, drop, false})
 }
 
 // call runs serve at receiver at most once, possibly long after the call has failed, and finish at sender exactly once.
@@ -154,7 +162,7 @@ func (w *world) call(sender, receiver string, serve func(), finish func(error)) 
 	drop := func() { finishOnce(errCallFailed) }
 	w.send(sender, receiver, func() {
 		serve()
-		w.send(receiver, sender, func() { finishOnce(nil) }, drop)
+		w.queued = append(w.queued, packet{receiver, sender, func() { finishOnce(nil) }, drop, true})
 	}, drop)
 }
 
@@ -163,13 +171,14 @@ func (w *world) deliverPacket() {
 	p := w.queued[offset]
 	w.queued = slices.Delete(w.queued, offset, offset+1)
 	isDestroyed := slices.Contains(w.destroyed, p.receiver) || p.receiver == w.destroyedVoter
-	if !isDestroyed && (p.sender == p.receiver || w.sides[p.sender]+w.sides[p.receiver] != 3 && !w.drawFault(w.lossInterval)) {
+	isBlocked := !p.isReply && slices.Contains(w.egressBlocked, p.sender)
+	if !isDestroyed && (p.sender == p.receiver || !isBlocked && w.sides[p.sender]+w.sides[p.receiver] != 3 && !w.drawFault(w.lossInterval)) {
 		p.deliver()
 		return
 	}
 	// The packet is lost, or held while its call times out, or held while its caller is paused.
 	fate := w.random.IntN(8)
-	if fate < 3 && !isDestroyed {
+	if fate < 3 && !isDestroyed && !isBlocked {
 		if w.held = append(w.held, p); fate == 0 {
 			return
 		}
@@ -345,7 +354,7 @@ func (w *world) run() (err error) {
 		w.runStep()
 	}
 	w.trace("the faults end")
-	w.isInjecting, w.maxBatchCount = false, 1000
+	w.isInjecting, w.maxBatchCount, w.egressBlocked = false, 1000, nil
 	clear(w.sides)
 	lastIndex := w.history.getLastIndex()
 	for step := 1; !w.hasConverged(lastIndex); step++ {
@@ -356,6 +365,57 @@ func (w *world) run() (err error) {
 			return errNoProgress
 		}
 	}
+	if w.blocksEgress {
+		return w.recoverBesideBlockedVoters()
+	}
+	return nil
+}
+
+// runUntil reports whether isReached became true within maxLivenessStepCount steps.
+func (w *world) runUntil(isReached func() bool) bool {
+	for step := 0; !isReached(); step++ {
+		if w.runStep(); step > maxLivenessStepCount {
+			return false
+		}
+	}
+	return true
+}
+
+// recoverBesideBlockedVoters follows convergence. It gives the largest minority of the voters the longest logs and blocks their
+// egress for good. The others restart, and must apply a new entry.
+func (w *world) recoverBesideBlockedVoters() error {
+	configuration := w.history.getLastConfiguration()
+	if len(configuration.Voters) < 3 || SharesHost(configuration) {
+		return nil
+	}
+	var leader *simulatedReplica
+	if !w.runUntil(func() bool {
+		leader = w.replicas[max(0, slices.IndexFunc(w.replicas, func(r *simulatedReplica) bool { return r.leader != nil }))]
+		return leader.leader != nil && !slices.ContainsFunc(configuration.Voters, func(address string) bool {
+			return !w.getReplica(address).member.IsComplete || w.getReplica(address).log.getLast().Term != leader.term
+		})
+	}) {
+		return errNoProgress
+	}
+	voters := listDistinct([]string{leader.address}, w.drawAddresses(configuration.Voters, len(configuration.Voters)))
+	blocked, others := voters[:(len(voters)-1)/2], voters[(len(voters)-1)/2:]
+	leader.propose(nil)
+	for _, address := range blocked {
+		r := w.getReplica(address)
+		disk := r.replicaDisk
+		disk.log, disk.compactedIndex, disk.appliedIndex = leader.log, leader.compactedIndex, leader.appliedIndex
+		r.restart(disk)
+	}
+	w.trace("the egress of %v is blocked", blocked)
+	w.egressBlocked = blocked
+	for _, address := range others {
+		w.restartReplica(w.getReplica(address), "crash", false)
+	}
+	lastIndex := leader.log.getLastIndex()
+	if !w.runUntil(func() bool { return w.history.getLastIndex() > lastIndex }) {
+		return fmt.Errorf("the voters %v did not recover beside %v, which cannot send", others, blocked)
+	}
+	w.counts["recoveries beside blocked voters"]++
 	return nil
 }
 
@@ -392,7 +452,7 @@ func TestSimulation(t *testing.T) {
 	t.Log(counts)
 	for _, event := range []string{
 		"entries", "reads", "configurations", "cold starts", "sufficient surveys", "logs from stores", "snapshots from stores",
-		"old voters", "empty voters", "old stores", "restores", "forced changes of stores",
+		"old voters", "empty voters", "old stores", "restores", "forced changes of stores", "recoveries beside blocked voters",
 	} {
 		if counts[event] < int(*seedCount/20) {
 			t.Errorf("%d seeds had %d %s; expected one in 20 seeds", *seedCount, counts[event], event)
