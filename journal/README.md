@@ -7,6 +7,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 - [Placement and repair: a quarter of Carbonite's traffic](policy.md)
 - [Durability in the repair decision](durability.md)
+- [Evaluation of the policy that replaces lost copies](policy-evaluation.md)
 - [First version of the placement and repair policy](policy-first-version.md)
 - [Learning churn groups, and placing across them](churn-groups.md)
 - [Placement by uplink, and the steady state](uplink-placement.md)

@@ -1,6 +1,6 @@
 # Admission by bytes in flight
 
-[Overload](../docs/overload.md) describes the result. It replaces the four mechanisms of the [first design](overload.md).
+[Overload](../internal/gateway/admission/README.md) describes the result. It replaces the four mechanisms of the [first design](overload.md).
 
 ## Problem
 
@@ -94,7 +94,7 @@ were acknowledged with fewer than three intact ones. They now get the whole proo
 
 ## What is still missed
 
-[Overload](../docs/overload.md#measurements) has the figures.
+[Overload](#results-at-46206184) has the figures.
 
 - Requests of a few kB cannot keep 90% at three times the capacity while a refusal costs a sixth of an upload, or nearly a whole hit. Names and locations are resolved before the admission,
   which needs the size. Refusing before them, or at the balancer, is untried.
@@ -104,3 +104,28 @@ were acknowledged with fewer than three intact ones. They now get the whole proo
 - Uploads of 1.5 MB keep 65 to 88% of their peak. The cause was not examined.
 - A sudden overload of anything but the CPU is seen only when requests finish slowly. In the FIFO simulation, a tenth of the first 10 s of requests is late.
 - A download or a cached large response is paced only at its start.
+
+## Results at 46206184
+
+Real processes on a 32-vCPU AMD EPYC virtual machine, at `46206184`, alternating with the third release. Cells are the ranges of three runs. Every body was checked, and none was wrong.
+Each load is open-loop and without retries, and is measured for 20 s after its first 6 s. Shares are of the offered requests.
+
+| Load | Highest rate served below it | Offered | In time, per second | Late or no answer | Refused after over 1 s | Peak memory, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reference workload | 193–212 | 710 | **422–448** | 0.05–0.08% | Not measured | Not measured |
+| The third release | 188–215 | | 276–347 | 21–33% | | |
+| Reads of 1.5 MB | 507–530 | 1,800 | **591–628** | 0 | 0–0.4% | 260 |
+| The third release | 598–600 | | 166–250 | 85–90% | 1% | 830–850 |
+| Uploads of 1.5 MB | 75 | 180 | **49–66** | 0 | 0 | 480–710 |
+| The third release | 28–75 | | 2–9 | 18–23% | 24–44% | 1,270–1,360 |
+| Uploads of 8 kB | 1,900 | 4,800 | **603–1,039** | 0–0.2% | 0 | 370–400 |
+| The third release | 396–1,900 | | 0–511 | 6–17% | 0–36% | 390–650 |
+| Reads of 60 kB | 3,442–4,970 | 16,500 | 4,459–4,596 | 63–64% | 4% | 890–970 |
+| The third release | 5,473–5,806 | | **5,610–6,673** | 53–59% | 6–8% | 720–760 |
+
+The target is 90% of the peak, under 1% late, and the rest refused within 1 s. Reads of photos meet it. Uploads miss its goodput, and small reads all of it: they cost little more than a refusal.
+In the first 6 s of the overload, 13% of the large uploads were refused after over 1 s.
+
+The first load is `holdfast-lab reference --members 60 --files 400 --gateways 2 --phase steady,duration=10s,reads=3 --phase steady,duration=20s,reads=9` on six cores. It added 23 to 26 ms to the households'
+delay at p95, and the third release 29 to 34 ms. The others use one gateway on one core, with 64 MB of caches, plain HTTP/1.1 and 16 peers without limits. Their generator, which is not in this repository,
+has at most 7,500 open requests, and counts the others as unanswered. The highest rates are the best of two tried for 6 s each, so those of the uploads are lower bounds.

@@ -1,6 +1,6 @@
 # The main job before the work on CPU time
 
-These were the figures of [the main job](../docs/main-job.md) for `75560598`, and for `bf7178ff` in the capped variant, beside the third release, `b2fc85d`.
+These were the figures of [the main job](../docs/performance.md#the-main-job) for `75560598`, and for `bf7178ff` in the capped variant, beside the third release, `b2fc85d`.
 Each run had 4,000 files and about 17,900 reads in 45 s. Cells give seeds 2, 3 and 4, or their range. The rival ran once.
 
 | Generator's uplinks | Holdfast | Third release | Rival |
@@ -37,6 +37,79 @@ Each run had 4,000 files and about 17,900 reads in 45 s. Cells give seeds 2, 3 a
 In Holdfast's nine runs no player stalled and no file was unreachable. Repair took at most 15 MB of the 0.5 to 1.5 GB written, and files had 8.00 to 8.01 copies.
 At most 2 of about 135 homes had a p95 delay of their own above 30 ms.
 
-- All but one of the third release's 41 misses are Safari's ranges, which it verifies whole and Holdfast [streams](../docs/reads.md#players).
-- Single photos are no faster than before. Those in galleries are mostly slower, probably because a gateway loads only [part of a page](../docs/overload.md#pages) at a time.
+- All but one of the third release's 41 misses are Safari's ranges, which it verifies whole and Holdfast [streams](../internal/gateway/README.md#players).
+- Single photos are no faster than before. Those in galleries are mostly slower, probably because a gateway loads only [part of a page](../internal/gateway/admission/README.md#pages) at a time.
 - A download's first byte waits for the verification of its last. The rival streams unverified bytes.
+
+## Results at cfd084f0
+
+The main job is to serve verified reads, with uploads running, through the evening in which a fifth of the peers leave, while a gateway and a shard leader are killed.
+A read misses if it fails or takes longer than 1 s plus 2 s per MB.
+
+| Target | Result |
+| --- | --- |
+| 1 miss in 10,000 in the worst hour, with both populations of uplinks and a 5% cache | **Met** at [reduced size](#what-they-scaled): 0 of 41,285. **Missed** with redirects: 3 of 26,962. |
+| The same with 30% of the volunteers capped and a 20% cache | Not measured on this commit; [0 of 53,649](browser-runs.md) on an earlier one |
+| Bytes in time for each gateway core: twice the third release's, and three times the rival's | **Missed**: 1.0 to 1.3 times, and 1.4 times |
+| Photos, p99: half of the third release's | **Missed**: 0.8 to 1.5 s, against 0.9 to 1.1 s |
+| A player's first byte, p99: 1 s | **Met**: at most 0.5 s |
+| Delay added to a household, p95: 30 ms | **Met**: 12 to 17 ms |
+
+### Method of those runs
+
+```sh
+SEEDS=2 CASES=tiered VARIANTS='old new redirects rival' PROTOCOLS='h2 http' tools/compare-reference.sh OLD_EXECUTABLE \
+    --files 3000 --preload-delay 10s --warmup 10s --duration 35s --drain 8s --directory /dev/shm
+```
+
+This is the [reference workload](../internal/lab/reference/README.md): 300 members behind emulated home links, 400 reads/s (440 to 470 MB/s) from browsers, three coordinators, and six gateways
+with one core each. All are real processes on one virtual machine with 32 AMD EPYC cores. The builds ran alternately, and every body was checked. A failed read counts as infinitely late.
+
+Holdfast is `cfd084f0`, and the third release is `b2fc85d`. The [rival](../internal/lab/reference/README.md#the-rival-seaweedfs-behind-nginx) is SeaweedFS with 8 replicas behind nginx. Redirects were a later phase on Holdfast's cluster.
+
+### Their results
+
+Cells give seed 2, seed 3 with slow uplinks, and seed 4, as far as they ran, or their range.
+
+| HTTP/2 | Holdfast | With redirects | Third release | Rival |
+| --- | --- | --- | --- | --- |
+| Misses, of about 13,800 reads | **0, 0, 0** | 1, 2 | 4, 6, 7 | 186 |
+| MB in time for each gateway CPU second | 159, 151, 117 | 166, 155 | 125, 128, 122 | 118 |
+| Gateways' CPU seconds per GB | 6.3, 6.6, 8.5 | 6.0, 6.5 | 8.0, 7.8, 8.2 | 8.0 |
+| Bytes between gateways for each byte read | 0.49–0.52 | 0.28, 0.24 | 0.70–0.77 | 0.84 |
+| Byte hit rate | 53, 54, 53% | 52, 57% | 55, 57, 53% | 56% |
+| Photos, p50 | 59, 77, 138 ms | 124, 131 ms | 86, 101, 142 ms | 101 ms |
+| Photos, p99 | 0.81, 0.97, 1.48 s | 0.80, 0.97 s | 0.94, 0.93, 1.09 s | 3.6 s |
+| Players: first byte; seek, p99 | 0.27–0.50 s; 0.36–0.52 s | 0.32 s; 0.26–0.58 s | 18–22 s; 1.2–8.9 s | 2.5 s; infinite |
+| Video downloads: first byte, p50 | 0.9, 5.2, 1.0 s | 0.8, 3.2 s | 0.8, 0.3, 1.2 s | 0.2 s |
+| Uploads, p50 | 146, 166, 244 ms | 131, 167 ms | 233, 232, 322 ms | 3.5 s |
+| Reads unfinished | 13, 13, 8 | 13, 13 | 11, 14, 8 | 52 |
+| Households' added delay, p95 | 12, 17, 14 ms | 12, 16 ms | 12, 16, 16 ms | 388 ms |
+| Uploads refused; violations | 0; 0 | 0; 0 | 0; 0 | 9; 19 |
+
+| Plain HTTP/1.1, seed 2 | Holdfast | Third release | Rival |
+| --- | --- | --- | --- |
+| Misses | **0** | 4 | 295 |
+| MB in time for each gateway CPU second | 188 | 161 | 133 |
+| Gateways' CPU seconds per GB | 5.3 | 6.2 | 7.0 |
+| Photos, p99 | 1.79 s | 1.58 s | 7.8 s |
+
+- The roofline is 1.3 CPU seconds per GB, or 1.0 without TLS to the clients. [The journal](receive-path.md#distance-to-the-roofline) divides the rest by cause.
+- Three cores do not carry this load. With two gateways on each and seed 4, Holdfast missed 17% of the reads and the third release 9%; both used 6.8 to 6.9 s per GB.
+- The misses with redirects were redirected reads at the time of a gateway's kill.
+- Most of the third release's misses are Safari's ranges, which it verifies whole and Holdfast [streams](../internal/gateway/README.md#players).
+- A download's first byte waits for the verification of its last. The rival streams unverified bytes.
+
+### What they scaled
+
+| Quantity | Here | Effect |
+| --- | --- | --- |
+| Size | 3,000 files, and 41,285 reads in all. A full-size measurement has 10,000 files, and 100,000 reads for each case. | No miss in that many reads bounds the rate at 0.7 in 10,000 with 95% confidence only if misses are independent. They come in bursts: one run of an [earlier commit](browser-workload.md#following-the-misses) had 10. |
+| Time | 23:00 to 24:00, after the departures, in 35 s | Churn is 100 times faster, and a run has one kill in 14,000 reads. The hour of the departures was not measured on this commit. |
+| Drain | 8 s | Unfinished reads were within their deadlines. Large downloads are therefore not judged, nor are reads without a byte for 60 s. |
+| Players | Under 100 in a run | Their p99 is the slowest one. |
+| Disks | In memory | Syncs and cache reads are faster than on a disk. |
+| Visitors' links | Loopback | Latencies lack the visitor's round trips and transfer time. |
+| CPU time | A host with other tenants | Equal phases differ by up to 18%. |
+
+Placement at noon, no cache, scans and other gateway faults were not measured on this commit. The journal has them for [the second release](plain-http-runs.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 The main job met its target only with [plain HTTP clients](plain-http-runs.md), mostly idle gateways and no failure. Real visitors open galleries
-over HTTP/2, Safari asks for a whole video in one range, and servers fail at the peak. [The workload](../docs/reference-workload.md) now has all of that.
+over HTTP/2, Safari asks for a whole video in one range, and servers fail at the peak. [The workload](../internal/lab/reference/README.md) now has all of that.
 
 ## Choices
 
@@ -56,7 +56,7 @@ Admission by bytes loaded 16 MiB of a page at a time, which raised the p99 of ga
 
 ## The final runs
 
-[The main job](../docs/main-job.md) has the figures. Twelve runs at full size need 50 minutes, so they had 4,000 files and an hour of 45 s. The one run with 10,000 files
+[The main job](browser-runs.md#results-at-cfd084f0) has the figures. Twelve runs at full size need 50 minutes, so they had 4,000 files and an hour of 45 s. The one run with 10,000 files
 took 251 s, with the peers divided between memory and an 80 GB disk.
 
 **The photos' p99 missed its target**, half of `b2fc85d`'s, and is up to 25% higher than that. Single photos did not change (0.75 to 1.32 s against 0.75 to 1.31 s). Their p99 rises with slow uplinks and

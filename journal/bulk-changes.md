@@ -43,3 +43,17 @@ A delete through rclone makes one commit, not several: with retention it removes
 
 **Roofline.** All eight cores are busy. Half of the coordinators' time is the state machine on three replicas, and over half of that is searches of Pebble's memtables, mostly for request keys and recent changes that do not exist.
 Memtables have no Bloom filter. One call for many commands would save at most the 10% of the coordinators' time and the 13% of the gateways' that the calls take; it was not built.
+
+## Results at a07e34b3
+
+`tools/measure-names.py` times changes of many names, and checks each by a listing. These are ranges of three runs of real processes on an idle AMD EPYC virtual machine, at `a07e34b3`, with files of 16 KiB.
+
+| Case | Cluster and client | Result |
+| --- | --- | --- |
+| `mv -r` of 20,000 names | 8 cores, tmpfs; 3 coordinators, 2 gateways, 16 shards | 3,280 to 3,370 names/s |
+| `rm -r` | The same | 6,160 to 6,510 names/s |
+| `undelete -r` | The same | 6,100 to 6,530 names/s |
+| `rclone delete` of 5,000 files | The same | 2.6 to 3.0 times the time of one MinIO process |
+| `rclone delete` | 3 cores, disk; 1 coordinator, 1 gateway, 4 shards | 1.5 to 1.9 times MinIO's time |
+
+The commands take about 50 MiB, also for a million names. They need more for each name that fails, for `--dry-run --json`, and for accented names if a copy or move meets both Unicode normalizations. `put` and `get` keep all their names in memory.

@@ -8,7 +8,7 @@ The survey that guarded single old disks also needed every voter after a power c
 
 ## Decision
 
-Log stores sync each entry before it is applied, and a cold start continues from the best log of a majority of voters and a read quorum of stores. `docs/consensus.md` has the rules.
+Log stores sync each entry before it is applied, and a cold start continues from the best log of a majority of voters and a read quorum of stores. [The specification](../internal/coordinator/consensus/README.md) has the rules.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |

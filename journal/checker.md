@@ -67,7 +67,7 @@ The checker now syncs the removal that the next paragraph describes.
 
 **Seed 20005 failed because of the checker.** `full-disk` on coordinator-1 ended at 65.5 s by unlinking the filler without a sync. A power loss at 67.6 s restored the
 filler, which was still on the disk minutes later. The coordinator exited at its next failed log write (`crash`). After its restart it retried Pebble's flush
-without end, and never listened. When coordinator-2 restarted too, the catalog stopped, as `docs/consensus.md` describes for one voter down and a second
+without end, and never listened. When coordinator-2 restarted too, the catalog stopped, as [the specification](../internal/coordinator/consensus/README.md) describes for one voter down and a second
 restarted. The audit had 370 `convergence` violations when it was interrupted, and no other rule was violated. The heal should sync the file system.
 Run again by itself, the seed had no violation in 1,258,406 requests.
 
@@ -330,7 +330,7 @@ At commit `f05e3f8`, **19 of 20 new seeds had no violation, and one failed** bec
 shared 32-vCPU AMD EPYC virtual machine, with real processes on loopback and the disk images in memory. Three quarters of the requests by hash
 were cache hits, which test little.
 
-The same commit ran for 125 s on [13 separate virtual machines](../docs/promises.md#a-cluster-on-other-machines) with 22 AMD EPYC cores in all: 3 coordinators, 3 gateways,
+The same commit ran for 125 s on [13 separate virtual machines](../internal/lab/check/README.md#a-cluster-on-other-machines) with 22 AMD EPYC cores in all: 3 coordinators, 3 gateways,
 12 peers on 6 machines and a client, with `target` 3, `spare` 3 and seed 21000. Its faults were four power losses (all peers, all coordinators, all gateways,
 two peers), two partitions and a one-way partition. It had **no violation with the recipe's recovery time of 25 s, but 9 to 11 failed reads violate
 `readability` with 5, 10 or 15 s**.
@@ -413,7 +413,7 @@ unshare -m bin/holdfast-lab check --seed 40011 --seeds 10 --parallel 10 --config
 images in memory; the first took 8 min 14 s. The second repeats the configuration in which the [preceding campaign failed](#seed-40011),
 before the fix in `1c29145`. Cache hits test little.
 
-The last column is from `cc79b39`, before that fix, on [13 virtual machines](../docs/promises.md#a-cluster-on-other-machines) with 22 AMD EPYC cores: 3 coordinators, 3 gateways,
+The last column is from `cc79b39`, before that fix, on [13 virtual machines](../internal/lab/check/README.md#a-cluster-on-other-machines) with 22 AMD EPYC cores: 3 coordinators, 3 gateways,
 12 peers on 6 machines and a client, with `target` 3, `spare` 3 and no expiry. Seeds 42000 and 42001 ran for 210 s each under power losses and partitions,
 and had no violation at recovery times of 5 to 25 s. At 3 s, six successful reads were too slow.
 

@@ -1,7 +1,7 @@
 # Learning churn groups, and placing across them
 
 All figures are simulated. Unreachable files are means over a 12-hour outage, in parts per million (ppm). With 37,000 volumes,
-one volume is 27 ppm, so differences of a few ppm are noise. Current figures are in `docs/churn-groups.md`; those here come from
+one volume is 27 ppm, so differences of a few ppm are noise. Later figures are [below](#accuracy-of-the-learned-groups); those here come from
 the policy of the time.
 
 ## Problem
@@ -109,3 +109,52 @@ with one or two, and an outage takes those at once. Even repairing at once durin
 **Data stored before the outage was observed** stays concentrated, because a copy may be added only below the floor. Repairing at once any volume below the floor whose outage
 cost is three times a new volume's cost lowered later outages from 332 and 129 to 245 and 101 (Carbonite: 162 and 51), for 10% more ordinary repair. A factor of ten changed nothing.
 Neither was kept.
+
+## Accuracy of the learned groups
+
+```sh
+holdfast-lab trace generate --peers 30000 --days 60 --seed 102 --true-labels --output-directory trace
+holdfast-lab groups --trace trace --strip-labels 0.5
+```
+
+Cells are precision / recall over all pairs of members, after 60 days. A peer that was offline throughout its ISP's outages cannot be recalled.
+
+| Labels | Networks, declared | Learned | Zones, declared | Learned |
+| --- | --- | --- | --- | --- |
+| None (`--strip-labels 1`) | 1.00 / 0.00 | 1.00 / 0.45 | 0.42 / 1.00 | 0.65 / 0.98 |
+| Half missing | 1.00 / 0.25 | 1.00 / 0.68 | 0.60 / 0.50 | 0.89 / 0.98 |
+| 20% wrong (`--corrupt-labels 0.2`) | 0.70 / 0.71 | 0.88 / 0.89 | 0.83 / 0.84 | 0.95 / 0.93 |
+
+True labels stay unchanged on [`synthetic-evening`](../internal/lab/trace/README.md#named-traces). The Skype traces have no labels. On the cleaned one, the largest learned network has 4% of the peers, and at least 422 groups
+are online in every hour. On the raw one, whose probe failures look like outages, those figures are 30% and 86.
+
+With 100,000 peers, a scan takes 1 ms every 15 minutes, the daily update 24 ms, and learning from an outage of 26,000 peers 76 ms.
+
+### Losing a zone or an ISP
+
+The target is that a 12-hour loss of any one zone or ISP loses nothing, and leaves half as many files unreachable as Carbonite without a copy limit does. No run lost a file.
+The second part is met for the largest zone, and narrowly missed for the largest ISP. The smaller ones leave up to 13 ppm more unreachable than under Carbonite, because lazy repair
+has left a few volumes with one or two reachable copies. [Generated traces](policy-evaluation.md#disasters) cover outages after a year.
+
+```sh
+holdfast-lab outages --trace synthetic-evening --step 1m --plot journal/images/correlated-departure.png
+```
+
+![Unreachable files and repair during the loss of the largest zone and the largest ISP](images/correlated-departure.png)
+
+Outages start at 00:00, 06:00, 12:00 and 18:00 UTC on different days; the plot shows the first. Cells are Holdfast / Carbonite. *Unreachable* is the mean over the outages.
+*Recovery* is the mean time until the last moment at which over 100 ppm are unreachable, and 12 h means that only the peers' return achieves it. One volume is about 28 ppm.
+
+| Lost | Peers | Unreachable, ppm | Peak, ppm | Recovery, h | Repair, % of stored bytes |
+| --- | --- | --- | --- | --- | --- |
+| UTC+0 | 63% | 5,149 / 27,025 | 14,301 / 65,437 | 12 / 12 | 22 / 132 |
+| UTC−5 | 14% | 20.8 / 8.4 | 164 / 290 | 1.6 / 0.3 | 20 / 26 |
+| UTC+1 | 9% | 5.6 / 0.8 | 109 / 29 | 2.5 / 0 | 12 / 16 |
+| UTC−8 | 7% | 5.1 / 0.0 | 114 / 0 | 0 / 0 | 10 / 15 |
+| UTC+10 | 4% | 9.1 / 0.7 | 116 / 58 | 1 / 0 | 14 / 17 |
+| UTC+5 | 3% | 3.1 / 0.2 | 87 / 29 | 0 / 0 | 8 / 11 |
+| Largest ISP | 28% | 46.0 / 79.9 | 361 / 603 | 4.4 / 4.6 | 28 / 52 |
+| Second ISP | 10% | 7.3 / 5.4 | 114 / 58 | 0 / 0 | 13 / 22 |
+| Third ISP | 8% | 5.7 / 0.0 | 87 / 28 | 0 / 0 | 10 / 18 |
+
+Without labels, only the data that is stored or repaired after a zone's or an ISP's first outage is spread over it. `--strip-labels 1 --observed-day 4.3` measures that case.

@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | Filter a listing in the client | Every record crosses two connections, 1,000 a request: 200,000 requests for 200 million names | Rejected |
 | An index of name fragments and dates | Several more writes for each upload | Rejected, because searches are rare |
-| Filter in each shard's leader | A request examines 50,000 keys of each shard, or runs for 200 ms | Chosen. [The rates](../docs/collections.md#find) give about 45 s for a pattern over 200 million names in four shards (computed, not measured). |
+| Filter in each shard's leader | A request examines 50,000 keys of each shard, or runs for 200 ms | Chosen. [The rates](#rate-of-a-search) give about 45 s for a pattern over 200 million names in four shards (computed, not measured). |
 
 Patterns use `path.Match`, whose time is polynomial. A syntax with alternatives in braces was left out, since any token that may list sends patterns to the leaders.
 
@@ -29,3 +29,9 @@ The sweep trims the feed with one range delete, so a change costs one write and 
 | Give a new name the stored spelling of an equivalent key or directory | Chosen. No stored key changes, and an ASCII name costs no request. |
 
 Sources are not respelled: a repeated `rm` would delete the look-alike of the key that its first run deleted. The message names the other spelling instead.
+
+## Rate of a search
+
+`--sha256` uses an index. Other searches examine every key under the prefix, in all shards at once, on at most one core for each shard.
+A shard examines 1.1 to 1.2 million keys a second for a pattern, and 0.5 to 0.6 million for a date
+(`BenchmarkSearchWithoutMatches`: a million keys in the page cache, three runs on a busy AMD EPYC).

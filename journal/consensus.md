@@ -13,7 +13,7 @@ index is applied unchecked.
 | --- | --- |
 | Rejoin only through a live leader | Rejected: a restart of the whole cluster has no leader. |
 | A new member ID at each start | Rejected: the membership change needs a quorum, so it has the same problem. |
-| Survey the other voters | Chosen. `docs/consensus.md` has the rules. |
+| Survey the other voters | Chosen. [The specification](../internal/coordinator/consensus/README.md) has the rules. |
 
 The first version of the survey, `n - quorum + 1` answers with a term floor and a log floor, is enough for three
 voters. Working through five voters and membership changes found these holes before any code was written:
@@ -69,3 +69,24 @@ Snapshots ran at 773,000 records/s for 2 million records, including the membersh
 
 The test that crashes a database at every file operation failed in 9 of 40 runs: Pebble creates a manifest and then the marker that names it, and syncs the
 directory only after both. A crash that keeps directory entries out of order leaves a database that does not open. The directory is now synced before each marker.
+
+## Benchmarks with log stores
+
+All replicas and three stores ran in one process over loopback TLS, on one virtual disk and 4 cores of a 32-vCPU virtual machine
+that was shared with other jobs (load average about 70). Commands are 100 random bytes. Ranges cover three runs.
+
+| Voters | Clients | Commands/s | Median, ms | 99th percentile, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 1 | 660 to 870 | 1.0 to 1.2 | 4.2 to 6.3 |
+| 1 | 1,024 | 72,000 to 83,000 | 11 to 12 | 26 to 40 |
+| 3 | 1 | 540 to 620 | 1.4 to 1.5 | 6.4 to 9.3 |
+| 3 | 64 | 9,300 to 15,900 | 3.5 to 5.7 | 10 to 16 |
+| 3 | 1,024 | 48,000 to 57,000 | 15 to 19 | 43 to 66 |
+
+Ten failovers from a silent leader took a median of 0.76 s and at most 0.80 s. In one run, a new learner received 2 million records in 2.2 s.
+
+```sh
+go test ./internal/coordinator/consensus -run '^$' -bench Propose -benchtime 1s -count 3
+go test ./internal/coordinator/consensus -run '^$' -bench Failover -benchtime 10x
+go test ./internal/coordinator/consensus -run '^$' -bench Snapshot -benchtime 2000000x
+```

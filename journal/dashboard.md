@@ -55,3 +55,35 @@ killed, clients saw 138 of 184 reads fail, and the page showed 46 reads and 0% m
 | Count in each API's handler | Misses proxied reads on one gateway, and counts each attempt on the others |
 | Derive the figures from the metrics of HTTP statuses | Their durations include the transfer to the client, and they have no length for the deadline |
 | Observe the response outside the proxy | Chosen. No stage can bypass it. It costs a copy of the request; the effect on the peak rate was not measured. |
+
+## Response times with 30,000 peers
+
+Measured on 6 cores of a 32-vCPU AMD EPYC virtual machine that was heavily shared with other jobs. The cluster had one
+coordinator, one gateway, two shards and 12 peer processes. Another 30,000 peers existed only as generated history: 8 weeks with
+4 changes per peer and day. They held no files, so the figures leave out the pass over a large shard's volumes.
+
+```sh
+HOLDFAST_MEASURE=1 go test ./internal/e2e -run DashboardAtScale -v
+```
+
+| Request | First | Repeated | Response |
+| --- | --- | --- | --- |
+| Overview | 120 ms | 0.8 ms | 0.8 kB |
+| Peers online, 8 weeks, loading the whole history | 1.9 s | 2.3 ms | 17 kB |
+| Peers online, 7 days | 135 ms | 1.1 ms | 17 kB |
+| Search, sorted, 10 rows | 155 ms | 15 ms | 2.6 kB |
+| Heat map | 102 ms | 1.1 ms | 13 kB |
+
+| Sequential 1 kB uploads, three alternating runs | Median | 99th percentile |
+| --- | --- | --- |
+| No viewer | 6.8 to 7.2 ms | 12 to 18 ms |
+| 10 clients, each pausing 100 ms between dashboard requests | 6.3 to 7.5 ms | 20 to 24 ms |
+
+After the first view, a gateway fetches only new history. The history and the peer table take about 50 MB at this size
+(`go test ./internal/gateway/dashboard -run '^$' -bench . -v`). The history is freed after 10 minutes without a viewer.
+
+| Request, on the same machine | Size | Time | Response |
+| --- | --- | --- | --- |
+| `reads` | 3 gateway processes | 2 ms | 1.7 kB |
+| `reads` (`go test ./internal/gateway/dashboard -bench 256`) | 256 mock gateways, without a network | 14 ms | 76 kB |
+| `risks` | 10,020 names, 6,700 files at risk | 19 ms | 255 kB |

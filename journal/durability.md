@@ -14,7 +14,7 @@ This split was committed before any tuning.
 | Tuning | 101 to 104 | `tiered` (56% online), `online-70`, `bimodal`, and Weibull lifetimes of shape 0.7 |
 | Held out | 11, 12 and 13 | Also `slow`, `online-65`, `online-75`, `heavy-tailed` (shape 0.58), `capped`, and the four named traces |
 
-The constants were frozen before the first held-out run. [The policy page](../docs/policy.md#results) has those results.
+The constants were frozen before the first held-out run. [The policy page](policy-evaluation.md) has those results.
 Unless stated otherwise, the figures below are simulated tuning runs: 600 members, a quarter of the storage, steps of 2 minutes, the last quarter of a year,
 and the mean of seeds 101 and 102. *Loss* is the expected loss in ppm if 30% of the peers vanish. *Repair* is in percent of the stored bytes per day.
 

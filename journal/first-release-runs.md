@@ -1,7 +1,7 @@
 # Runs of the first release
 
 These were the manual's figures at `e21b538`, where "current" means that commit or an earlier one. Most used files of a few KiB, which hid both the
-uplinks and the gateways' network: on the [reference workload](../docs/main-job.md) the same code misses 9 to 26% of the reads.
+uplinks and the gateways' network: on the [reference workload](plain-http-runs.md) the same code misses 9 to 26% of the reads.
 
 ## The main job with 16 KiB files
 
@@ -9,7 +9,7 @@ The main job is to serve verified reads, with uploads running, through the eveni
 A read misses if it fails or takes longer than 1 s plus 2 s per MB. The target is 1 miss in 10,000 in the worst hour.
 
 All figures come from real processes on one otherwise idle 32-vCPU AMD EPYC virtual machine, with verification, encryption
-and fsync on. Ranges cover three runs, and other figures are from one run. [Scale](../docs/scale.md) has the runs on many machines.
+and fsync on. Ranges cover three runs, and other figures are from one run. [Scale](../docs/performance.md#scale) has the runs on many machines.
 
 ### Command
 
@@ -18,7 +18,7 @@ holdfast-lab benchmark --trace synthetic-evening --peers 1000 --warmup-days 7.83
     --upload-rate 167 --coordinators 3 --uplink-scale 0.33 --max-in-flight 8000 --disk-scans 0
 ```
 
-`synthetic-evening` is a generated [trace](../docs/traces.md#named-traces) that is not in the repository. The run needs a limit of 20,000 open files.
+`synthetic-evening` is a generated [trace](../internal/lab/trace/README.md#named-traces) that is not in the repository. The run needs a limit of 20,000 open files.
 
 | Quantity | In the run | Relation to the archive |
 | --- | --- | --- |
@@ -64,7 +64,7 @@ connections were cold, and then recovered. The [journal](overload.md#result) has
 
 The gateways simulate the delay. With it, the worst hour's p99 is 1.6 times that of 20:00.
 
-The uniform scan misses the target. It asks 655 MB/s of uplinks whose [simulated limit](../docs/scale.md#peers-uplinks) is 464 to 596 MB/s at this scale.
+The uniform scan misses the target. It asks 655 MB/s of uplinks whose [simulated limit](#simulated-uplinks-at-the-archives-peak) is 464 to 596 MB/s at this scale.
 It misses up to 1.5% at 20:00, and most after the evening's departures. [Scale](#full-size-files-on-real-uplinks) has runs with full-size files.
 
 ### Failures at peak
@@ -76,7 +76,7 @@ holdfast-lab benchmark --trace synthetic-evening --peers 1000 --warmup-days 7.87
 ```
 
 Each fault lasts 4 s, so the heartbeats never detect the paused peers. The target is no failure and a p99.9 below 500 ms.
-[Lab](../docs/lab.md#faults) says how reads are counted. Each cell covers three runs of about 190,000 reads.
+[Lab](../internal/lab/README.md#faults) says how reads are counted. Each cell covers three runs of about 190,000 reads.
 
 | Fault | Failed | p99, ms | p99.9, ms | Maximum, ms | p99.9 in the recovery, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -158,7 +158,7 @@ All 3,033,240 files of the preload and of this phase were then read back. None w
 
 This is one run of commit `c8353c5`, with a generated trace, the default partitioned caches, and uplinks at 1/366, the same factor as the files.
 It is harsher than full-size files in two ways: a read cannot be striped, and placement's price on slow uplinks has no effect with 3 MB on a peer.
-It used [the lab's commands](../docs/lab.md#several-machines) with these settings, and began the day with 160,000 volumes:
+It used [the lab's commands](../internal/lab/README.md#several-machines) with these settings, and began the day with 160,000 volumes:
 
 | Command | Flags |
 | --- | --- |
@@ -276,3 +276,35 @@ go test ./internal/e2e -v -run 'FlashCrowd|LargeReadStripes|SeekFetches' -media-
 | A 100,000-byte range of a 1 GB file | 3 chunks of 64 KiB are fetched, in 5 ms |
 | Chromium loads that file, seeks to 90% and plays 15 s at 16 times the speed | 1.7 s; 102 MB are fetched, because the player buffers ahead |
 | A 16 MiB file on 8 holders with 20 Mbit/s each | 0.88 s, which is 95% of their combined uplinks |
+
+## Peers on one machine
+
+`holdfast cluster up --peers N`, until `cluster.json` appears, and then `holdfast-lab usage` on the idle peers.
+
+| Peers | Machine | Ready after | Proportional memory of a peer |
+| --- | --- | --- | --- |
+| 1,000 | 12 vCPUs of a shared 32-vCPU AMD EPYC virtual machine | 5.4, 5.6 and 6.8 s (target: 30 s) | 3.7 MiB (target: 10 MiB) |
+| 3,000 | 8 vCPUs, 32 GiB | 30 s | 3.8 MiB |
+| 4,000 | The same | Fails | |
+
+A peer and its launcher thread take about nine process IDs, so the kernel's `pid_max` of 32,768 is the first limit.
+
+### Simulated uplinks at the archive's peak
+
+These are the scarce resource. At night, 220 Gbit/s from 13,500 online peers is 16 Mbit/s from each. The generated peers have a mean of
+58 Mbit/s and a median of 20.
+A read can use only its file's holders, so the slow peers set a lower limit:
+
+```sh
+holdfast-lab simulate --trace synthetic-evening --read-rate-per-peer 1160000 --roofline-day 22 --hourly --json
+```
+
+| 1,000 members, simulated | 21:00 | 22:00 | 23:00 | 24:00 | The whole day |
+| --- | --- | --- | --- | --- | --- |
+| Peers online | 604 | 575 | 414 | 387 | 364 to 604 |
+| Sum of their uplinks, MB/s | 4,369 | 4,190 | 2,602 | 2,582 | 2,582 to 4,500 |
+| Highest uniform read rate that they can carry, MB/s | 3,637 | 3,461 | 2,293 | 2,304 | 2,207 to 3,946 |
+
+The archive's peak is 2,000 MB/s for 1,000 members. Without caches that is 91% of the worst hour's limit, which leaves no room for queues;
+**with caches that serve half of the bytes it is 45%**.
+With slow uplinks a 5% cache leaves no margin, so give the caches 20% of the stored bytes.

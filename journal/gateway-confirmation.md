@@ -15,7 +15,7 @@ further evidence could fix them. Without a quorum it also bypassed both caches, 
 | A time limit on reads without the catalog | Rejected: readability by hash has no time limit. |
 | Confirmation by a quorum only, and a proxy until then | Chosen. If every gateway restarts without a quorum, reads get 503 where b2fc85d often served them. |
 
-[The design](../docs/design.md#confirmation-of-a-gateway) has the rule. Its details were decided as follows.
+[The design](../internal/gateway/README.md#confirmation-of-a-gateway) has the rule. Its details were decided as follows.
 
 | Question | Choice | Alternative |
 | --- | --- | --- |

@@ -53,3 +53,44 @@ So 64 gateways have 81% of the baseline's bytes for each busy second, and 54% wh
 - Wrong guess: that the monitoring's 1.7 calls a read cause the collapse. Without them it was the same.
 
 The next run should have gateways with at least 4 vCPUs, where the tunnel does not compete for the only core.
+
+## Summary of 64 gateways against eight clusters of 8
+
+```sh
+holdfast-lab reference --hosts "$HOSTS" --host-index "$INDEX" --gateways 64 --members 1024 --files 12800 --load-hosts 16 --coordinators 1 --shards 4 --seed 5 \
+    --placement noon --ample --large-packets --warmup 30s --duration 30s --drain 4s --phase steady,reads=0.9 --phase steady,reads=1.5
+```
+
+The same 64 virtual machines, with one vCPU each, ran as one cluster and as eight clusters of 8 gateways at once. All were real processes, with full-size files and HTTP/2.
+Home links had their delay, but no rate limit or loss, and 32 KB packets. The gateway took only about a quarter of its machine's busy time. The rest went to the network's user-space tunnel, the kernel and the hypervisor.
+
+| Gateways in a cluster | 8 | 64 | 8 | 64 |
+| --- | --- | --- | --- | --- |
+| Reads/s offered to each | 20.0 | 19.3 | 32.4 | 31.7 |
+| Machines' busy share, mean | 68% | 78% | 90% | 97% |
+| Reads/s in time for each | 19.9 | 17.7 | 30.8 | 20.6 |
+| Share of linear: reads in time; bytes in time for each busy second (target: 90%) | | 89%; **81%** | | **67%; 54%** |
+| Misses | 0.06% | **7.9%** | 4.1% | **34%** |
+| Gateway CPU seconds for each GB read | 8.3 | 9.3 | 6.8 | 8.6 |
+| Bytes between gateways for each byte read; with [redirects](../internal/gateway/README.md#redirects) | 0.50 | 0.65; 0.49 | 0.47 | 0.62; 0.42 |
+
+**The target is missed.** No run had a violation or refused an upload. In the first run of 64, the machines were 45 to 100% busy under equal loads, and every sampled miss was at a saturated one.
+Gateways also reported themselves as [slow](../internal/protocol/README.md#between-gateways) in 10% of the health checks, against 19% among 8, because that test counts only the gateway's own CPU time.
+Keep the slowest machine under 70% busy. The [journal](gateway-scaling.md) has the other runs.
+
+### Sizing from those runs
+
+For each byte read, gateways receive 0.45 from peers with a 5% cache and 0.31 with 20%. The table allows the 9.3 CPU seconds for each GB that 64 gateways used, at about half of the cores; the [main job](browser-runs.md#results-at-cfd084f0) needs less.
+The 64 had one core and 22 MB/s each. No gateway has run at the archive's 940 MB/s, or on a physical network card.
+
+| | A hundredth of the archive | The archive |
+| --- | --- | --- |
+| Reads | 400/s, 4.8 Gbit/s | 40,000/s, 480 Gbit/s |
+| Gateways | 6 with 2 cores and 4 GB | 64 with 16 cores and 16 GB |
+| Bytes between gateways for each byte read: plain clients; [redirected](../internal/gateway/README.md#redirects) browsers; the Go client | 0.6; 0.3; 0.1 | 0.65; 0.5; 0.1 |
+| Each sends, with those clients | 1.3; 1.1; 0.9 Gbit/s | 12.6; 11.5; 8.5 Gbit/s |
+| Each receives | 0.8; 0.6; 0.4 Gbit/s | 8.3; 7.2; 4.2 Gbit/s |
+| Cache disk of each, for 5%; for 20% | 25; 100 GB | 235; 940 GB |
+
+Prefer few large gateways, because a byte costs more among many. Also, a peer keeps at most 256 data links, so by computation a fetch finds one open in 89% of the cases with 256 gateways and in 26% with 1,000.
+Each other fetch takes three more round trips.

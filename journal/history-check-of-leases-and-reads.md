@@ -66,7 +66,7 @@ A drain did not truncate a download at 4 Mbit/s.
   and two active transfers completed no byte for 110 s. With the same seed and no UDP, no file stayed below `floor`. The harness may starve those writes; no earlier build was compared.
   A third run of that seed with UDP, on a quieter machine, had no file below `floor` after 39 s. `7a9061de` did not start in the harness.
 - In that control, 48 files kept six copies for 160 s, with all peers online and no transfer. They may have been placed while only six peers were online.
-- A part that is at risk gets copies only until it has three reachable ones again. `docs/s3.md` can be read as promising all of them.
+- A part that is at risk gets copies only until it has three reachable ones again. The manual could be read as promising all of them.
 - The eviction of a failing copy after ten minutes was only read. Its time belongs to the file, so a second peer's passing failure may inherit that of the first.
 - An HTTP/2 connection closes 1 s after a drain's last handler, when its socket may still hold bytes. Links below 4 Mbit/s were not drained.
 - Searches for unlisted copies, substitute gateways and the spacing of lease polls change only above the sizes that ran here.

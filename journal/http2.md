@@ -61,7 +61,7 @@ exchange would save a quarter of that, and was rejected. An RSA key more than tr
 
 ## What remains
 
-[Performance](../docs/performance.md#beside-nginx) has the result: from memory, HTTP/2 costs 7 to 27% more than HTTP/1.1. In a profile, nearly all of the difference was reading the client's window updates.
+[Performance](large-cache.md#results-at-6941179f) has the result: from memory, HTTP/2 costs 7 to 27% more than HTTP/1.1. In a profile, nearly all of the difference was reading the client's window updates.
 
 On the reference workload, sending and the rest of HTTP took 1.6 s/GB in the one undisturbed run, against 2.5 before. TLS's AES was 0.27 of that, and the kernel 0.5, so the roofline with Go's TLS is about 0.8.
 The rest is three copies in user space (0.2) and the work of each request (0.6). Kernel TLS would remove two copies, but this kernel lacks it.

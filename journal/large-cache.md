@@ -65,6 +65,34 @@ With several gateways, most blocks of a video come from other owners, so it is s
 
 ## What remains
 
-A [disk hit](../docs/performance.md#beside-nginx) costs 1.1 to 1.5 times nginx's. In one profile of 1.8 s/GB, the kernel took 0.73, decrypting the file 0.31, TLS's AES 0.24, copies 0.19, and everything else 0.33.
+A [disk hit](#results-at-6941179f) costs 1.1 to 1.5 times nginx's. In one profile of 1.8 s/GB, the kernel took 0.73, decrypting the file 0.31, TLS's AES 0.24, copies 0.19, and everything else 0.33.
 Authenticating the disk is a pass that nginx lacks, so the roofline is 1.3, which is nginx's own cost. A miss adds SHA-256 (0.7) and the peer link's TLS (0.3), which nginx's plain origin does not need.
 On the reference workload the cache takes 0.5 s/GB, of which 0.44 is the kernel and AES.
+
+## Results at 6941179f
+
+```sh
+tools/compare-nginx.sh --directory /dev/shm --duration 3s --warmup 500ms --large-files 200
+```
+
+Cells are one core's CPU seconds for each GB of 1.5 MiB files, in three runs at `6941179f` on a busy 32-vCPU Intel Xeon virtual machine. Disks are in memory, and nginx 1.22 reaches its origin over plain HTTP.
+The target is at most nginx's cost.
+
+| Read | HTTPS, HTTP/1.1 | Ratio to nginx | HTTP/2 | Ratio to nginx |
+| --- | --- | --- | --- | --- |
+| nginx's `proxy_cache`, hit | 1.12–1.35 | | 1.38–1.46 | |
+| Holdfast, from memory | 0.86–1.07 | **0.76–0.86** | 1.09–1.14 | **0.78–0.80** |
+| Holdfast, from disk | 1.39–1.84 | 1.24–1.47 | 1.60–1.91 | 1.11–1.34 |
+| nginx, miss that it stores; without a cache | 2.59–3.12; 1.47–1.85 | | 2.80–2.91; 1.62–1.91 | |
+| Holdfast, from peers, without a cache | 2.81–3.37 | 1.05–1.08; 1.66–1.91 | 3.26–3.54 | 1.12–1.22; 1.71–2.19 |
+
+Only reads from memory meet it. The others also [authenticate the disk, or hash the file](#what-remains).
+A [TLS handshake](http2.md#handshakes) takes 0.6 ms with a P-256 certificate, and 2.2 ms with RSA.
+
+### Start with a full cache
+
+The Go collector lets a gateway's heap reach twice its live data, which includes `--cache-bytes` and the disk cache's index, plus 64 MiB. With a large cache,
+set `GOMEMLIMIT` to at least those two plus 2 GiB.
+
+With a full disk cache of 2 TB, a gateway has 0.8 GB resident, and is healthy 9 s after its start. That was measured with a generated index of 7.5 million segments in the page cache, and sparse files.
+`go test -run '^$' -bench OpenDisk -benchtime 1x ./internal/gateway/cache` repeats the loading, which is 6 s of it.

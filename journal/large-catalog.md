@@ -4,7 +4,7 @@
 memory tables used up, and `fsck --names` and `recover` at 23,000 names/s, which is 2.4 hours for the archive. The targets were `restore` in 30 minutes,
 `fsck --names` in 10, and on a shard of 12 million files 80% of an empty shard's upload rate, with a failover within 2 s.
 
-The current figures are in [scale](../docs/scale.md#a-large-catalog). Unless a figure here says otherwise, it is from 20 cores that eight developers shared, at a load average of 50 to 300, so compare CPU seconds.
+The final figures are [below](#commands-and-final-results). Unless a figure here says otherwise, it is from 20 cores that eight developers shared, at a load average of 50 to 300, so compare CPU seconds.
 
 ## Generating names
 
@@ -66,3 +66,37 @@ Before, a million files took 16 s to back up, 24 s to restore from that and 92 s
 
 It listed every file of every volume from each holder in turn. It now asks each peer for its inventories, and lists a volume only where the peer has a copy that is not on record *for that peer*. Comparing with the volume's live generations would be cheaper, and wrong: a liar may have taken the generation first.
 With 102 real peers at 50 ms, 4,445 volumes and nothing to recover, three alternating runs took 59.7, 60.2 and 64.9 s before, and 1.9, 1.9 and 3.2 s after.
+
+## Commands and final results
+
+The coordinators, log stores and 12 peers were real processes on one 32-vCPU AMD EPYC virtual machine. The catalog was [generated](../internal/lab/README.md#generated-catalog), fully compacted, with a name of 45 bytes for each file, and 200 files a volume on 30,000 peers that never connected.
+**No generated file had bytes behind it.** Each of three coordinators had a 512 MiB cache, and the log stores were on tmpfs.
+
+```sh
+tools/measure-catalog.py --directory run --gateway-directory /dev/shm --coordinator-flag=--cache-bytes=512MiB --records 8000000 --shards 16 --gateways 1 fsck queries backup restore restore-backup
+tools/measure-catalog.py --directory run --gateway-directory /dev/shm --coordinator-flag=--cache-bytes=512MiB --records 12000000 --shards 1 --gateways 1 --seconds 15 compare failover evict uploads failover
+```
+
+Cells have the time, and in parentheses the CPU seconds of all coordinators, on 20 cores that other jobs shared. The last column is **extrapolated** linearly from the slowest of them for each file.
+
+| 16 shards, one log store | 2 million files | 4 million | 8 million | The command's memory | 200 million |
+| --- | --- | --- | --- | --- | --- |
+| `fsck` | 0.1 s (0.2) | 0.1 s (0.3) | 0.1 s (0.4) | 20 MiB | 12 s |
+| `fsck --names` (target: 10 minutes) | 0.4 s (1.4) | 0.8 s (4.0) | 3.0 s (18) | 24 MiB | 75 s |
+| `backup` | 5.9 s (7) | 6.3 s (20) | 35 s (60) | 156 MiB | 15 minutes |
+| `restore` (target: 30 minutes) | 7.5 s (71) | 13 s (120) | 96 s (282), on a saturated machine | 13 MiB | 12 to 40 minutes |
+| `restore --accept-loss` from the backup | 16 s (68) | 26 s (103) | 69 s (163) | 159 MiB | 29 minutes |
+| `find --name` over all keys | 0.5 s (4) | 0.9 s (11) | 4.5 s (44) | 5 MiB | 2 minutes |
+
+A real `restore` also applies the entries since each snapshot, up to an eighth of its size. At the measured 2,300 uploads/s a shard, that adds up to 8 minutes with 16 shards of 12 million files, and 2 minutes for each of 84 shards that has a core.
+
+`status`, `du` of a bucket, a listing's page, `find --sha256`, `takedown` and the dashboard's files at risk took under 0.7 s at each size. `ls -r` and `du` of a prefix read 25,000 to 55,000 names/s. None of these commands took over 15 MiB.
+
+| One shard of 12 million files (5.3 GB), named uploads of 200 bytes | Result |
+| --- | --- |
+| Uploads/s, and those of an empty shard in turn (target: 80%) | 520 of 633, 311 of 351, 392 of 411, on a saturated machine |
+| Longest time without an upload after the leader's `SIGKILL`; after its `SIGSTOP` (target: 2 s) | 1.6 and 1.0 s; 1.0 and 1.0 s |
+
+A saturated machine hides part of the difference. The only run on an idle one, before the last optimizations, [reached 73%](#uploads-and-failover-on-one-full-shard), so the first target is not confirmed.
+
+The first release held 200 million records without names on six machines with 8 vCPUs, and served 172,000 to 196,000 lookups/s or 24,600 commits/s.

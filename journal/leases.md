@@ -92,7 +92,7 @@ The presence feeds are for each pair of gateway and coordinator already, and thr
 
 ## Result
 
-[The figures](../docs/scale.md#gateways-times-shards) are from an otherwise idle machine. The earlier design ran once there, with 256 gateways and 84 shards. It saturated the 32 cores, took 74 s instead of about 20 to start its servers,
+[The figures](#results-with-256-gateways-and-84-shards) are from an otherwise idle machine. The earlier design ran once there, with 256 gateways and 84 shards. It saturated the 32 cores, took 74 s instead of about 20 to start its servers,
 and had not finished the second phase when the run was ended after 125 s, so it has no figures at that size. On shared cores, one run each:
 
 | 32 gateways, 80 shards; load average over 100 | Before | Shared polls alone |
@@ -105,3 +105,22 @@ The second run had about twice the load, and still waited only a quarter of an i
 
 **The target of one core is met only when idle.** With cached names, 3,100 polls and 1,000 confirmations of log stores each second add 0.6 cores: about 140 µs for each call, most of it system calls and Go's scheduler. Five deletes by hash a second add 0.75:
 each wakes 256 gateways, and takes about ten commits, one for each holder's removal. A floor for the polls, at 20 µs a call, would be under 0.1 cores. The next steps would be one commit for a delete's removals, and answering a round's polls from one goroutine.
+
+## Results with 256 gateways and 84 shards
+
+```sh
+holdfast-lab control-plane --directory /dev/shm/cluster --gateways 256 --shards 84 --peers 300 --duration 6s --warmup 2s
+```
+
+Three coordinators, 256 gateways and 300 peers ran as real processes on one 32-vCPU AMD EPYC machine, which the gateways kept about two thirds busy. The catalog had about 1,100 tiny files, on a RAM disk. Ranges cover three runs.
+
+| Load, in addition to the rows above | Coordinators' cores in all (target: 1) | Lapsed [leases](../internal/coordinator/shardleader/README.md#leases) (target: 0) | Busiest peer, kbit/s (target: 50) | Latency |
+| --- | --- | --- | --- | --- |
+| None | 0.76 to 0.84 | 0 | 0.9 | |
+| Every gateway reads cached names of every shard | **1.4** | 0 | 1.1 | |
+| 10 deletes/s, in this row only | **2.0 to 2.2** | 0 | 4.0 | Median 44 to 57 ms by hash, and 13 to 15 ms by name |
+| 33 to 35 listings of 1,000 keys a second, in this row only | 3.4 to 3.5 | 0, 0 and 336 | 3.0 | Median 23 to 27 ms |
+| One coordinator is paused | 4.1 to 4.4 | Its shards' name leases | 14 | At most 1.3 s for a listing, and 1.8 s for a change of a cached name |
+
+An idle gateway used 0.07 cores. Every listing asks every shard, and fails while one has no leader.
+Many shards also share fewer commits: 128 clients' uploads of 1 kB cost the coordinators 6.0 to 8.6 ms each with 84 shards, and 2.3 to 2.7 ms with 4, on a busy machine.

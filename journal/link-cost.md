@@ -26,7 +26,7 @@ taskset -c 0-3 holdfast-lab benchmark --peers 125 --warmup-days 7.8333 --hours 1
 | Main job at an eighth of its size: one peer, thousandths of a core (three runs) | 6.1, 4.8, 5.2 | 5.4, 3.5, 4.6 |
 
 With the other changes of the same day, three runs that each directly followed a roofline reached 58, 63 and 45%, and "before" 55, 56 and 54%.
-Other jobs loaded the host during the third. [docs/performance.md](../docs/performance.md) has the figure for 8 cores.
+Other jobs loaded the host during the third. [The peak rates](read-throughput.md#peak-rates-of-the-first-two-releases) have the figure for 8 cores.
 
 ## Measuring on a shared host
 

@@ -85,3 +85,24 @@ are borrowed for one read or write. `BenchmarkIdleConnection`, heap and stack of
 
 A handshake and one call cost 2.3 to 2.6 ms of CPU for both ends together, so 10,000 returning peers cost a gateway less
 than 26 core-seconds. That leaves no reason for session tickets and their key management.
+
+## Benchmarks
+
+Measured on a shared 32-core AMD EPYC virtual machine under other load, with Go 1.26 and `GOMAXPROCS=2`. Both ends run in
+one process over loopback, and CPU time is their sum. Ranges cover three runs. The handlers are ordinary ones.
+
+```sh
+go test ./internal/protocol/link -run '^$' -bench 'Fetch|Handshake' -cpu 2 -count 3
+go test ./internal/protocol/link -run '^$' -bench Idle -benchtime 1x -cpu 2
+```
+
+| Case | Result | CPU per operation |
+| --- | --- | --- |
+| 64-byte fetch, 64 callers | 188,000 to 203,000 calls/s | 9 to 10 µs |
+| 16 KiB fetch, 64 callers | 54,000 to 60,000 calls/s | 33 to 36 µs |
+| 16 KiB fetch, 1 caller | 111 to 127 µs per call | 125 to 145 µs |
+| 1 MiB fetch, 8 callers | 1,120 to 1,180 MB/s | 1.7 to 1.9 ms |
+| Handshake and first call | 1.6 to 1.7 ms | 1.9 to 2.1 ms |
+
+One end of an idle connection holds 12 KiB of heap and stack, or 29 KiB once it has received a large message.
+Kernel socket buffers are extra.

@@ -36,7 +36,23 @@ If the coordinators vanish silently, such a read also waits 2.5 s for them first
 
 ## Results
 
-[The manual](../docs/failover.md#measurements) has the comparison. Of the 8.3 to 8.8 calls for each read, 1 is the fetch, and the rest are the searches for the 1% of absent hashes.
+[The last section](#an-outage-of-30-s-with-2000-peers) has the comparison. Of the 8.3 to 8.8 calls for each read, 1 is the fetch, and the rest are the searches for the 1% of absent hashes.
 With 12.5 million generated files in one table, the heap was 22.0 bytes a file and a lookup took 10 µs. The load took 17 s on a busy machine, including the generation of the pages. No real cluster has run an index of that size.
 
 The script that reads cached photos at twice the uplinks' capacity had a median of 4 ms during the outage, and 3 ms before it.
+
+## An outage of 30 s with 2,000 peers
+
+Each row is three runs of real processes, alternating with the third release, with every body checked. None was wrong. The peers had no added delay, and the data was on a RAM disk.
+
+| 2,000 peers, 4 gateways without caches, 300 reads/s of 20 kB | Misses | Calls to peers for each read | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Before the outage, both builds | 0 of 9,000 | 1 | 2 ms | 3 ms |
+| The 30 s after all coordinators pause: third release | 0 of 27,000 | 243 to 246 | 80 to 83 ms | 500 to 513 ms |
+| The same, this build | 0 of 27,000 | 8.3 to 8.8 | 2 ms | 5 ms |
+
+That ran alone on 32 vCPUs. A further 1% of reads asked for absent hashes, and cause all but one of this build's calls.
+
+```sh
+go test ./internal/e2e/failover -run '^$' -bench Outage -benchtime 1x    # -outage-executable selects another build
+```

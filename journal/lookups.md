@@ -81,3 +81,33 @@ The coordinator now saves the model that a replay produces, with its position in
 replayed model and not the live one, which needs no lock and keeps this coordinator's own outages out of the file. The policy's state is
 private arrays of numbers, so `heapimage` copies them by reflection; a field-by-field format would have to follow every change to the policy. A changed
 layout costs one full replay. A start on an empty disk still takes 60 s.
+
+## Benchmarks of the file index and the start
+
+These figures are from two cores of a 32-vCPU AMD EPYC virtual machine that was shared with other jobs.
+
+CPU time of the coordinator for each lookup, in µs, with 25 million [generated records](../internal/lab/README.md#generated-catalog) in two shards, all in the page
+cache. One client asked for uniformly chosen files, so the coordinator was idle between calls. Cells give three runs.
+
+```sh
+holdfast-lab catalog measure --cluster-file cluster-file.json --records 25000000 --volumes 125000 \
+    --batch-size 16 --lookup-clients 1 --duration 4s
+```
+
+| Files in a call | `--indexed-files 0` | Default |
+| --- | --- | --- |
+| 16 | 44, 58, 83 | 8.7, 17, 18 |
+| 4 | 69, 149, 148 | 24, 46, 63 |
+| 1 | 153, 714, 294 | 70, 143, 216 |
+| Peak resident memory, GiB | 1.0, 0.7, 0.6 | 2.8, 2.7, 2.8 |
+
+The machine was much busier in the second and third runs.
+
+```sh
+go test ./internal/coordinator/roster -run '^$' -bench Load -benchtime 1x
+```
+
+| 30,000 generated peers, 56 days; one run | Time |
+| --- | --- |
+| With a model that is six hours old (55 MB) | 0.9 s |
+| Without one | 60 s |

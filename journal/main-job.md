@@ -3,7 +3,7 @@
 ## Problem
 
 The baseline used 11 cores for 2,000 reads/s and 167 uploads/s, and the target is 40,000 reads/s on 32 cores.
-[The main job](../docs/main-job.md) has the command, the scaling and the final figures. Unless a row says otherwise, each
+[The first release's runs](first-release-runs.md) have the command, the scaling and the final figures. Unless a row says otherwise, each
 figure here is one 15 s run of that job (21:00 to midnight) on real processes. Commit `c59c5bc` has the scheduling
 alternatives, selected by the environment variable `HOLDFAST_EXPERIMENT`.
 
@@ -159,7 +159,7 @@ With files and uplinks both at 1/366, and the deadlines of full-size files, 400 
 [journal](#very-slow-uplinks) has what is known about the cause.
 
 This ran with `--partition-cache=false`. Each fault lasts 4 s, so the heartbeats never detect the paused peers. The target is no failure and a p99.9 below 500 ms.
-[Lab](../docs/lab.md#faults) says how reads are counted.
+[Lab](../internal/lab/README.md#faults) says how reads are counted.
 
 | Fault | Reads | Failed | p99, ms | p99.9, ms | Maximum, ms | p99.9 in the recovery, ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -217,7 +217,7 @@ proportional set size is 6 MB. The most stable 5% of peers serve 9 to 11% of the
 
 ## Release measurements
 
-Each row is three alternating pairs of runs on an idle 32-vCPU machine. `docs/main-job.md` has the second.
+Each row is three alternating pairs of runs on an idle 32-vCPU machine. [The first release's runs](first-release-runs.md) have the second.
 
 | Candidate | Its worst hour | Its p99, ms; over that of 20:00 | The baseline's worst hour | The baseline's p99, ms |
 | --- | --- | --- | --- | --- |

@@ -4,8 +4,8 @@ This is the first design. [Admission by bytes in flight](admission.md) replaced 
 
 ## Problem
 
-[The main job](../docs/main-job.md) missed no read on a quiet host, and 12 to 23% of an hour's reads when CPU was short.
-[Overload](../docs/overload.md) describes the result. All runs used real processes on 32-vCPU AMD EPYC virtual machines.
+[The main job](first-release-runs.md) missed no read on a quiet host, and 12 to 23% of an hour's reads when CPU was short.
+[Overload](../internal/gateway/admission/README.md) describes the result. All runs used real processes on 32-vCPU AMD EPYC virtual machines.
 
 - *Full scale* is the main job's command with `GOMAXPROCS=8`, `--hours 3` unless stated, and `taskset` to the given number of cores.
   The machine was otherwise idle, but its host withheld up to 2 cores in some runs.

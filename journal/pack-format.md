@@ -4,7 +4,7 @@
 
 A peer must acknowledge only durable files, accept parts in any order, and start without scanning data. Operators of
 similar systems report slow start-up scans and peers that cannot delete on a full disk.
-[docs/pack-format.md](../docs/pack-format.md) describes the result. All numbers are from one shared, loaded 32-core VM with ext4.
+[The specification](../internal/peer/pack/README.md) describes the result. All numbers are from one shared, loaded 32-core VM with ext4.
 
 ## Where the index lives
 
@@ -59,3 +59,14 @@ Reading every index before serving looked quick: 0.2 s for 300,000 files from th
 operation, 20 MiB/s) with the archive's 1,760 volumes per 300,000 files, it is 8,806 operations and 76 MB, or 136 s. The store now
 reads 32 indexes at start, and any other when a request needs it: 2.6 s to the first read, not counting the background reader's
 competing seeks. The cost is that a peer takes no new files until all are read, because its used quota is unknown.
+
+## Benchmarks
+
+AMD EPYC virtual machine, ext4, shared with other work; ranges of three runs of
+`go test -run '^$' -bench . -cpu 2 -count 3 ./internal/peer/pack`. The appends omit the sync of the index copy, which has not been measured.
+
+| Case | Result |
+| --- | --- |
+| Open 300,000 files in 1,500 packs, from the page cache | 0.20 to 0.23 s; 78 bytes of heap per file |
+| Append 16 KiB files, 2 writers | 600 to 840 files/s |
+| Append 16 KiB files, 64 writers | 8,700 to 11,800 files/s |

@@ -82,3 +82,10 @@ The coordinators push offers. Polling would have woken idle peers, and still nee
 
 `go vet` and the peer's tests passed under qemu-user. The released program then crashed at its first write with `--uplink 10TB/s`: the token bucket's budget overflowed an `int`.
 The rate is now bounded by that type.
+
+## Summary of the rollouts
+
+With 300 real peers, a third of them off, and three copies of each file, four bad releases each stopped the rollout, and none of 91,000 uncached reads failed.
+They crashed at the start, crashed after 35 s, failed every read, or froze; the last two struck a stage of 36 peers.
+
+In a simulation of 30,000 peers with sessions of 6 hours and absences of 12, half had a good release after 31 to 36 hours, and 99% after 75 to 83.

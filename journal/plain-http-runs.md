@@ -6,8 +6,8 @@ Unless a section names another commit, "Holdfast" is `ba8cc53`. It missed 0.4 re
 
 ## Method
 
-This was the [reference workload](../docs/reference-workload.md): 300 members behind emulated home links, 10,000 full-size files, 400 reads/s from plain HTTP clients,
-and caches of 5%. Two trace hours take 170 s, with 34,000 reads in each. The first release is `e21b538`, and the [rival](../docs/reference-rival.md) is SeaweedFS with 8 replicas behind nginx.
+This was the [reference workload](../internal/lab/reference/README.md): 300 members behind emulated home links, 10,000 full-size files, 400 reads/s from plain HTTP clients,
+and caches of 5%. Two trace hours take 170 s, with 34,000 reads in each. The first release is `e21b538`, and the [rival](../internal/lab/reference/README.md#the-rival-seaweedfs-behind-nginx) is SeaweedFS with 8 replicas behind nginx.
 
 Each run had 32 virtual machines: a coordinator with 2 vCPUs, and 8 gateways, 6 load generators and 17 peers' hosts with 4 each. Their network is a user-space tunnel, which
 takes about half of a gateway machine's busy time and carries about 500 MB/s. Processor speeds differ by up to a factor of two. The systems rotated over three sets of machines
@@ -100,4 +100,4 @@ One of eight gateways fails for 8 s, at 600 reads/s, which keeps the busiest gat
 | Sends nothing | 0 | 104 |
 | Runs a tenth of the time | 1 | 0 |
 
-Plain clients keep the requests that they sent before their next health check. The [Go client](../docs/client.md#routing) moves them.
+Plain clients keep the requests that they sent before their next health check. The [Go client](../client/README.md#routing) moves them.

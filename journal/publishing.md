@@ -50,3 +50,15 @@ A real fix needs a file ID for each bucket, which gives up deduplication and cop
 With `proxy_cache`, nginx drops `Range` and the conditions, and fetches the whole object. The example selected its cache, [since removed](bugs/proxy-joins-versions.md), through a `map`, so that
 ranges passed with all of their headers. Chromium read a range with a preflight, drew a photo on a canvas and loaded a video from another origin,
 through nginx and from both endpoints. `?v=3` on a public URL was refused at first, and is now ignored.
+
+## Times with a limited credential
+
+One run of each on `holdfast cluster up --peers 6 --target 3 --gateways 2 --coordinators 3`, over loopback, on a 32-vCPU virtual machine
+shared with other jobs (load average about 50). The commands used a credential with `--bucket`.
+
+| | 10,000 files of 4 KiB | One file of 500 MB |
+| --- | --- | --- |
+| `put --dry-run` of new files | 0.2 s | 0.6 s |
+| `put` | 4.6 s | 3.5 s |
+| `put --dry-run` of stored files, with the holders' proofs | 2.3 s | |
+| `get`; anonymous for the large file | 2.8 s | 3.2 s |

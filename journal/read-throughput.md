@@ -4,7 +4,7 @@
 
 On 8 cores, cached reads beat the rivals from the start, but uncached ones did not: 12,000/s of 16 KiB against MinIO's
 18,600. Profiles showed garbage collection and allocation at a quarter of the gateway, a peer spending more on a large read than the
-gateway did, and `write` at 43% of a cached read. [docs/performance.md](../docs/performance.md) has the current figures.
+gateway did, and `write` at 43% of a cached read. [The last section](#peak-rates-of-the-first-two-releases) has the final figures.
 
 ## Each change by itself
 
@@ -94,3 +94,81 @@ Commit `ddcd745`, requests/s on 8 cores, three runs.
 | Cached 1.5 MiB: 2 times MinIO | 2.2–2.4 | 2.0–2.1 | By the HTTP API; S3's worst run is 1.99 |
 | Uncached 1.5 MiB: 70% of the roofline | 44–57% | | No |
 | 16 KiB uploads at `--target 3`: 2 times SeaweedFS's S3 gateway | 1.6–1.9 | 1.4–1.6 | No |
+
+## Peak rates of the first two releases
+
+```sh
+micromamba create -p ./rivals -c conda-forge seaweedfs minio-server
+PATH=$PWD/rivals/bin:$PATH tools/compare-rivals.sh --duration 2s --warmup 300ms --small-files 2000 --large-files 64
+```
+
+The script runs `holdfast-lab throughput`. All of a system's processes share 8 cores of a 32-vCPU AMD EPYC virtual machine, and the
+client has 64 closed-loop connections over plain HTTP on loopback, from other cores. Data is fresh and random, reads are uniform, the page
+cache is warm, and every body is compared with its upload. S3 requests are signed, with unsigned payloads.
+
+| System | Processes | Copies | Per read |
+| --- | --- | --- | --- |
+| Holdfast | 1 gateway, 1 coordinator, 12 peers | 8, synced; acknowledged after 3 | Uncached: a lookup, TLS from a peer, AES-GCM and SHA-256 |
+| SeaweedFS | Master, 3 volume servers, filer, S3 gateway | 3; direct uploads ask for fsync, S3 uploads do not | No encryption |
+| MinIO | 1, with one drive | 1 | No encryption |
+
+| Flag | Meaning |
+| --- | --- |
+| `--systems` | `holdfast`, `holdfast-uncached` (no cache of bodies or locations), `holdfast-target-3`, `seaweedfs`, `minio` |
+| `--apis`, `--workloads` | `native`, `s3`; `get-small`, `get-large`, `put-small`, `put-large` |
+| `--protocols` | `http`, `https` (HTTP/1.1) and `h2` |
+| `--gateways`, `--peers`, `--zipf-exponent`, `--gateway-flag`, `--peer-flag` | Other topologies and skewed reads |
+| `--profile-directory` | CPU profiles of a gateway, a coordinator and a peer |
+
+### Rates of the first release
+
+Requests/s of the first release on an otherwise idle machine; [the second](#the-second-release) is up to 15% slower here. Ranges cover three runs, and each ratio compares figures of the same run.
+
+| System and API | GET 16 KiB | GET 1.5 MiB | PUT 16 KiB |
+| --- | --- | --- | --- |
+| Holdfast, cached | 146,000–161,500 | 8,240–8,850 | 2,220–2,580 |
+| Holdfast S3, cached | 121,300–129,800 | 8,050–9,060 | 1,590–2,160 |
+| Holdfast, uncached | 35,300–39,300 | 1,360–1,610 | |
+| Holdfast S3, uncached | 22,200–23,300 | 1,330–1,560 | |
+| Holdfast, `--target 3` | | | 5,680–6,430 |
+| Holdfast S3, `--target 3` | | | 4,190–4,350 |
+| SeaweedFS volume servers | 42,100–46,200 | 6,230–6,760 | 6,540–6,930 |
+| SeaweedFS S3 | 9,560–10,270 | 2,350–2,480 | 2,610–2,830 |
+| MinIO | 15,000–17,700 | 3,290–3,920 | 1,780–2,120 |
+
+| Target | HTTP API | S3 | Met |
+| --- | --- | --- | --- |
+| Cached 16 KiB: 2 times SeaweedFS's volume servers | 3.2–3.5 | 2.6–2.9 | Yes |
+| Uncached 16 KiB: 3 times the fastest S3 rival, MinIO | 2.0–2.4 | 1.3–1.5 | No |
+| Cached 1.5 MiB: 2 times MinIO | 2.3–2.5 | 2.3–2.4 | Yes |
+| Uncached 1.5 MiB: 70% of the roofline | 52–55% | 50–54% | No |
+| 16 KiB uploads at `--target 3`: 2 times SeaweedFS's S3 gateway | 2.0–2.5 | 1.5–1.6 | By the HTTP API |
+
+An uncached S3 read also looks up its name on a coordinator. The journal says where the time of a [small](small-reads.md) and a
+[large](link-cost.md) uncached read goes, and that of an [upload](uploads.md).
+
+### The second release
+
+Three alternating runs of 1.5 s each, on another machine of the same kind, through the HTTP API. The PUT figures omit the proof of each new copy and
+the sync of the index copy, which have not been measured.
+
+| Requests/s | First release | The second's read path |
+| --- | --- | --- |
+| Cached, 16 KiB | 128,100–140,200 | 128,000–133,200 |
+| Cached, 1.5 MiB | 8,270–9,150 | 7,850–8,320 |
+| Uncached, 16 KiB | 32,200–37,100 | 28,500–36,400 |
+| Uncached, 1.5 MiB | 1,390–1,550 | 1,330–1,620, which is 46 to 55% of the roofline; the target is 80% |
+| PUT, 16 KiB | 2,640–4,210 | 3,210–4,070 |
+| PUT, 1.5 MiB | 84–203 | 151–164 |
+
+### Roofline of those runs
+
+The script first times each step of an uncached read on the same 8 cores. The roofline is the rate if they were the only work, so it
+leaves out the peer's disk read and the response to the client.
+
+| Step | 8 cores |
+| --- | --- |
+| SHA-256 | 12.4–12.6 GB/s |
+| AES-256-GCM decryption of the file | 24–30 GB/s |
+| TLS encryption; decryption; loopback | 28–33; 27–37; 22–24 GB/s |
+| Roofline for 1.5 MiB | 2,640–2,940 reads/s |

@@ -1,6 +1,6 @@
 # The hop between gateways
 
-Code: `internal/gateway/read/route.go` and `internal/gateway/redirect`. [Reads](../docs/reads.md#owners) has the rules.
+Code: `internal/gateway/read/route.go` and `internal/gateway/redirect`. [Reads](../internal/gateway/README.md#owners) has the rules.
 
 ## Problem
 

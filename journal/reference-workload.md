@@ -1,7 +1,7 @@
 # Measuring with full-size files over home links
 
 The main job met its target with files of a few KiB, uplink limits inside the peer, and no network. That hid both scarce resources.
-`holdfast-lab reference` ([manual](../docs/reference-workload.md)) replaces that measurement. Its workload and its definition of a miss were fixed before the new read path first ran on it.
+`holdfast-lab reference` ([manual](../internal/lab/reference/README.md)) replaces that measurement. Its workload and its definition of a miss were fixed before the new read path first ran on it.
 
 ## Choices
 

@@ -3,7 +3,7 @@
 **Problem.** One `rm -r` or one bad sync destroyed an album for good. Two known issues lost data the same way: a request without an idempotency key that is
 repeated, and one that a proxy delivers late. A gateway cannot tell those from new requests, so they cannot be refused. They can be made recoverable.
 
-[docs/versions.md](../docs/versions.md) has the result. The rejected options below were reasoned about, not built.
+[The manual](../docs/deleting.md) has the result. The rejected options below were reasoned about, not built.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |

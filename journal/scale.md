@@ -3,7 +3,7 @@
 ## Problem
 
 Everything had run with at most 1,000 peers on one machine. The archive has 30,000 peers and 200 million files.
-[Scale](../docs/scale.md) has the results; this page has the decisions and what went wrong.
+[Scale](../docs/performance.md#scale) has the results; this page has the decisions and what went wrong.
 
 ## How to scale files down
 

@@ -42,3 +42,8 @@ Safari, AVPlayer and Android's players themselves were not run. Chromium 156 ove
 
 The verified segments stay on one gateway's disk for two minutes, and a balancer may send the download to another. The refresh therefore names the
 gateway, and any other passes the request on. Without that, the browser test fails: it pauses the holders between the page and the download.
+
+## Real players
+
+With a 500 MB video of 4 Mbit/s on four local holders of 10 Mbit/s, mpv and Chromium start and seek within 0.35 s, and Firefox within 0.6 s. None stalls
+(`tools/measure-media.py mpv`, `chromium` or `firefox`). Over plain HTTP to a host other than localhost, Chromium waits for the whole file.

@@ -1,7 +1,7 @@
 # Swarms, and the walls that they found
 
 **Problem.** Only the first release had run 30,000 peers, on many machines. One machine runs out of process IDs at 3,000 peer processes, so every later change was tested on a few dozen.
-[Scale](../docs/scale.md#swarms) has the commands and the current figures.
+[The last section](#commands-and-final-results) has the commands and the final figures.
 
 ## The swarm
 
@@ -94,3 +94,48 @@ Wrong guess: that the state for each pair could go altogether. At a billion file
 One inventory for all shards of a coordinator was not built: it would save a factor of about five, and needs the leaders to take their snapshots together.
 
 An idle peer's heartbeats cost it and its gateways about 60 µs a second each, so 100,000 peers take 12 cores before any request.
+
+## Commands and final results
+
+Coordinators and gateways ran as real processes on one 32-vCPU AMD EPYC machine with 128 GiB. The peers were real too, but [hundreds shared each process](../internal/lab/README.md#swarms).
+All data was on a RAM disk, so a sync was free. Files had a mean of 4 KiB, and uplinks and deadlines were scaled alike, by 1/366. Every body was checked. No run of this size included the final audit.
+
+```sh
+B="holdfast-lab benchmark --directory /dev/shm/run --shards 16 --heartbeat-interval 5s --mean-file-size 4096 --size-scale 0.00273 --uplink-scale 0.00273
+   --name-share 0.5 --max-in-flight 15000 --bulk-concurrency 1024 --drain 10s --disk-scans 0 --skip-audit"
+$B --peers 30000 --peers-per-process 500 --gateways 8 --coordinators 6 --peer-delay 40ms --files 100000 --gateway-cache-bytes 16MiB --cache-warmup 10s \
+   --read-rate 40000 --upload-rate 167 --delete-rate 10 --warmup-days 7.875 --hours 3 --time-scale 150 --faults none,kill-servers,none
+$B --peers 145000 --peers-per-process 1000 --gateways 24 --coordinators 3 --files 30000 --read-rate 1000 --upload-rate 10 \
+   --warmup-days 1.875 --hours 0.04 --time-scale 1 --faults pause-peers,restart-gateways
+```
+
+| 30,000 members through three evening hours in 72 s, at the archive's request rates | Result |
+| --- | --- |
+| Peers online | 20,800, falling to 15,600 |
+| Misses outside the fault | 0, in five of the run's six periods |
+| Misses when a gateway and a shard's leader are killed (target: 1 in 10,000) | **5,791**, of which the generator dropped 5,047 at its limit of reads in flight. That is 20 in 10,000 of the run's 2.88 million reads, and by extrapolation 0.4 of a real hour's. |
+| Violations; refused uploads | 0; 0 of 12,140 |
+| Deletes | 741, of which 57 were answered with 202 |
+| Latency | p50 4 ms, p99 503 ms |
+| Repair | 0.07% of the stored bytes |
+| Cores; memory | Gateways 14.7 and 7.0 GiB, coordinators 9.0 and 6.0 GiB, peers 3.6 and 5.3 GiB |
+
+**The gateways' disk caches had room for every file**, so only 2.5% of the reads needed a peer. This run loads the catalog, presence and the request path, and not the uplinks.
+It also fills the machine. With 200,000 files and no delay, it missed about 28% of the reads while the host withheld a core. Earlier builds with three coordinators missed 21,000 and 29,000 at the fault.
+
+| 102,000 peers online (target: all back within 60 s) | Result |
+| --- | --- |
+| A third goes silent for 36 s | No read misses. |
+| That third returns at once | All are online within 40 s, in which about 4% of the reads miss. Repair bytes were not recorded. |
+| All gateways restart | **Missed:** about 11,000 are online after 60 s, and the number is not rising. |
+
+After that restart, both sides of 200,000 TLS handshakes shared the saturated cores. Whether separate machines recover was not tested.
+
+| A coordinator's cost for each peer and each shard that it leads | Measured with 100,000 mock peers | Extrapolated to 84 shards, over all coordinators |
+| --- | --- | --- |
+| Memory, without volumes | 116 bytes | 1 GB |
+| Idle CPU | 30 to 70 ns a second | 0.3 to 0.6 cores |
+| An inventory, after an election or a reconnection, with the mock's side | 50 µs | 420 CPU seconds for all peers |
+
+That is `go test ./internal/coordinator/shardleader -run '^$' -bench PeersOfALeader`, twice on a busy machine.
+With 256 gateways, 7,000 peers online and 10 deletes a second, the busiest peer sent 11 kbit/s, and the average one 0.9.

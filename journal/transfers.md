@@ -3,7 +3,7 @@
 ## Problem
 
 The client could put and get one file by hash, and a 5 GB put and get each took about 29 s. Archivists have directories, names,
-slow links and interruptions. docs/archivist.md has the comparison with rclone and the aws CLI, and its setup: real processes, 12 peers,
+slow links and interruptions. [The last section](#beside-rclone-and-the-aws-cli) has the comparison with rclone and the aws CLI, and its setup: real processes, 12 peers,
 three copies, tmpfs, loopback, 12 cores. The load average fell from 140 to 50 during the runs, so compare within a row only.
 
 ## Large downloads: the worst gap
@@ -58,3 +58,34 @@ replaces copies. That saves the client's uplink, not time on a fast link. `cp` o
 - `put DIRECTORY` without a destination could print hashes, but nothing could then restore the tree or skip finished files. It uses the bucket `archive`.
 
 mpb and its dependencies add 14 KB of allocations to the start of every role (`GODEBUG=inittrace=1`).
+
+## Beside rclone and the aws CLI
+
+Wall time in seconds, as the range of three runs; the aws CLI ran twice, and once for the 10,000 files. Each tool had a fresh
+`holdfast cluster up --peers 12 --target 3`, and every fetched byte was compared. Client and cluster shared 12 cores of a 32-vCPU
+AMD EPYC virtual machine with other jobs (load average 50 to 140). All files were in memory (tmpfs) and the network was loopback, so
+this shows the software's cost; real transfers are limited by the links.
+
+| | `holdfast put`, `get` | `rclone copyto` 1.73 | The same, `--transfers 64 --checkers 64` | `aws s3 cp` or `sync` 2.36 |
+| --- | --- | --- | --- | --- |
+| Store one 4 KiB file | 0.03 to 0.05 | 0.09 to 0.19 | | 0.92 to 0.95 |
+| Fetch it | 0.02 to 0.04 | 0.09 to 0.20 | | 0.92 to 0.96 |
+| Store 10,000 files of 4 KiB | 1.9 to 7.6 | 12.9 to 20.8 | 3.5 to 4.8 | 102 |
+| Store them again, unchanged; only `put` has the holders prove their copies | 2.7 to 4.7 | 1.6 to 2.0 | 1.0 to 1.2 | 2.7 |
+| Fetch them | 1.5 to 2.6 | 6.7 to 8.4 | 1.9 to 2.3 | 68 |
+| Store one 2 GB file | 10.8 to 19.1 | 16.8 to 18.9 | | 13.6 to 25.1 |
+| Fetch it | 3.2 to 5.9 | 7.1 to 8.4 | | 7.2 to 9.2 |
+
+### Listings and a large object through S3
+
+These figures are from a 32-vCPU AMD EPYC virtual machine, shared with other
+jobs (load average about 90), over loopback.
+
+| Measurement | Result |
+| --- | --- |
+| Page of 1,000 among a million keys in 4 shards, with the client's parsing | Median 30 ms, slowest 158 ms; first 25 ms, last 46 ms |
+| The 1,000 common prefixes of those keys | 41 ms |
+| `aws s3 cp --cli-read-timeout 10` of 2 GiB, with `--peers 6 --target 3` | 57 s |
+| `aws s3 mv` of that object | 2.2 s |
+
+The listing figures come from `go test ./internal/e2e -v -run ManyKeys -list-key-count 1000000`, whose names have no files.

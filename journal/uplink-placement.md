@@ -6,7 +6,7 @@ Reads could use about half of the online uplinks, because placement nearly ignor
 as 1 Gbit/s. The headline "23% of Carbonite's repair" also described only the first 60 days, at half of the archive's read load.
 
 Everything below is simulated. Repair is in percent of stored bytes per day. *Low* is file-time under 4 Mbit/s online, and *late* the share of reads
-that miss their deadline in a queueing model, both in ppm. [The policy's page](../docs/policy.md#results) has the held-out results and the trade-off curve.
+that miss their deadline in a queueing model, both in ppm. [The policy's page](policy-evaluation.md) has the held-out results and the trade-off curve.
 
 ## Method
 

@@ -11,7 +11,7 @@ A peer's confirmation counts only with the proof of 64 random bytes. Asking for 
 
 The parts of a window arrive in any order, so the last three carry the challenge. A confirmation without a digest, from an earlier release or after a read error, is followed by `Prove` as before.
 The peer still reads the range from its synced pack, so the proof finds the same faults. A modified program had to keep the bytes for one round trip, and now need not; neither stops it, and audits find both.
-[The main job](../docs/main-job.md) has the median.
+[The main job](browser-runs.md#results-at-cfd084f0) has the median.
 
 ## Parts of multipart uploads
 

@@ -13,7 +13,7 @@ between 25 and 110, so equal runs differ by a factor of two. Unless stated other
 ## Roofline
 
 The bytes need about 100 µs per upload: SHA-256, seven passes of AES-GCM (the file, and TLS at both ends of three copies), and the
-socket and page cache copies. That is an estimate from the rates in `docs/performance.md`. The rest is per sync and per message.
+socket and page cache copies. That is an estimate from the rates in [the roofline](read-throughput.md#roofline-of-those-runs). The rest is per sync and per message.
 Twelve threads that each append five files and sync gave, in two runs:
 
 | Variant | Syncs/s | CPU µs per sync |

@@ -37,3 +37,18 @@ The run was cancelled there, with 2,469 pending copies and 17 unread ones on 4 p
 The gateways' limit was not scaled: 256 of them need 4.3 days for 2.4 PB, which delays the first days and not the slow peers' end.
 
 An independent test found that a cancelled job exited with 0. Only the running state had been treated as incomplete.
+
+## Times of the checks in the command
+
+[Scale](large-catalog.md#commands-and-final-results) has the times on a large catalog. With 102 peers at 50 ms and 4,445 volumes, a `recover` that finds nothing took 1.9 to 3.2 s in three runs.
+
+On 12 shared cores of an AMD EPYC virtual machine, with 24 peer processes on loopback and 10,020 objects of 8 kB in four copies, one run each:
+
+| Command | Files checked | Time |
+| --- | --- | --- |
+| `fsck` | 10,020 | 0.03 s |
+| `fsck --verify --sample 0.01` | 98 | 0.16 s |
+| `fsck --prefix photos` | 10,020 | 0.18 s |
+| `fsck --prefix photos/1970/ --report FILE` | 20 | 0.06 s |
+| `fsck --report FILE` | 10,020 | 1.1 s |
+| `settings raise --target 5`, at 500 reads and 50 uploads a second | | 0.04 s; no read missed, no upload refused |

@@ -23,7 +23,7 @@ change is repeated only at the next version, which is either its own or proves t
 | `DeleteFile` by hash; `ChangeName`; a client's `SetBucket`; `CommitUpload` by hash | None. The shard records the request key or the operation ID, and the gateway's own retry keeps it. |
 | `DeleteFile` of a reference, `AbortReferences`, `SettleReferences`, `CancelChange` | None. A reference belongs to one change. |
 | `SetBucket` between shards | None. Only a higher version is stored. |
-| `AddReference`, `CommitUpload` with a reference | It can restore a deleted name's reference until the sweep, which keeps the file [for about an hour](../../docs/design.md#delayed-calls). |
+| `AddReference`, `CommitUpload` with a reference | It can restore a deleted name's reference until the sweep, which keeps the file [for about an hour](../../internal/gateway/README.md#delayed-calls). |
 | `BeginUpload` | At most a new pending generation, which is aborted after 30 s. |
 | `RenewUpload`, `AcknowledgeFile`, `ReportCopies` | They name the generation. A report only changes counts. |
 | `PinFiles` | It can give a hash reference to a later upload of the content, which then outlives its names. It deletes nothing. |

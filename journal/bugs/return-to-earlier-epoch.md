@@ -3,7 +3,7 @@
 **Found by** a model tester, on real processes.
 
 **How it showed.** A file was deleted, an earlier backup was restored, and the file was uploaded again. The operator then returned to the coordinators' disks from before the restore,
-as [documented](../../docs/recovery.md#safeguards-after-a-rollback). Every copy was removed, and `recover` and `fsck` exited with 0.
+as [documented](../../internal/cli/operator/README.md#safeguards). Every copy was removed, and `recover` and `fsck` exited with 0.
 
 **Cause.** `IsPositionLost` took a position of any other epoch to precede a restore, which records its own rollback. That is false for a later epoch.
 With no rollback on record, the leader removed the dead generation without reading the peers' marks.

@@ -85,7 +85,7 @@ The checker sent no `If-Match` and no anonymous request, and its only listing wi
 | `name-decided` | | `TestPlantedBugsInChecker` removes two reductions, and the search then times out on 64 concurrent puts. |
 
 The reductions of `name-order` hold only for plain reads and writes, so these requests use keys that one client owns. The cost is that a series ends at a change with an unknown
-outcome: no rule would notice a failed conditional put that takes effect late. [The checker's page](../../docs/promises.md#exemptions) lists what else is not covered.
+outcome: no rule would notice a failed conditional put that takes effect late. [The checker's page](../../internal/lab/check/README.md#exemptions) lists what else is not covered.
 
 Eighteen seeds of 60 s had no violation, and so found no bug in the product. They ran at 300 reads and 60 or 120 writes a second, two at a time on five shared cores, without loop disks or read errors.
 

@@ -2,7 +2,7 @@ package operator
 
 // A backup file starts with backupMagic, a 4-byte big-endian version and the key's fingerprint. Its messages are a
 // wire.BackupHeader, and every group's wire.StateChunk values in order, mixed with those of other groups.
-// docs/formats.md has the layout of each version.
+// README.md has the layout of each version.
 
 import (
 	"bufio"

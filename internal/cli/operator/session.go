@@ -1,5 +1,5 @@
 // Package operator implements the operator commands that talk to coordinators and peers: backup, restore, recover,
-// fsck and changes of the directory. docs/recovery.md states what each guarantees.
+// fsck and changes of the directory. docs/recovery.md and docs/maintenance.md describe them.
 //
 // It runs in the operator's process, with the cluster key, and keeps no state between runs.
 package operator

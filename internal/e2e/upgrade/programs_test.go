@@ -79,7 +79,7 @@ func (c testCluster) measurePause(label string, request func(context.Context, *c
 
 func TestOldReleaseUpgradesUnderLoad(t *testing.T) {
 	for name, upgradeServers := range map[string]func(testCluster, *upgradeLoad){
-		// This is the procedure of docs/deployment.md.
+		// This is the procedure of docs/upgrades.md.
 		"Procedure": func(c testCluster, load *upgradeLoad) {
 			c.upgradeNodes(append(c.listCoordinators(), "gateway-0")...)
 			c.markAsTrial()

@@ -28,7 +28,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// The first bytes of a replica's keys, from docs/consensus.md.
+// The first bytes of a replica's keys, from internal/coordinator/consensus/README.md.
 const (
 	versionKey = 0x01
 	appliedKey = 0x03

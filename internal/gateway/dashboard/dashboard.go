@@ -3,7 +3,7 @@
 // A gateway does all aggregation. It copies pages of the roster and the uptime history from a coordinator, asks shard
 // leaders and gateways for per-peer totals, and caches the results, so the number of viewers does not change the load on
 // coordinators. Until somebody asks, it only samples its own counters and a few per shard.
-// docs/monitoring.md defines every figure.
+// README.md defines every figure.
 package dashboard
 
 import (

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Catalog version 3 wrote positionsFileName, with the layout in docs/formats.md.
+	// Catalog version 3 wrote positionsFileName, with the layout in ../README.md.
 	positionsFileName   = "positions"
 	positionMagic       = "HFP\x01"
 	positionRecordBytes = 64

@@ -10,7 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
-// The sizes that docs/reads.md states.
+// The sizes that internal/gateway/README.md states.
 const (
 	segmentBytes   = 256 << 10
 	blockBytes     = 8 << 20

@@ -141,8 +141,8 @@ func (t *timeline) mayLookOffline(peer string, f *Fault) bool {
 	return effects&anyOutage != 0 && (f.affects(peer) || isSplit)
 }
 
-// markRecognizedPartitions marks those whose other side a leader must take for unknown, as docs/policy.md describes. Any other fault
-// at that time may change what the leader sees.
+// markRecognizedPartitions marks those whose other side a leader must take for unknown, as
+// internal/policy/README.md describes. Any other fault at that time may change what the leader sees.
 func (t *timeline) markRecognizedPartitions() {
 	const minPeerCount, maxDuration = 8, 10 * time.Minute
 	for index := range t.faults {

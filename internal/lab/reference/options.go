@@ -2,7 +2,7 @@
 // whose peers are behind emulated home links and follow a churn trace.
 //
 // Every host of a run executes Run with the same options. Each starts the processes of its own role, and the first one
-// directs the system and merges the measurements. docs/reference-workload.md describes the method.
+// directs the system and merges the measurements. README.md describes the method.
 package reference
 
 import (

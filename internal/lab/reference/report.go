@@ -16,7 +16,7 @@ import (
 
 const reportVersion = 2
 
-// Report is the result of a run. docs/reference-workload.md defines its fields.
+// Report is the result of a run. README.md defines its fields.
 type Report struct {
 	Version        int            `json:"version"`
 	Options        *Options       `json:"options"`

@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// Report is the result of a simulation. docs/simulator.md defines its fields.
+// Report is the result of a simulation. README.md defines its fields.
 type Report struct {
 	Policy      string  `json:"policy"`
 	Members     int     `json:"members"`

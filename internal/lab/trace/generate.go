@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// The generator's parameters. Times are in hours. docs/traces.md lists the statistics that they produce.
+// The generator's parameters. Times are in hours. README.md lists the statistics that they produce.
 const (
 	// burnInHours of activity precede the trace, so that it starts in a steady state.
 	burnInHours = 14 * hoursPerDay

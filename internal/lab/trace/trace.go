@@ -1,5 +1,5 @@
 // Package trace loads, saves, resamples and generates churn traces: the intervals in which each peer was online.
-// docs/traces.md describes the file format.
+// README.md describes the file format.
 //
 // In every Trace that this package returns, a peer's sessions are sorted, not empty, and do not overlap. Two sessions
 // touch only when the second is wiped. No method of a Trace modifies it, so it may be read concurrently.

@@ -1,7 +1,7 @@
 // Package store keeps the logs of any number of Raft groups on disk, and serves the methods of package logstore.
 //
 // One Pebble database has every group's state and entries, so one sync serves all waiting requests. Each snapshot is a
-// file, which is synced before the state that names it. docs/formats.md has the layout.
+// file, which is synced before the state that names it. ../README.md has the layout.
 //
 // A fault of the disk never ends the process, which may be a gateway. After a failed write the store answers nothing
 // until it has reopened the database. It discards what fails a checksum, and the leader refills it.

@@ -10,7 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
-// docs/pack-format.md describes the layout. Integers are little-endian.
+// README.md describes the layout. Integers are little-endian.
 const (
 	formatVersion = 1
 	magic         = "HOLDPACK"

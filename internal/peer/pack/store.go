@@ -1,4 +1,4 @@
-// Package pack stores a peer's encrypted copies, in one pack file per volume. docs/pack-format.md describes the format.
+// Package pack stores a peer's encrypted copies, in one pack file per volume. README.md describes the format.
 //
 // Invariants:
 //   - A record becomes visible, and its request succeeds, only after the record and its data are synced.

@@ -25,7 +25,7 @@ func drawFile(t *rapid.T) []byte {
 	return plain
 }
 
-// TestFormatIsStable compares with values from an independent implementation of docs/protocol.md.
+// TestFormatIsStable compares with values from an independent implementation of ../README.md.
 func TestFormatIsStable(t *testing.T) {
 	plain := make([]byte, ChunkSize+1)
 	id := testKey.ComputeFileID(sha256.Sum256(plain))

@@ -1,6 +1,6 @@
 // Package crypt derives every secret from the cluster key and encrypts files in independently verifiable chunks.
 //
-// docs/protocol.md specifies the formats. All types are safe for concurrent use.
+// ../README.md specifies the formats. All types are safe for concurrent use.
 package crypt
 
 import (

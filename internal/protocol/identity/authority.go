@@ -1,7 +1,7 @@
 // Package identity derives certificates, invitations and client credentials from the cluster key.
 //
 // Every server can issue and verify all three without a coordinator. Revocation is the directory's job: this package
-// establishes only who the remote side is. docs/protocol.md specifies the formats. An Authority is safe for
+// establishes only who the remote side is. ../README.md specifies the formats. An Authority is safe for
 // concurrent use.
 package identity
 

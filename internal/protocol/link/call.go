@@ -1,7 +1,7 @@
 // Package link carries unary calls in both directions over one multiplexed TLS connection.
 //
 // Messages are cut into frames, so a message never waits for a much larger one, and foreground traffic precedes
-// background traffic. A call never blocks past its context, whatever the remote side does. docs/protocol.md specifies
+// background traffic. A call never blocks past its context, whatever the remote side does. ../README.md specifies
 // the wire format and the limits. All exported types are safe for concurrent use.
 //
 // Buffer ownership: the bytes that a handler receives or a call returns belong to the receiver. A caller may reuse

@@ -1,7 +1,7 @@
 // Package wire defines the calls between Holdfast's processes: their messages, method IDs and shared constants.
 //
 // Method IDs and field numbers are never reused. A caller may retry any method. A duplicate can arrive after later
-// calls were answered, so each method that changes state is fenced; docs/design.md lists how.
+// calls were answered, so each method that changes state is fenced; internal/gateway/README.md lists how.
 package wire
 
 import "github.com/selwyn-commons/holdfast/internal/protocol/link"

@@ -1,5 +1,5 @@
 // Package recovery has the rules that keep a Raft group's history from going back when disks are old or empty: the survey,
-// the cold start, and the gate that log stores put before the state machine. docs/consensus.md gives their reasons.
+// the cold start, and the gate that log stores put before the state machine. ../README.md gives their reasons.
 //
 // The package does no I/O and reads no clock or random number, so a replica and the simulation run the same code.
 // Nothing in it is safe for concurrent use.
