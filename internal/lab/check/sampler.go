@@ -11,12 +11,15 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 const (
 	sampleInterval = 300 * time.Millisecond
+	// One sample in fullSamplePeriod reads every byte. The others read the packs that have changed, because reading all of them
+	// takes the CPU time that the proxies and clients in this process need.
+	fullSamplePeriod = 50
 	// A process that is not scheduled for stallThreshold may have missed heartbeats, and so may its neighbors.
 	stallThreshold = time.Second
 	stallPeriod    = 50 * time.Millisecond
@@ -31,8 +34,9 @@ type Sampler struct {
 	dataDirectory string
 
 	// mutex is also held while a fault replaces the disk.
-	mutex  sync.Mutex
-	copies map[FileKey]bool
+	mutex     sync.Mutex
+	copies    map[FileKey]bool
+	inspector pack.Inspector
 }
 
 // NewSampler declares the peer in the history.
@@ -50,8 +54,13 @@ func NewSampler(recorder *Recorder, name string, labels Peer, dataDirectory stri
 // inspection succeeded.
 func (s *Sampler) Run(ctx context.Context) error {
 	hasSample := false
-	for {
-		err := s.takeSample()
+	for index := 0; ; index++ {
+		var err error
+		if index%fullSamplePeriod == 0 {
+			err = s.takeSample()
+		} else {
+			err = s.sampleChanges()
+		}
 		hasSample = hasSample || err == nil
 		if !syncutil.Sleep(ctx, sampleInterval) {
 			if hasSample {
@@ -69,8 +78,19 @@ func (s *Sampler) takeSample() error {
 }
 
 func (s *Sampler) takeSampleLocked() error {
+	s.inspector = pack.Inspector{}
+	return s.sampleChangesLocked()
+}
+
+func (s *Sampler) sampleChanges() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sampleChangesLocked()
+}
+
+func (s *Sampler) sampleChangesLocked() error {
 	sample := Sample{Peer: s.name, Start: getTime(), IsFull: s.copies == nil}
-	statuses, err := peer.Inspect(s.dataDirectory)
+	statuses, err := s.inspector.Inspect(s.dataDirectory)
 	if err != nil {
 		// A wiped peer has no directory until it starts.
 		if _, statErr := os.Stat(s.dataDirectory); !errors.Is(statErr, fs.ErrNotExist) {

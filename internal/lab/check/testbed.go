@@ -22,6 +22,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/httpfetch"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/lab/loopdisk"
+	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -214,6 +215,7 @@ func (t *testbed) lockDisk(name string) func() {
 		return func() {}
 	}
 	sampler.mutex.Lock()
+	sampler.inspector = pack.Inspector{}
 	return sync.OnceFunc(sampler.mutex.Unlock)
 }
 
