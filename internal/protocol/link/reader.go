@@ -56,7 +56,7 @@ type frameReader struct {
 }
 
 func (r *frameReader) Read(p []byte) (int, error) {
-	count, err := r.conn.stream.Read(p)
+	count, err := r.conn.session.reader.Read(p)
 	r.offset += int64(count)
 	return count, err
 }
@@ -113,7 +113,9 @@ func (r *frameReader) prepareReceive() {
 	if r.isReadingData {
 		r.reportProgress()
 	}
-	r.conn.transport.reader.setWakeThreshold(r.computeWakeThreshold())
+	threshold := r.computeWakeThreshold()
+	threshold.byteCount -= r.conn.session.reader.GetPartialSize() // That plaintext has arrived, but cannot be read yet.
+	r.conn.transport.reader.setWakeThreshold(threshold)
 }
 
 func (r *frameReader) reportProgress() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 const (
@@ -28,15 +29,14 @@ func prepareConfig(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.NextProtos = []string{ProtocolName}
-	config.DynamicRecordSizingDisabled = true
 	return config
 }
 
-func performHandshake(ctx context.Context, stream *tls.Conn) error {
-	if err := stream.HandshakeContext(ctx); err != nil {
+func performHandshake(ctx context.Context, handshake *tlsrecord.Handshake) error {
+	if err := handshake.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	if protocol := stream.ConnectionState().NegotiatedProtocol; protocol != ProtocolName {
+	if protocol := handshake.ConnectionState().NegotiatedProtocol; protocol != ProtocolName {
 		return fmt.Errorf("negotiated protocol is %q; expected %q", protocol, ProtocolName)
 	}
 	return nil
@@ -75,12 +75,25 @@ func connect(ctx context.Context, address string, config *tls.Config, options Op
 	}
 	transport := newTransport(socket)
 	transport.traffic = options.Traffic
-	stream := tls.Client(transport, config)
-	if err := performHandshake(ctx, stream); err != nil {
+	handshake := tlsrecord.NewClientHandshake(transport, config)
+	var conn *Conn
+	if err = performHandshake(ctx, handshake); err == nil {
+		conn, err = openConn(handshake, transport, options)
+	}
+	if err != nil {
 		_ = socket.Close()
 		return nil, newTransportError("connect to %s: %w", address, err)
 	}
-	return newConn(stream, transport, options), nil
+	return conn, nil
+}
+
+// openConn continues a finished handshake.
+func openConn(handshake *tlsrecord.Handshake, transport *transport, options Options) (*Conn, error) {
+	reader, sealer, err := handshake.TakeRecords(transport)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(session{reader, sealer, handshake.ConnectionState()}, transport, options), nil
 }
 
 // Serve accepts connections until ctx ends, and then returns nil, or until the listener is closed. It first closes
@@ -147,24 +160,28 @@ func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, accept
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	transport := newTransport(socket)
-	stream := tls.Server(transport, config)
-	if err := performHandshake(ctx, stream); err != nil {
+	handshake := tlsrecord.NewServerHandshake(transport, config)
+	if err := performHandshake(ctx, handshake); err != nil {
 		return nil, err
 	}
-	options, err := accept(stream.ConnectionState())
+	options, refusal := accept(handshake.ConnectionState())
+	if refusal == nil && options.TakeOver == nil {
+		return openConn(handshake, transport, options)
+	}
+	stream, err := handshake.TakeConn()
 	if err != nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() })
-		sendRefusal(stream, err)
 		return nil, err
 	}
-	if options.TakeOver != nil {
-		options.TakeOver(stream)
-		return nil, nil
+	if refusal != nil {
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		sendRefusal(stream, refusal)
+		return nil, refusal
 	}
-	return newConn(stream, transport, options), nil
+	options.TakeOver(stream)
+	return nil, nil
 }
 
-func sendRefusal(stream *tls.Conn, reason error) {
+func sendRefusal(stream net.Conn, reason error) {
 	code, text := GetCode(reason), truncateErrorText(reason.Error())
 	if code == CodeInternal {
 		code = CodeDenied

@@ -1,38 +1,47 @@
 package link
 
 import (
-	"errors"
+	"crypto/tls"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 const (
 	// A TLS 1.3 record carries up to recordSize bytes, and is recordOverhead bytes longer.
-	recordSize, recordOverhead = 16 << 10, 22
+	recordSize, recordOverhead = tlsrecord.MaxContentSize, tlsrecord.Overhead
 	// writeTimeout closes a connection whose remote side does not read, which releases its queued responses.
 	writeTimeout = time.Minute
-	// maxPendingRecordBytes bounds the records that TLS writes between two batches.
-	maxPendingRecordBytes = 1 << 10
 )
 
-var (
-	clockOrigin = time.Now()
-
-	errTooManyRecords = errors.New("remote side requests too many TLS key updates")
-)
+var clockOrigin = time.Now()
 
 // readClock returns monotonic nanoseconds.
 func readClock() int64 { return int64(time.Since(clockOrigin)) }
 
-// bufferedReader is the receiving side of a socket.
-type bufferedReader interface {
-	io.Reader
-	// hasUnread reports whether Read can return bytes without a system call.
-	hasUnread() bool
-	// setWakeThreshold lets the next Read that waits ignore fewer bytes. It is only a hint.
+// session is the plaintext side of a transport.
+type session struct {
+	reader interface {
+		io.Reader
+		GetPartialSize() int
+	}
+	sealer sealer
+	state  tls.ConnectionState
+}
+
+// sealer is a *tlsrecord.Sealer.
+type sealer interface {
+	Append(dst, data []byte) []byte
+	Finish(dst []byte) []byte
+}
+
+// chunkReader is the receiving side of a socket.
+type chunkReader interface {
+	tlsrecord.Source
+	// setWakeThreshold lets the next ReadChunk that waits ignore fewer bytes. It is only a hint.
 	setWakeThreshold(wakeThreshold)
 }
 
@@ -44,32 +53,35 @@ type nonblockingWriter interface {
 }
 
 // plainSocket adapts a socket that offers no system calls.
-type plainSocket struct{ net.Conn }
+type plainSocket struct {
+	tlsrecord.Source
+	io.Writer
+}
 
-func (plainSocket) hasUnread() bool                { return false }
+func configurePlainSocket(socket net.Conn) (chunkReader, nonblockingWriter) {
+	plain := plainSocket{tlsrecord.NewSource(socket), socket}
+	return plain, plain
+}
+
 func (plainSocket) setWakeThreshold(wakeThreshold) {}
 func (plainSocket) tryWrite([]byte) (int, error)   { return 0, nil }
 
-// transport is the socket below TLS. crypto/tls makes a system call for each 16 KiB record; transport merges them.
+// transport is the socket below TLS. A Conn uses ReadChunk and batches; Read and Write serve the handshake, a refusal
+// and Options.TakeOver.
 type transport struct {
 	net.Conn
 	// lastReceive and lastSend are values of readClock.
 	lastReceive, lastSend atomic.Int64
 	receivedBytes         atomic.Int64
-	reader                bufferedReader
+	reader                chunkReader
 	writer                nonblockingWriter
 	traffic               *TrafficCounter // may be nil
 	// nextReceive, if set, is closed and cleared when bytes are received.
 	nextReceive atomic.Pointer[chan struct{}]
 	// beforeReceive, if set, is called before each read that may wait.
 	beforeReceive func()
-	// isBatching is set after the handshake. Write then never blocks, so nothing waits while it holds a lock of TLS.
-	isBatching bool
-
-	// recordsMu orders the writer's batches and the alerts and key updates that TLS writes from the reader.
-	recordsMu sync.Mutex
-	// records collects writes up to its capacity. Those between two batches are sent with the next one.
-	records []byte
+	// unread is the part of the latest chunk that Read has not returned.
+	unread []byte
 
 	// unsent is the rest of the last batch, and lies in unsentBuffer. Both belong to the connection's writer.
 	unsent       []byte
@@ -92,67 +104,49 @@ func (t *transport) discardUnsent() {
 	}
 }
 
-func (t *transport) Read(p []byte) (int, error) {
-	if t.reader.hasUnread() {
-		n, err := t.reader.Read(p)
-		t.countReceived(n)
-		return n, err
+// ReadChunk implements tlsrecord.Source.
+func (t *transport) ReadChunk() (chunk []byte, err error) {
+	if chunk, t.unread = t.unread, nil; len(chunk) > 0 {
+		return chunk, nil
 	}
 	if t.beforeReceive != nil {
 		t.beforeReceive()
 	}
-	n, err := t.reader.Read(p)
-	if n > 0 {
-		t.countReceived(n)
+	if chunk, err = t.reader.ReadChunk(); err == nil {
+		t.receivedBytes.Add(int64(len(chunk)))
+		t.traffic.countReceived(len(chunk))
 		t.lastReceive.Store(readClock())
 		if t.nextReceive.Load() != nil {
 			close(*t.nextReceive.Swap(nil))
 		}
 	}
-	return n, err
+	return chunk, err
 }
 
-func (t *transport) countReceived(size int) {
-	t.receivedBytes.Add(int64(size))
-	t.traffic.countReceived(size)
+func (t *transport) Read(p []byte) (int, error) {
+	chunk, err := t.ReadChunk()
+	count := copy(p, chunk)
+	t.unread = chunk[count:]
+	return count, err
 }
 
 func (t *transport) Write(p []byte) (int, error) {
 	t.traffic.countSent(len(p))
-	if !t.isBatching {
-		return t.writer.Write(p)
-	}
-	t.recordsMu.Lock()
-	defer t.recordsMu.Unlock()
-	if t.records == nil {
-		t.records = make([]byte, 0, maxPendingRecordBytes)
-	}
-	if len(p) > cap(t.records)-len(t.records) {
-		return 0, errTooManyRecords
-	}
-	t.records = append(t.records, p...)
-	return len(p), nil
+	return t.writer.Write(p)
 }
 
-// startBatch writes next to stream, which writes to t, and sends as much of the result as needs no wait.
-// If unsent is not empty afterwards, finishBatch must be called next.
-func (t *transport) startBatch(stream io.Writer, next *batch) error {
+// startBatch encrypts next, and sends as much of the result as needs no wait. If unsent is not empty afterwards,
+// finishBatch must be called next.
+func (t *transport) startBatch(sealer sealer, next *batch) error {
 	t.unsentBuffer = socketBuffers.Get().(*[bufferSize]byte)
-	t.recordsMu.Lock()
-	t.records = append(t.unsentBuffer[:0], t.records...)
-	t.recordsMu.Unlock()
-
-	err := next.writeParts(stream)
-
-	t.recordsMu.Lock()
-	t.unsent, t.records = t.records, nil
-	t.recordsMu.Unlock()
-	if err == nil {
-		var count int
-		count, err = t.writer.tryWrite(t.unsent)
-		t.unsent = t.unsent[count:]
+	records := t.unsentBuffer[:0]
+	for part := range next.listParts {
+		records = sealer.Append(records, part)
 	}
-	if err != nil || len(t.unsent) == 0 {
+	records = sealer.Finish(records)
+	t.traffic.countSent(len(records))
+	count, err := t.writer.tryWrite(records)
+	if t.unsent = records[count:]; err != nil || len(t.unsent) == 0 {
 		t.releaseBatch()
 	}
 	return err
