@@ -13,7 +13,7 @@ func newThroughputCommand() *cobra.Command {
 		Use:   "throughput",
 		Short: "Measure peak reads and uploads, beside SeaweedFS, MinIO and nginx",
 		Long: `Starts each system on loopback with an empty directory, sends requests in a closed loop, and checks every body.
-Small files have 16 KiB. The rivals need weed, minio or nginx on PATH.
+With --load-factors, it then offers multiples of that rate in an open loop. The rivals need weed, minio or nginx on PATH.
 
 Systems:
   holdfast           reads from the gateway's memory
@@ -52,6 +52,9 @@ To keep the client off the servers' cores:
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "untimed load before each measurement")
 	flags.IntVar(&options.SmallFileCount, "small-files", options.SmallFileCount, "files that get-small reads")
 	flags.IntVar(&options.LargeFileCount, "large-files", options.LargeFileCount, "files that get-large reads")
+	flags.Float64SliceVar(&options.LoadFactors, "load-factors", nil, "multiples of the peak rate to offer afterwards, with Poisson arrivals and no retries")
+	flags.Float64Var(&options.PeakRate, "peak-rate", 0, "requests per second that --load-factors multiplies (default: measured)")
+	flags.Var((*cliutil.ByteSize)(&options.SmallFileBytes), "small-file-bytes", "size of a small file")
 	flags.Var((*cliutil.ByteSize)(&options.LargeFileBytes), "large-file-bytes", "size of a large file")
 	flags.Float64Var(&options.ZipfExponent, "zipf-exponent", 0, "skew of the files' popularity; 0 is uniform")
 	flags.IntVar(&options.PeerCount, "peers", options.PeerCount, "number of peers")

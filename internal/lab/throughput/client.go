@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -18,12 +19,22 @@ const (
 	readBufferBytes = 128 << 10
 	// maxReplyBytes bounds every response body that is not file content.
 	maxReplyBytes = 1 << 20
+	// A longer request body is written while the response is awaited, because a refusal can precede its end.
+	maxInlineBodyBytes = 64 << 10
 	// These are Chromium's HTTP/2 settings.
 	browserFrameBytes        = 16 << 10
 	browserStreamWindowBytes = 6 << 20
 )
 
-var errWrongBody = errors.New("response body differs from the uploaded content")
+var (
+	errWrongBody = errors.New("response body differs from the uploaded content")
+	// errRefused stands for status 503, and errUnexpectedStatus for the other errors.
+	errRefused          = errors.New("request refused")
+	errUnexpectedStatus = errors.New("unexpected status")
+)
+
+// readBuffers keeps the memory of thousands of clients small.
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // request is a serialized request header with its destination.
 type request struct {
@@ -49,7 +60,6 @@ func serializeRequest(source *http.Request, bodySize int) request {
 // It does not use httpconn, with which the gateway's CPU time per read measures 7% higher; see journal/load-generator.md.
 type client struct {
 	connections map[string]*connection
-	buffer      []byte
 	// tlsConfig is nil for plain HTTP.
 	tlsConfig *tls.Config
 	// http2, if not nil, sends the reads of files.
@@ -62,7 +72,7 @@ type connection struct {
 }
 
 func (s *system) newClient() *client {
-	c := &client{connections: map[string]*connection{}, buffer: make([]byte, readBufferBytes), tlsConfig: s.clientTLS}
+	c := &client{connections: map[string]*connection{}, tlsConfig: s.clientTLS}
 	if s.protocol == protocolHTTP2 {
 		c.http2 = &http.Transport{TLSClientConfig: s.clientTLS.Clone(), Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize: browserFrameBytes, MaxReceiveBufferPerStream: browserStreamWindowBytes,
@@ -106,7 +116,11 @@ func (c *client) sendRequest(r request, body []byte, consume func(io.Reader) err
 	if err := conn.SetDeadline(time.Now().Add(requestTimeout)); err != nil {
 		return err
 	}
-	if _, err := (&net.Buffers{r.header, body}).WriteTo(conn.Conn); err != nil {
+	output := net.Buffers{r.header, body}
+	if len(body) > maxInlineBodyBytes {
+		// The write ends with the connection, and its failure fails the read too.
+		go func(output net.Buffers) { _, _ = output.WriteTo(conn.Conn) }(output)
+	} else if _, err := output.WriteTo(conn.Conn); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(conn.reader, nil) //nolint:bodyclose // The connection owns the body.
@@ -114,7 +128,7 @@ func (c *client) sendRequest(r request, body []byte, consume func(io.Reader) err
 		return err
 	}
 	err = consumeResponse(r, response, consume)
-	isReusable = err == nil && !response.Close
+	isReusable = (err == nil || errors.Is(err, errRefused) && len(body) <= maxInlineBodyBytes) && !response.Close
 	return err
 }
 
@@ -135,8 +149,12 @@ func (c *client) sendRead(r request, consume func(io.Reader) error) error {
 
 func consumeResponse(r request, response *http.Response, consume func(io.Reader) error) error {
 	if response.StatusCode/100 != 2 {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 300)) // The status is the error.
-		return fmt.Errorf("%s answered %s: %s", r.address, response.Status, text)
+		text, _ := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)) // The status is the error.
+		cause := errUnexpectedStatus
+		if response.StatusCode == http.StatusServiceUnavailable {
+			cause = errRefused
+		}
+		return fmt.Errorf("%w: %s answered %s: %.300s", cause, r.address, response.Status, text)
 	}
 	return consume(response.Body)
 }
@@ -153,9 +171,11 @@ func (c *client) fetchReply(r request, body []byte) (reply []byte, err error) {
 // checkRead returns errWrongBody unless the response to r is exactly expected.
 func (c *client) checkRead(r request, expected []byte) error {
 	return c.sendRead(r, func(source io.Reader) error {
+		buffer := readBuffers.Get().(*[readBufferBytes]byte)
+		defer readBuffers.Put(buffer)
 		for {
-			length, err := source.Read(c.buffer)
-			if !bytes.HasPrefix(expected, c.buffer[:length]) {
+			length, err := source.Read(buffer[:])
+			if !bytes.HasPrefix(expected, buffer[:length]) {
 				return errWrongBody
 			}
 			expected = expected[length:]

@@ -78,7 +78,10 @@ func newHoldfastEndpoint(baseURLs []string, token string) holdfastEndpoint {
 
 func (e holdfastEndpoint) uploadFile(c *client, fileNumber int, content []byte) (string, error) {
 	_, err := e.fetchReply(c, fileNumber, http.MethodPut, "/v1/files", content)
-	return fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), err
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("/v1/files/%x", sha256.Sum256(content)), nil
 }
 
 // sumCounter adds up a counter without labels over the gateways.

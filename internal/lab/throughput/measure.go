@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +65,7 @@ func (m *measurement) uploadNewFile(c *client, size int) (storedFile, error) {
 func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
 	options := m.system.options
 	fileCount := options.SmallFileCount
-	if m.FileBytes = smallFileBytes; w.isLarge {
+	if m.FileBytes = int(options.SmallFileBytes); w.isLarge {
 		fileCount, m.FileBytes = options.LargeFileCount, int(options.LargeFileBytes)
 	}
 	if w.isUpload {
@@ -90,21 +91,48 @@ func (m *measurement) measureWorkload(ctx context.Context, w workload) error {
 		file := &files[index]
 		return c.checkRead(file.reads[random.IntN(len(file.reads))], file.content)
 	}
-	return m.measureRequests(ctx, readRandomFile)
+	return m.measureLoads(ctx, readRandomFile)
+}
+
+// sendFunc sends one request. workerIndex is below Options.ConnectionCount, and several open-loop workers share each value.
+type sendFunc func(c *client, workerIndex int, random *rand.Rand) error
+
+// measureLoads measures the peak rate unless the options give it, and then each multiple of it.
+func (m *measurement) measureLoads(ctx context.Context, send sendFunc) error {
+	options := m.system.options
+	if m.RequestsPerSecond = options.PeakRate; options.PeakRate == 0 {
+		if err := m.measureRequests(ctx, send); err != nil {
+			return err
+		}
+	}
+	for _, factor := range options.LoadFactors {
+		result, err := m.measureOpenLoop(ctx, factor, send)
+		if err != nil {
+			return fmt.Errorf("at %v times the peak rate: %w", factor, err)
+		}
+		options.Logger.Info("measured", "factor", factor, "offered", result.OfferedCount, "in_time", result.InTimeCount)
+		m.OpenLoop = append(m.OpenLoop, result)
+	}
+	return nil
 }
 
 // measureUploads reads every acknowledged file back afterwards.
 func (m *measurement) measureUploads(ctx context.Context, size int) error {
-	filesByWorker := make([][]storedFile, m.system.options.ConnectionCount)
-	err := m.measureRequests(ctx, func(c *client, workerIndex int, _ *rand.Rand) error {
+	var files []storedFile
+	var mutex sync.Mutex
+	err := m.measureLoads(ctx, func(c *client, _ int, _ *rand.Rand) error {
 		file, err := m.uploadNewFile(c, size)
-		filesByWorker[workerIndex] = append(filesByWorker[workerIndex], file)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			files = append(files, file)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return m.visitFiles(ctx, slices.Concat(filesByWorker...), m.checkFile)
+	return m.visitFiles(ctx, files, m.checkFile)
 }
 
 // checkFile sets file.reads, and sends each of them.
@@ -141,7 +169,7 @@ func (m *measurement) visitFiles(ctx context.Context, files []storedFile, visit 
 }
 
 // measureRequests repeats send on every connection, and counts the requests that complete within the timed window.
-func (m *measurement) measureRequests(ctx context.Context, send func(c *client, workerIndex int, random *rand.Rand) error) error {
+func (m *measurement) measureRequests(ctx context.Context, send sendFunc) error {
 	options := m.system.options
 	start := time.Now().Add(options.Warmup)
 	end := start.Add(options.Duration)

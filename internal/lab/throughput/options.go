@@ -24,7 +24,12 @@ type Options struct {
 	Warmup          time.Duration `json:"warmup_ns"`
 	SmallFileCount  int           `json:"small_files"`
 	LargeFileCount  int           `json:"large_files"`
+	SmallFileBytes  int64         `json:"small_file_bytes"`
 	LargeFileBytes  int64         `json:"large_file_bytes"`
+	// LoadFactors are multiples of the peak rate, each of which is then offered in an open loop. A positive PeakRate,
+	// in requests per second, replaces the measured one.
+	LoadFactors []float64 `json:"load_factors"`
+	PeakRate    float64   `json:"peak_rate"`
 	// ZipfExponent is zero for uniform reads.
 	ZipfExponent float64  `json:"zipf_exponent"`
 	PeerCount    int      `json:"peers"`
@@ -47,7 +52,7 @@ func NewDefaultOptions() Options {
 		Systems: []string{"holdfast", "holdfast-uncached", "holdfast-target-3"}, APIs: []string{apiNative, apiS3},
 		Workloads: []string{"get-small", "get-large", "put-small"}, Protocols: []string{protocolHTTP},
 		ConnectionCount: 64, Duration: 5 * time.Second, Warmup: time.Second, SmallFileCount: 10_000, LargeFileCount: 256,
-		PeerCount: 12, GatewayCount: 1, CacheBytes: 2 << 30, LargeFileBytes: 1536 << 10,
+		PeerCount: 12, GatewayCount: 1, CacheBytes: 2 << 30, SmallFileBytes: 16 << 10, LargeFileBytes: 1536 << 10,
 	}
 }
 
@@ -64,8 +69,13 @@ func (o *Options) Validate() error {
 	case min(o.ConnectionCount, o.SmallFileCount, o.LargeFileCount, o.PeerCount, o.GatewayCount) < 1:
 		return fmt.Errorf("connections is %d, small files %d, large files %d, peers %d and gateways %d; expected at least 1 each",
 			o.ConnectionCount, o.SmallFileCount, o.LargeFileCount, o.PeerCount, o.GatewayCount)
-	case o.LargeFileBytes < smallFileBytes || o.LargeFileBytes > maxLargeFileBytes:
-		return fmt.Errorf("large file bytes is %d; expected %d to %d", o.LargeFileBytes, smallFileBytes, maxLargeFileBytes)
+	case o.SmallFileBytes < minFileBytes || o.LargeFileBytes < o.SmallFileBytes || o.LargeFileBytes > maxLargeFileBytes:
+		return fmt.Errorf("small file bytes is %d and large file bytes %d; expected ascending values from %d to %d",
+			o.SmallFileBytes, o.LargeFileBytes, minFileBytes, maxLargeFileBytes)
+	case slices.ContainsFunc(o.LoadFactors, func(factor float64) bool { return !(factor >= minLoadFactor && factor <= maxLoadFactor) }):
+		return fmt.Errorf("load factors is %v; expected values from %v to %v", o.LoadFactors, minLoadFactor, maxLoadFactor)
+	case o.PeakRate != 0 && !(o.PeakRate >= 1 && o.PeakRate <= maxPeakRate && len(o.LoadFactors) > 0):
+		return fmt.Errorf("peak rate is %v and load factors %v; expected 0, or 1 to %d with a load factor", o.PeakRate, o.LoadFactors, maxPeakRate)
 	case slices.ContainsFunc(o.Protocols, func(protocol string) bool { return protocol != protocolHTTP }) &&
 		(slices.Contains(o.Systems, "seaweedfs") || slices.Contains(o.Systems, "minio")):
 		return fmt.Errorf("protocols is %v; expected only %s with seaweedfs and minio", o.Protocols, protocolHTTP)

@@ -23,6 +23,8 @@ type Result struct {
 	CPUMicroseconds map[string]float64 `json:"cpu_us_per_request"`
 	// PeerByteRatio is the bytes that Holdfast's gateways fetched from peers, over the bytes that clients read.
 	PeerByteRatio float64 `json:"peer_byte_ratio,omitempty"`
+	// OpenLoop has an element for each of Options.LoadFactors.
+	OpenLoop []OpenLoopResult `json:"open_loop,omitempty"`
 }
 
 // Report is the result of a run.
@@ -46,5 +48,23 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			result.RequestsPerSecond, result.P50Milliseconds, result.P99Milliseconds, result.PeerByteRatio,
 			1000*result.CPUMicroseconds[roleGateway]/float64(result.FileBytes), strings.Join(costs, ", "))
 	}
+	if len(r.Options.LoadFactors) > 0 {
+		r.writeOpenLoopRows(table)
+	}
 	return table.Flush()
+}
+
+func (r *Report) writeOpenLoopRows(table *tabwriter.Writer) {
+	_, _ = fmt.Fprintln(table, "\nsystem\tapi\tprotocol\tworkload\tfactor\toffered/s\tin time/s\tlate\tunanswered\trefused\tafter 1 s\tp50 ms\tp99 ms\tgateway cores\tMB")
+	seconds := r.Options.Duration.Seconds()
+	for _, result := range r.Results {
+		for _, load := range result.OpenLoop {
+			computePercent := func(count int) float64 { return 100 * float64(count) / float64(max(load.OfferedCount, 1)) }
+			_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%v\t%.0f\t%.0f\t%.2f%%\t%.2f%%\t%.2f%%\t%.2f%%\t%.0f\t%.0f\t%.2f\t%d\n",
+				result.System, result.API, result.Protocol, result.Workload, load.Factor, float64(load.OfferedCount)/seconds, float64(load.InTimeCount)/seconds,
+				computePercent(load.LateCount), computePercent(load.UnansweredCount), computePercent(load.RefusedCount+load.RefusedLateCount),
+				computePercent(load.RefusedLateCount), load.P50Milliseconds, load.P99Milliseconds,
+				load.Usage[roleGateway].MeanCores, load.Usage[roleGateway].MaxProcessPSSBytes/1e6)
+		}
+	}
 }

@@ -21,8 +21,12 @@ const (
 	protocolHTTPS = "https"
 	protocolHTTP2 = "h2"
 
-	smallFileBytes    = 16 << 10
+	// Random files of minFileBytes are distinct.
+	minFileBytes      = 16
 	maxLargeFileBytes = 1 << 30
+
+	minLoadFactor, maxLoadFactor = 0.01, 100
+	maxPeakRate                  = 1_000_000
 )
 
 // workload is one kind of request.

@@ -18,6 +18,7 @@ import (
 
 // measureMock runs a workload against a server that passes each body through alter.
 func measureMock(t *testing.T, workloadName string, alter func([]byte) []byte) (Result, error) {
+	const fileBytes = 16 << 10
 	var files sync.Map
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
@@ -28,8 +29,8 @@ func measureMock(t *testing.T, workloadName string, alter func([]byte) []byte) (
 		}
 	}))
 	defer server.Close()
-	options := &Options{ConnectionCount: 2, SmallFileCount: 8, Duration: time.Second}
-	m := measurement{system: &system{options: options}, endpoint: newHoldfastEndpoint([]string{server.URL}, "token"), content: newContentSource(smallFileBytes)}
+	options := &Options{ConnectionCount: 2, SmallFileCount: 8, SmallFileBytes: fileBytes, Duration: time.Second}
+	m := measurement{system: &system{options: options}, endpoint: newHoldfastEndpoint([]string{server.URL}, "token"), content: newContentSource(fileBytes)}
 	err := m.measureWorkload(t.Context(), workloads[workloadName])
 	return m.Result, err
 }
@@ -79,4 +80,33 @@ func TestFailureDuringWarmupEndsMeasurement(t *testing.T) {
 			t.Errorf("error is %v after %v; expected errWrongBody without a delay", err, elapsed)
 		}
 	})
+}
+
+func TestOpenLoopClassifiesEveryRequest(t *testing.T) {
+	for _, test := range []struct {
+		latency  time.Duration
+		err      error
+		getCount func(OpenLoopResult) int
+	}{
+		{2900 * time.Millisecond, nil, func(r OpenLoopResult) int { return r.InTimeCount }},
+		{3100 * time.Millisecond, nil, func(r OpenLoopResult) int { return r.LateCount }},
+		{900 * time.Millisecond, errRefused, func(r OpenLoopResult) int { return r.RefusedCount }},
+		{1100 * time.Millisecond, errRefused, func(r OpenLoopResult) int { return r.RefusedLateCount }},
+		{0, io.ErrUnexpectedEOF, func(r OpenLoopResult) int { return r.UnansweredCount }},
+		{0, errWrongBody, nil},
+		{0, errUnexpectedStatus, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			options := &Options{ConnectionCount: 1, Warmup: 5 * time.Second, Duration: 10 * time.Second}
+			m := measurement{system: &system{options: options}, Result: Result{FileBytes: 1e6, RequestsPerSecond: 100}}
+			result, err := m.measureOpenLoop(t.Context(), 3, func(*client, int, *rand.Rand) error { time.Sleep(test.latency); return test.err })
+			if test.getCount == nil {
+				if !errors.Is(err, test.err) {
+					t.Errorf("error is %v; expected %v", err, test.err)
+				}
+			} else if err != nil || result.OfferedCount < 2600 || result.OfferedCount > 3400 || test.getCount(result) != result.OfferedCount {
+				t.Errorf("%v after %v gave %+v, %v; expected about 3000 requests in its class", test.err, test.latency, result, err)
+			}
+		})
+	}
 }
