@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -149,14 +148,10 @@ func TestSaturatedHoldersGetNoOtherFilesRefused(t *testing.T) {
 			time.Sleep(interval / 2)
 		}
 		readers.Wait()
-		if saturated, other := timelyCounts[0].Load(), timelyCounts[1].Load(); saturated < 15 || other < 180 {
-			t.Errorf("%d reads of the saturated peer and %d of the others were in time; expected at least 15 of a possible 50, and 180 of 200", saturated, other)
+		saturated, other := timelyCounts[0].Load(), timelyCounts[1].Load()
+		if t.Logf("%d reads of the saturated peer and %d of the others were in time", saturated, other); saturated < 35 || other < 180 {
+			t.Error("expected at least 35 of a possible 50, and 180 of 200")
 		}
-		var symptom error
-		if count := timelyCounts[0].Load(); count < 35 {
-			symptom = fmt.Errorf("%d reads of the saturated peer were in time; expected at least 35 of a possible 50", count)
-		}
-		testutil.ExpectFailure(t, "a saturated holder's goodput falls", symptom)
 	})
 }
 

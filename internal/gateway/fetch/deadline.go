@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -15,20 +16,20 @@ const (
 	medianBulkBytes   = 200e6
 )
 
-// A range that may be dropped is judged once, after dropCheckTime. Its transfer is taken to have begun after startupTime.
-const (
-	dropCheckTime = 500 * time.Millisecond
-	startupTime   = 150 * time.Millisecond
-)
+// turnChunks is what a range gets from a busy holder each time that it has waited for the holder's backlog.
+const turnChunks = 2
 
-// mustDrop reports whether the chunks so far are fewer than a steady transfer would need to meet the deadline.
-func (t *transfer) mustDrop(now time.Time) bool {
-	if !t.MayDrop || now.Sub(t.startedAt) < dropCheckTime {
-		return false
+// isPredictedLate reports whether the holders' backlogs keep a range that starts now from meeting its deadline. A later
+// decision would waste the chunks in flight, and a saturated holder would send little else.
+func (t *transfer) isPredictedLate(now time.Time) bool {
+	turn := t.Chunks.GetPrefix(turnChunks)
+	turnBytes, chunksPerSecond := float64(turn.GetSealedLength(t.File.Size)), 0.0
+	for index := range t.holders {
+		if h := &t.holders[index]; h.Tier <= health.TierUncertain {
+			chunksPerSecond += float64(turn.CountChunks()) / (h.BacklogSeconds + turnBytes/h.Rate)
+		}
 	}
-	t.MayDrop = false
-	expectedShare := (dropCheckTime - startupTime).Seconds() / max(t.Deadline.Sub(t.startedAt), dropCheckTime).Seconds()
-	return len(t.chunks)-t.missingCount < int(expectedShare*float64(len(t.chunks)))
+	return chunksPerSecond > 0 && float64(t.missingCount) > chunksPerSecond*t.Deadline.Sub(now).Seconds()
 }
 
 // getTimeLeft returns the deadline of a request that is sent now. A late range yields to those that can still be in time.

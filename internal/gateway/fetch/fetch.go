@@ -60,7 +60,7 @@ type Terms struct {
 	IsBulk bool
 	// IsContinuation marks a later part of a transfer, whose failure would waste the parts before it.
 	IsContinuation bool
-	// MayDrop is set during an overload. The fetch then fails with admission.ErrDropped if it starts too slowly.
+	// MayDrop is set during an overload. The fetch then fails with admission.ErrDropped if it is predicted to be late.
 	MayDrop bool
 }
 
@@ -100,6 +100,9 @@ func (f *Fetcher) Fetch(ctx context.Context, target Range) error {
 	t := newTransfer(f, target)
 	if t.refreshHolders(t.startedAt); target.OnCapacity != nil {
 		target.OnCapacity(t.sumCapacity())
+	}
+	if t.MayDrop && t.isPredictedLate(t.startedAt) {
+		return admission.ErrDropped
 	}
 	return t.run(ctx)
 }

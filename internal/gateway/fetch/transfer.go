@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
-	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -144,9 +143,7 @@ func (t *transfer) run(ctx context.Context) error {
 		if err := t.awaitNextPlan(ctx, timer.C, now); err != nil || t.missingCount == 0 {
 			return err
 		}
-		if now = time.Now(); t.mustDrop(now) {
-			return admission.ErrDropped
-		}
+		now = time.Now()
 	}
 	return nil
 }
