@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/base/cputime"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/liveness"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -36,8 +37,10 @@ const (
 	confirmationDelay = 250 * time.Millisecond
 	// unknownRoundTrip lets the first exchange with a distant gateway finish.
 	unknownRoundTrip = 200 * time.Millisecond
-	// A gateway that used saturatedCPUShare of its processors during a late round is busy, and not slow.
+	// A gateway is busy, and not slow, if saturatedCPUShare of its processors was in use during a late round. The kernel,
+	// a proxy or a hypervisor may have most of that, but a gateway with less than minOwnCPUShare serves little.
 	saturatedCPUShare = 0.75
+	minOwnCPUShare    = 0.125
 	// Sampling ends after inactivityTimeout without RecordActivity.
 	inactivityTimeout = 10 * time.Second
 )
@@ -46,7 +49,7 @@ var loadPadding [roundBytes]byte
 
 // loadMonitor decides whether the local gateway is slow. It is delayed when two thirds of its neighbours answer late,
 // which happens when its own network or CPU has a queue. It is slow when those neighbours are not delayed themselves,
-// unless its own work fills its processors: it then serves at full capacity, and its exclusion would overload the others.
+// unless its work helps to fill its processors: it then serves at full capacity, and its exclusion would overload the others.
 //
 // A gateway reports that it is delayed before it asks them, so of any set of gateways the last to report cannot
 // count the others: they are never all slow. See journal/slow-gateways.md.
@@ -58,11 +61,11 @@ type loadMonitor struct {
 	wasRoundLate atomic.Bool
 	exclusion    exclusion
 	// The remaining fields belong to MonitorLoad. minRoundTime is 0 before the first round.
-	arePeersLate func(context.Context, time.Duration) bool
-	getCPUTime   func() time.Duration
-	lastRoundAt  time.Time
-	minRoundTime time.Duration
-	roundCount   int
+	arePeersLate  func(context.Context, time.Duration) bool
+	readCPUSample func() cputime.Sample
+	lastRoundAt   time.Time
+	minRoundTime  time.Duration
+	roundCount    int
 }
 
 // RecordActivity keeps MonitorLoad sampling. An idle gateway sends nothing.
@@ -82,9 +85,8 @@ func (v *View) GetLoad(activeCallCount int64) *wire.GatewayLoad {
 }
 
 // MonitorLoad updates IsSlow until ctx ends. arePeersLate reports whether most of the gateway's peers answer threshold later than at best.
-// getCPUTime returns the process's CPU time per processor.
-func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool, getCPUTime func() time.Duration) {
-	v.load.arePeersLate, v.load.getCPUTime = arePeersLate, getCPUTime
+func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool, readCPUSample func() cputime.Sample) {
+	v.load.arePeersLate, v.load.readCPUSample = arePeersLate, readCPUSample
 	for {
 		select {
 		case <-ctx.Done():
@@ -187,7 +189,9 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 		if !syncutil.Sleep(ctx, confirmationDelay) {
 			return
 		}
+		wasBusy := isBusy
 		isLate, isBusy = m.runRound(ctx, neighbours)
+		isBusy = isBusy || wasBusy
 	}
 	m.wasRoundLate.Store(isLate)
 	isImpaired := isLate && !isBusy
@@ -218,9 +222,11 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 
 // runRound also asks the peers if there is one neighbour, because that neighbour's link could cause the delay.
 func (m *loadMonitor) runRound(ctx context.Context, neighbours []*gateway) (isLate, isBusy bool) {
-	start, startCPUTime := time.Now(), m.getCPUTime()
+	start, before := time.Now(), m.readCPUSample()
 	isLate = m.areNeighboursLate(ctx, neighbours) && (len(neighbours) > 1 || m.arePeersLate(ctx, lateThreshold))
-	return isLate, (m.getCPUTime() - startCPUTime).Seconds() >= saturatedCPUShare*time.Since(start).Seconds()
+	after, seconds := m.readCPUSample(), time.Since(start).Seconds()
+	ownShare, idleShare := (after.ProcessTime-before.ProcessTime).Seconds()/seconds, (after.IdleTime-before.IdleTime).Seconds()/seconds
+	return isLate, ownShare >= saturatedCPUShare || ownShare >= minOwnCPUShare && before.IdleTime > 0 && after.IdleTime > 0 && idleShare <= 1-saturatedCPUShare
 }
 
 // areNeighboursLate tries small exchanges first, because on a full link the large ones delay every later call for seconds.

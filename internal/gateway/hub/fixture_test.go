@@ -10,6 +10,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/selwyn-commons/holdfast/internal/base/cputime"
 	"github.com/selwyn-commons/holdfast/internal/cluster/liveness/livenesstest"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -50,15 +51,13 @@ type testGateway struct {
 	isConfirmed  func() bool
 	// network carries the connections that the gateway dials.
 	network *delayNetwork
-	// isBusy makes the gateway's CPU time follow the wall clock. Otherwise it stands still.
-	isBusy atomic.Bool
+	// The process's CPU time and its cores' idle time advance at these percentages of the wall clock.
+	processPercent, idlePercent atomic.Int64
 }
 
-func (g *testGateway) getCPUTime() time.Duration {
-	if g.isBusy.Load() {
-		return time.Duration(time.Now().UnixNano())
-	}
-	return 0
+func (g *testGateway) readCPUSample() cputime.Sample {
+	unit := time.Duration(time.Now().UnixNano() / 100)
+	return cputime.Sample{ProcessTime: unit * time.Duration(g.processPercent.Load()), IdleTime: unit * time.Duration(g.idlePercent.Load())}
 }
 
 func startCluster(t testing.TB, gatewayCount int, heartbeatInterval time.Duration) *testCluster {
@@ -105,7 +104,7 @@ func (c *testCluster) serveGateway(g *testGateway) {
 		AdvertiseAddress:     g.proxy.GetAddress(),
 		LastSeenPath:         g.lastSeenPath,
 		IsDirectoryConfirmed: g.isConfirmed,
-		GetCPUTime:           g.getCPUTime,
+		ReadCPUSample:        g.readCPUSample,
 		Logger:               slog.New(slog.DiscardHandler),
 	})
 	g.timeouts = c.timeouts

@@ -46,8 +46,8 @@ type Config struct {
 	ServerProtocols map[string]func(net.Conn)
 	// LastSeenPath, if not empty, names a file that keeps the peers' last visits across restarts.
 	LastSeenPath string
-	// GetCPUTime defaults to cputime.GetPerProcessor.
-	GetCPUTime func() time.Duration
+	// ReadCPUSample defaults to cputime.ReadSample.
+	ReadCPUSample func() cputime.Sample
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -123,8 +123,8 @@ func (h *Hub) listPeerGateways(current *settings) []string {
 
 // New returns a hub. It accepts peers once Serve has been called, and either SetDirectory too or a timeout has passed.
 func New(config Config) *Hub {
-	if config.GetCPUTime == nil {
-		config.GetCPUTime = cputime.GetPerProcessor
+	if config.ReadCPUSample == nil {
+		config.ReadCPUSample = cputime.ReadSample
 	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
@@ -173,7 +173,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	h.dataLinks.setContext(ctx)
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
-	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate, h.config.GetCPUTime) })
+	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate, h.config.ReadCPUSample) })
 
 	err := link.Serve(ctx, noKeepaliveListener{listener}, h.config.Authority.NewServerTLS(), h.acceptConnection)
 

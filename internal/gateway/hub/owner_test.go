@@ -167,28 +167,44 @@ func TestOnlyMinorityOfGatewaysIsSlow(t *testing.T) {
 	})
 }
 
-func TestGatewayThatItsOwnWorkDelaysIsNotSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second)
-		delayed := c.gateways[0]
-		observeFor := func(duration time.Duration) (wasSlow bool) {
-			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-				delayed.view.RecordActivity()
-				wasSlow = wasSlow || delayed.IsSlow()
-			}
-			return wasSlow
-		}
-		observeFor(3 * time.Second)
-		delayed.isBusy.Store(true)
-		delayed.network.delay.Store(int64(50 * time.Millisecond))
-		if wasSlow, isDelayed := observeFor(6*time.Second), delayed.view.GetLoad(0).Delayed; wasSlow || !isDelayed {
-			t.Errorf("with full processors, IsSlow was %t and Delayed is %t; expected false and true", wasSlow, isDelayed)
-		}
-		delayed.isBusy.Store(false)
-		if !observeFor(3 * time.Second) {
-			t.Error("with idle processors, the delayed gateway is not slow")
-		}
-	})
+func TestDelayedGatewayIsSlowUnlessItsWorkSaturatesItsCores(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		processPercent, idlePercent int64
+		isSlow                      bool
+	}{
+		{"own work fills a quota", 100, 90, false},
+		{"the machine is busy outside the process", 20, 5, false},
+		{"idle cores", 50, 50, true},
+		{"unknown idle time", 50, 0, true},
+		{"starved by other processes", 5, 1, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				delayed := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second).gateways[0]
+				observeFor := func(duration time.Duration) (wasSlow bool) {
+					for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+						delayed.view.RecordActivity()
+						wasSlow = wasSlow || delayed.IsSlow()
+					}
+					return wasSlow
+				}
+				delayed.processPercent.Store(test.processPercent)
+				delayed.idlePercent.Store(test.idlePercent)
+				observeFor(3 * time.Second)
+				delayed.network.delay.Store(int64(50 * time.Millisecond))
+				if wasSlow, isDelayed := observeFor(6*time.Second), delayed.view.GetLoad(0).Delayed; wasSlow != test.isSlow || !isDelayed {
+					t.Errorf("IsSlow was %t and Delayed is %t; expected %t and true", wasSlow, isDelayed, test.isSlow)
+				}
+				if !test.isSlow {
+					delayed.processPercent.Store(0)
+					if !observeFor(3 * time.Second) {
+						t.Error("without work, the delayed gateway is not slow")
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestDistantGatewayIsNotSlow(t *testing.T) {
