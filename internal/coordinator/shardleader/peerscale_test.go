@@ -30,9 +30,9 @@ func measureHeap() float64 {
 
 // measureCPU returns the process's CPU nanoseconds during run.
 func measureCPU(run func()) float64 {
-	start := cputime.GetPerProcessor()
+	start := cputime.ReadSample().ProcessTime
 	run()
-	return float64(cputime.GetPerProcessor()-start) * float64(runtime.GOMAXPROCS(0))
+	return float64(cputime.ReadSample().ProcessTime-start) * float64(runtime.GOMAXPROCS(0))
 }
 
 // BenchmarkPeersOfALeader reports what a leader of an empty shard spends on each of 100,000 online mock peers.
