@@ -61,6 +61,7 @@ func (s *stream) attachBody(request *http.Request, hasEnded bool) {
 		request.Body, request.ContentLength = http.NoBody, 0
 		return
 	}
+	s.conn.extendReceiveWindow()
 	s.body.window.availableBytes, s.body.missingBytes = receiveWindowBytes, request.ContentLength
 	s.body.expectsContinue = httpguts.HeaderValuesContainsToken(request.Header["Expect"], "100-continue")
 	request.Trailer = http.Header{}

@@ -63,7 +63,10 @@ type Config struct {
 	Handler http.Handler
 	// Workers runs the handlers.
 	Workers *goroutine.Pool
+	// Budget is shared by the connections of a server.
+	Budget *Budget
 	// PrefaceTimeout is the time for the client's first frame, and IdleTimeout the time that a connection stays without a request.
+	// A response without a write deadline also waits at most IdleTimeout for the client's window.
 	PrefaceTimeout, IdleTimeout time.Duration
 	// MaxHeaderBytes bounds a request's fields, each with 32 bytes of overhead.
 	MaxHeaderBytes uint32
@@ -95,6 +98,8 @@ type conn struct {
 	// streams has those that can still send.
 	streams      map[uint32]*stream
 	handlerCount int
+	// requestBytes is the cost of the running requests, and windowBytes what the receive window has taken from the budget.
+	requestBytes, windowBytes int64
 	// lastStreamID is the highest that the client has used.
 	lastStreamID          uint32
 	isDraining, isClosing bool
@@ -108,17 +113,17 @@ func Serve(ctx context.Context, transport Transport, config Config) {
 	ctx, cancel := context.WithCancel(ctx)
 	c := &conn{
 		Config: config, transport: transport, ctx: ctx, remoteAddress: transport.RemoteAddr().String(), state: transport.ConnectionState(),
-		writeLock: make(chan struct{}, 1), streams: map[uint32]*stream{}, receiveWindow: receiveWindow{availableBytes: receiveWindowBytes},
+		writeLock: make(chan struct{}, 1), streams: map[uint32]*stream{}, receiveWindow: receiveWindow{availableBytes: initialWindowBytes},
 		sender: sender{sendWindow: initialWindowBytes, streamWindow: initialWindowBytes, tableBytes: headerTableBytes},
 	}
 	c.encoder, c.controlFramer = hpack.NewEncoder(&c.headerBlock), http2.NewFramer(&c.control, nil)
 	c.runLocked(func() {
 		c.closeTimer = time.AfterFunc(config.PrefaceTimeout, c.expireConnection)
-		c.queueControl(errors.Join(c.controlFramer.WriteSettings(
+		c.queueControl(c.controlFramer.WriteSettings(
 			http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
 			http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
 			http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: config.MaxHeaderBytes},
-		), c.controlFramer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes)))
+		))
 	})
 	defer context.AfterFunc(ctx, func() { _ = transport.Close() })()
 	defer context.AfterFunc(config.Draining, func() { c.runLocked(c.startDraining) })()
@@ -143,6 +148,7 @@ func Serve(ctx context.Context, transport Transport, config Config) {
 	cancel()
 	c.goroutines.Wait()
 	c.closeTimer.Stop()
+	c.Budget.windowBytes.Release(c.windowBytes)
 }
 
 func (c *conn) runLocked(function func()) {
@@ -286,12 +292,14 @@ func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	c.lastStreamID = id
-	if c.isDraining || len(c.streams) >= maxStreamCount || c.handlerCount >= maxHandlerCount {
+	cost := getRequestCost(frame)
+	if c.isDraining || len(c.streams) >= maxStreamCount || c.handlerCount >= maxHandlerCount || !c.chargeRequest(cost) {
 		c.resetStream(id, http2.ErrCodeRefusedStream, nil)
 		return nil
 	}
 	handler, request, err := c.parseRequest(frame)
 	if err != nil {
+		c.releaseRequest(cost)
 		c.resetStream(id, http2.ErrCodeProtocol, err)
 		return nil
 	}
@@ -303,6 +311,7 @@ func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
 		s.runHandler(handler, request)
 		c.runLocked(func() {
 			c.handlerCount--
+			c.releaseRequest(cost)
 			c.restartCloseTimer()
 		})
 	})

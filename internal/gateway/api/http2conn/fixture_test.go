@@ -46,6 +46,10 @@ func (pipeTransport) ConnectionState() tls.ConnectionState { return tls.Connecti
 
 // startServer returns the client's end of a connection, and the function that drains it.
 func startServer(t testing.TB, handler http.HandlerFunc) (client net.Conn, startDraining func()) {
+	return startServerWithBudget(t, handler, NewBudget(1<<30, 1<<30))
+}
+
+func startServerWithBudget(t testing.TB, handler http.HandlerFunc, budget *Budget) (client net.Conn, startDraining func()) {
 	client, server := net.Pipe()
 	draining, startDraining := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -55,7 +59,7 @@ func startServer(t testing.TB, handler http.HandlerFunc) (client net.Conn, start
 		defer workers.Close()
 		Serve(context.Background(), pipeTransport{server}, Config{
 			Handler: handler, PrefaceTimeout: testPrefaceTimeout, IdleTimeout: testIdleTimeout, MaxHeaderBytes: testHeaderBytes,
-			Workers: &workers, Draining: draining, Logger: slog.New(slog.DiscardHandler),
+			Workers: &workers, Budget: budget, Draining: draining, Logger: slog.New(slog.DiscardHandler),
 		})
 	}()
 	t.Cleanup(func() { _ = client.Close(); <-done; startDraining() })
@@ -76,8 +80,12 @@ type rawClient struct {
 
 // dialRaw exchanges the prefaces. The client then reads nothing until startReading.
 func dialRaw(t *testing.T, handler http.HandlerFunc, settings ...http2.Setting) *rawClient {
+	return dialRawWithBudget(t, handler, NewBudget(1<<30, 1<<30), settings...)
+}
+
+func dialRawWithBudget(t *testing.T, handler http.HandlerFunc, budget *Budget, settings ...http2.Setting) *rawClient {
 	c := &rawClient{t: t, events: make(chan string, 10_000)}
-	c.conn, c.startDraining = startServer(t, handler)
+	c.conn, c.startDraining = startServerWithBudget(t, handler, budget)
 	c.Framer, c.encoder = http2.NewFramer(c.conn, c.conn), hpack.NewEncoder(&c.block)
 	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(headerTableBytes, nil)
 	c.SetMaxReadFrameSize(maxFrameBytes)

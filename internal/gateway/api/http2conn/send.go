@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -123,16 +124,24 @@ func (c *conn) acquireWriteLock(ctx context.Context) (waitingCount int64, isLock
 	return c.waitingCount.Add(-1), isLocked
 }
 
+// waitForWindow requires the mutex, and returns when the stream can send or has ended.
+func (s *stream) waitForWindow() {
+	c := s.conn
+	isBlocked := func() bool { return s.err == nil && min(s.sendWindow, c.sendWindow) <= 0 }
+	if isBlocked() && s.writeTimer.timer == nil {
+		defer time.AfterFunc(c.IdleTimeout, func() { c.runLocked(s.expireWrite) }).Stop()
+	}
+	for isBlocked() {
+		s.changed.Wait()
+	}
+}
+
 // sendFrames sends a header unless fields is nil, and then data as the windows allow. It does not use data after its return.
 func (s *stream) sendFrames(fields []hpack.HeaderField, data []byte, endsStream bool) error {
 	c := s.conn
 	for isDone := false; !isDone; fields = nil {
 		if fields == nil && len(data) > 0 {
-			c.runLocked(func() {
-				for s.err == nil && min(s.sendWindow, c.sendWindow) <= 0 {
-					s.changed.Wait()
-				}
-			})
+			c.runLocked(s.waitForWindow)
 		}
 		waitingCount, isLocked := c.acquireWriteLock(s.ctx)
 		if !isLocked {

@@ -14,8 +14,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
-// http2FieldBytes is what HTTP/2 adds to the size of each field.
-const http2FieldBytes = 32
+const (
+	// http2FieldBytes is what HTTP/2 adds to the size of each field.
+	http2FieldBytes = 32
+	// These are the budgets of a server's HTTP/2 connections: about 18,000 requests, and 546 connections with a full window for uploads.
+	http2RequestBytes = 256 << 20
+	http2WindowBytes  = 512 << 20
+)
 
 // http2Transport implements http2conn.Transport.
 type http2Transport struct {
@@ -42,6 +47,6 @@ func (s *Server) serveHTTP2(secure tlsrecord.Conn, socket *meteredConn) {
 	http2conn.Serve(ctx, http2Transport{secure, &socket.progress, socket}, http2conn.Config{
 		Handler:        http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.serveOnEntry(socket.entry, writer, request) }),
 		PrefaceTimeout: s.standard.ReadHeaderTimeout, IdleTimeout: s.standard.IdleTimeout, MaxHeaderBytes: maxHeaderBytes + 10*http2FieldBytes,
-		Workers: &s.workers, Draining: s.draining, Logger: s.logger,
+		Workers: &s.workers, Budget: s.http2Budget, Draining: s.draining, Logger: s.logger,
 	})
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/http2conn"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 )
 
@@ -63,6 +64,7 @@ type Server struct {
 	connections connectionTable
 	// headerBytes is headerMeter.sharedBytes.
 	headerBytes atomic.Int64
+	http2Budget *http2conn.Budget
 	// draining ends when Shutdown begins, and closed when it stops waiting for requests.
 	draining, closed          context.Context
 	startDraining, closeLoops context.CancelFunc
@@ -74,6 +76,7 @@ type connKey struct{}
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{handler: config.Handler, returned: newReturnListener(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	s.http2Budget = http2conn.NewBudget(http2RequestBytes, http2WindowBytes)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.closed, s.closeLoops = context.WithCancel(context.Background())
 	context.AfterFunc(s.closed, s.workers.Close)
