@@ -76,6 +76,27 @@ func TestOwnerDeclinesWhatItWouldNotCache(t *testing.T) {
 	})
 }
 
+func TestOverlappingDownloadsAtDifferentGatewaysShareTheOwnersFetch(t *testing.T) {
+	const cachedSize = 1 << 20
+	runSimulation(t, 1, Config{DiskCacheBytes: cachedSize + cachedSize/8}, func(t *testing.T, c *mockCluster, owner *Gateway) {
+		cached, video := c.addFile(1, cachedSize, 1), c.addFile(2, maxBufferedBytes+1<<20, 1)
+		for range 8 {
+			expectRead(t, owner, cached, nil)
+			time.Sleep(time.Second)
+		}
+		c.peers[0].uplink.Store(5_000_000)
+		var downloads sync.WaitGroup
+		for range 3 {
+			g := c.startForwardingGateway(t, owner)
+			downloads.Go(func() { expectRead(t, g, video, nil) })
+		}
+		downloads.Wait()
+		if fetchedBytes := c.countReadBytes() - cached.entry.SealedSize; fetchedBytes != video.entry.SealedSize {
+			t.Errorf("3 downloads of a file that its owner does not cache fetched %d bytes; expected %d", fetchedBytes, video.entry.SealedSize)
+		}
+	})
+}
+
 func TestFileThatManyGatewaysRequestIsCachedBesideItsOwner(t *testing.T) {
 	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, owner *Gateway) {
 		file, gateways := c.addFile(1, 600_000, 1), make([]*Gateway, 17)

@@ -43,14 +43,15 @@ func (r *Reader) permitTriage(file *File, request *Request, message *wire.ReadSe
 // TriageRequest tells another gateway where to get a range that lies within message.FileSize and one block. The answer
 // has no bytes, so it needs no proof that the file exists.
 //
-// An owner that would not cache the range declines it, because its fetch would only add a hop.
+// An owner declines a photo that it would not cache, because its fetch would only add a hop. The downloads of a larger
+// file overlap, and share their fetches only at the owner.
 func (r *Reader) TriageRequest(message *wire.ReadSegmentRequest) *wire.ReadSegmentResponse {
 	file := &File{File: &fetch.File{ID: r.Key.ComputeFileID([32]byte(message.Sha256)), Size: message.FileSize}}
 	chunks := crypt.CoverBytes(message.Offset, message.Length)
 	verdict := &wire.ReadSegmentResponse{IsPopular: r.forwardedPopularity.addRequest(file, message.Offset, popularForwardedCount)}
 	switch {
 	case verdict.IsPopular:
-	case !r.isWorthServing(file, chunks, message.FetchCost):
+	case file.Size <= MaxBufferedBytes && !r.isWorthServing(file, chunks, message.FetchCost):
 		verdict.IsDeclined = true
 		for segment := range chunks.SplitAt(cache.SegmentChunks) {
 			r.Disk.RecordAccess(cache.GetKey(file.ID, segment))
