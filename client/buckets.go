@@ -24,6 +24,8 @@ type Bucket struct {
 	RetentionSeconds float64 `json:"retention_s"`
 	// CORSOrigins are those of the bucket's CORS rules.
 	CORSOrigins []string `json:"cors_origins,omitempty"`
+	// PrivatePrefixes are the directories to which PublicRead does not apply.
+	PrivatePrefixes []string `json:"private_prefixes,omitempty"`
 }
 
 // BucketSettings decide how a bucket is published.
@@ -45,6 +47,23 @@ const (
 func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings BucketSettings) (stored BucketSettings, err error) {
 	path := fmt.Sprintf("%s/settings?public_read=%t&max_age_s=%d", makeBucketPath(bucket), settings.PublicRead, settings.MaxAgeSeconds)
 	err = c.callJSON(ctx, http.MethodPut, path, &stored)
+	return stored, err
+}
+
+// PrivateSettings is the answer to PUT /v1/buckets/{bucket}/private.
+type PrivateSettings struct {
+	Prefixes []string `json:"private_prefixes"`
+}
+
+// SetPrivatePrefixes replaces the directories of a bucket that need a credential even while the bucket is public. It returns
+// once every gateway applies the change, and needs the credential that SetBucketSettings does.
+func (c *Client) SetPrivatePrefixes(ctx context.Context, bucket string, directories []string) (stored PrivateSettings, err error) {
+	for _, directory := range directories {
+		if strings.Contains(directory, "\n") {
+			return stored, fmt.Errorf("the private prefix %q has a line break; expected none", directory)
+		}
+	}
+	err = c.callJSON(ctx, http.MethodPut, makeBucketPath(bucket)+"/private?prefixes="+url.QueryEscape(strings.Join(directories, "\n")), &stored)
 	return stored, err
 }
 

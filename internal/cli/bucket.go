@@ -36,6 +36,7 @@ type bucketSetResult struct {
 	Bucket string `json:"bucket"`
 	*client.BucketSettings
 	*client.CORSSettings
+	*client.PrivateSettings
 }
 
 func (r bucketSetResult) formatText() (text string) {
@@ -45,6 +46,13 @@ func (r bucketSetResult) formatText() (text string) {
 		text = fmt.Sprintf("%[1]s is public: anyone can read /v1/buckets/%[1]s/objects/KEY on a gateway, and /%[1]s/KEY on its S3 endpoint\n", r.Bucket)
 	default:
 		text = r.Bucket + " is private, except on a gateway that runs with --public-read; caches keep their copies until they expire\n"
+	}
+	switch {
+	case r.PrivateSettings == nil:
+	case len(r.Prefixes) == 0:
+		text += r.Bucket + " has no private prefix\n"
+	default:
+		text += fmt.Sprintf("the keys of %s under %s need a credential or a link, even while the bucket is public\n", r.Bucket, cliutil.EscapeText(strings.Join(r.Prefixes, ", ")))
 	}
 	switch {
 	case r.CORSSettings == nil:
@@ -58,18 +66,19 @@ func (r bucketSetResult) formatText() (text string) {
 
 func newBucketSetCommand() *cobra.Command {
 	isPublic, maxAge := false, client.DefaultMaxAge
-	var origins []string
+	var origins, privatePrefixes []string
 	command := newClientCommand(&cobra.Command{
-		Use:   "set BUCKET [--public-read[=false]] [--cors-origin URL]",
+		Use:   "set BUCKET [--public-read[=false]] [--private-prefix DIRECTORY] [--cors-origin URL]",
 		Short: "Open or close a bucket to anonymous reads by name, or to the pages of other sites",
 		Long: `Open or close a bucket to anonymous reads by name, or to the pages of other sites. Listing it always needs a credential.
 Every gateway applies the change before the command returns. Browsers and proxies keep what they have cached until it expires.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
 		setsPublicRead, setsOrigins := command.Flags().Changed("public-read"), command.Flags().Changed("cors-origin")
+		setsPrefixes := command.Flags().Changed("private-prefix")
 		switch {
-		case !setsPublicRead && !setsOrigins:
-			return cliutil.UsageErrorf("pass --public-read, --public-read=false or --cors-origin")
+		case !setsPublicRead && !setsOrigins && !setsPrefixes:
+			return cliutil.UsageErrorf("pass --public-read, --public-read=false, --private-prefix or --cors-origin")
 		case !isPublic && command.Flags().Changed("max-age"):
 			return cliutil.UsageErrorf("--max-age needs --public-read")
 		case maxAge < 0 || maxAge > client.MaxAgeLimit:
@@ -83,6 +92,13 @@ Every gateway applies the change before the command returns. Browsers and proxie
 				return err
 			}
 		}
+		// The prefixes precede the opening of the bucket, so that they are never readable.
+		if setsPrefixes {
+			stored, err := archive.SetPrivatePrefixes(ctx, result.Bucket, privatePrefixes)
+			if result.PrivateSettings = &stored; err != nil {
+				return err
+			}
+		}
 		if setsPublicRead {
 			stored, err := archive.SetBucketSettings(ctx, result.Bucket, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: int(maxAge.Seconds())})
 			if result.BucketSettings = &stored; err != nil {
@@ -93,6 +109,8 @@ Every gateway applies the change before the command returns. Browsers and proxie
 	}, completeName)
 	command.Flags().BoolVar(&isPublic, "public-read", false, "let anyone read the bucket's objects by name")
 	command.Flags().Var((*cliutil.Duration)(&maxAge), "max-age", "time for which browsers and proxies may cache an object, at most 365d")
+	command.Flags().StringArrayVar(&privatePrefixes, "private-prefix", nil,
+		"directory of the bucket that --public-read does not open, such as backups/; may be repeated; replaces the earlier ones, and '' removes them")
 	command.Flags().StringSliceVar(&origins, "cors-origin", nil,
 		"site whose pages may use links and upload, such as https://www.example.org; may be repeated; replaces the CORS rules, and '' removes them")
 	return command

@@ -47,7 +47,9 @@ func listBuckets(ctx context.Context, command *cobra.Command, archive *client.Cl
 	var text strings.Builder
 	for _, bucket := range buckets {
 		suffix := ""
-		if bucket.PublicRead {
+		if bucket.PublicRead && len(bucket.PrivatePrefixes) > 0 {
+			suffix = "  (public, except " + cliutil.EscapeText(strings.Join(bucket.PrivatePrefixes, ", ")) + ")"
+		} else if bucket.PublicRead {
 			suffix = "  (public)"
 		}
 		fmt.Fprintf(&text, "%s  %s/%s\n", formatLocalTime(bucket.CreatedAt), cliutil.EscapeText(bucket.Name), suffix)

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,22 +58,54 @@ func TestS3PartBelowMinimumSizeIsRefusedUnlessLast(t *testing.T) {
 	c.expectObject("video", slices.Concat(content, content[:1]))
 }
 
+const slowPeerCount, slowUplinkBytesPerSecond = 3, 100_000
+
+// startSlowS3Cluster returns content that takes the cluster's peers at least seven seconds to send.
+func startSlowS3Cluster(t *testing.T) (c *s3Cluster, content []byte) {
+	return startS3Cluster(t, func(options *localcluster.Options) {
+		options.Peers, options.Settings.Target = localcluster.GeneratePeers(slowPeerCount), slowPeerCount
+		for _, peer := range options.Peers {
+			peer.Spec.UplinkBytesPerSecond = slowUplinkBytesPerSecond
+		}
+	}), clustertest.MakeContent(7 * slowPeerCount * slowUplinkBytesPerSecond)
+}
+
+func (c *s3Cluster) truncateCache() {
+	for _, path := range mustSucceed(filepath.Glob(filepath.Join(c.GetNode("gateway-0").DataDirectory, "cache", "*", "*")))(c.T) {
+		c.Require(os.Truncate(path, 0))
+	}
+}
+
+func TestS3SlowCopyHasItsVersionIDs(t *testing.T) {
+	c, content := startSlowS3Cluster(t)
+	source := mustSucceed(c.clients[0].CompleteMultipartUpload(t.Context(), c.uploadParts("video", content)))(t)
+	c.truncateCache()
+	// The second request is the retry after a lost response.
+	for _, expectsWhiteSpace := range []bool{true, false} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, c.Manifest().S3.Endpoints[0]+"/"+*s3Bucket+"/copy", nil)
+		request.RequestURI, request.Header = "", http.Header{
+			"X-Amz-Copy-Source": {*s3Bucket + "/video"}, "X-Amz-Checksum-Algorithm": {"SHA256"}, "Amz-Sdk-Invocation-Id": {"copy"},
+		}
+		c.SignS3Request(request)
+		response := mustSucceed(http.DefaultClient.Do(request))(t)
+		body, checksum := string(mustSucceed(io.ReadAll(response.Body))(t)), sha256.Sum256(content)
+		c.Require(response.Body.Close())
+		if !strings.Contains(body, base64.StdEncoding.EncodeToString(checksum[:])) || strings.Contains(body, " <CopyObjectResult") != expectsWhiteSpace {
+			t.Fatalf("the body is %q; expected the checksum, and white space before it: %t", body, expectsWhiteSpace)
+		}
+		copied := mustSucceed(c.clients[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: s3Bucket, Key: new("copy")}))(t)
+		expectS3Value(t, "the copy's version ID", response.Header.Get("X-Amz-Version-Id"), *copied.VersionId)
+		expectS3Value(t, "the source's version ID", response.Header.Get("X-Amz-Copy-Source-Version-Id"), *source.VersionId)
+	}
+}
+
 // The completion reads its uncached part to verify a checksum, which the peers' uplinks stretch to at least seven seconds.
 func TestS3SlowCompletionSendsWhiteSpace(t *testing.T) {
-	const peerCount, uplinkBytesPerSecond = 3, 100_000
 	for name, expectedCode := range map[string]string{"success": fmt.Sprint(nil), "failure": "BadDigest"} {
 		t.Run(name, func(t *testing.T) {
-			c := startS3Cluster(t, func(options *localcluster.Options) {
-				options.Peers, options.Settings.Target = localcluster.GeneratePeers(peerCount), peerCount
-				for _, peer := range options.Peers {
-					peer.Spec.UplinkBytesPerSecond = uplinkBytesPerSecond
-				}
-			})
-			content := clustertest.MakeContent(7 * peerCount * uplinkBytesPerSecond)
+			c, content := startSlowS3Cluster(t)
 			input, checksum := c.uploadParts("video", content), crc32.ChecksumIEEE(content)
-			for _, path := range mustSucceed(filepath.Glob(filepath.Join(c.GetNode("gateway-0").DataDirectory, "cache", "*", "*")))(t) {
-				c.Require(os.Truncate(path, 0))
-			}
+			c.truncateCache()
 			if name == "failure" {
 				checksum++
 			}

@@ -102,6 +102,7 @@ var routeCases = []routeCase{
 	{"PUT /v1/buckets/staff", clusterWriters},
 	{"DELETE /v1/buckets/gifts", bucketDeleters},
 	{"PUT /v1/buckets/gifts/settings?public_read=invalid", clusterDeleters},
+	{"PUT /v1/buckets/gifts/private", clusterDeleters},
 	{"PUT /v1/buckets/gifts/cors?origins=invalid", bucketDeleters},
 	{"GET /v1/buckets/gifts/usage", bucketListers},
 	{"GET /v1/buckets/staff/usage", clusterListers},

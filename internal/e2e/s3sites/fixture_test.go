@@ -42,7 +42,7 @@ func TestSites(t *testing.T) {
 		"acls": testACLs, "browser": testBrowser, "cors": testCORS, "defaults": testDefaults, "form": testForm, "form-refusals": testFormRefusals,
 		"public-url": testPublicURL, "tags": testTags, "version-listing": testVersionListing, "version-permissions": testVersionPermissions,
 		"versions": testVersions, "equal-versions": testEqualVersions, "presigned-put": testPresignedPut,
-		"ruby-sdk": testRubySDK, "javascript-sdk": testJavaScriptSDK,
+		"private-prefix": testPrivatePrefix, "omeka": testOmekaRequests, "ruby-sdk": testRubySDK, "javascript-sdk": testJavaScriptSDK,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

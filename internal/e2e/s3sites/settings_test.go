@@ -3,6 +3,7 @@
 package s3sites
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -117,6 +119,29 @@ func testACLs(s site) {
 	}
 	key = new("absent")
 	s.expectEqual("the ACL of an absent key", putACL(s3.PutObjectAclInput{ACL: "private"}), "NoSuchKey")
+}
+
+func testPrivatePrefix(s site) {
+	s.setBucket("--public-read", "--private-prefix", "backups", "--private-prefix", "a,b/")
+	s.setBucket("--public-read", "--max-age", "1s")
+	for key, isPublic := range map[string]bool{"backups/archive": false, "a,b/c": false, "backups": true, "backups-old/archive": true} {
+		for _, acl := range []types.ObjectCannedACL{"private", "public-read"} {
+			code := getErrorCode(s.s3.PutObject(s.T.Context(), &s3.PutObjectInput{Bucket: s.bucket, Key: &key, ACL: acl, Body: strings.NewReader(key)}))
+			s.expectEqual(fmt.Sprint("the acceptance of ", acl, " for ", key), code == "", isPublic == (acl == "public-read"))
+		}
+		gateway, hash := s.Manifest().Gateways[1], sha256.Sum256([]byte(key))
+		for _, url := range []string{
+			s.getURL("/" + key), s.getURL("/" + strings.ReplaceAll(key, "/", "%2F")), fmt.Sprintf("%s/v1/files/%x", gateway, hash),
+			gateway + "/v1/buckets/private-prefix/objects/" + key, gateway + "/v1/buckets/private-prefix/metadata/" + key,
+		} {
+			response := s.sendRequest(http.MethodGet, url, "", client.NameHeader+": private-prefix/"+key, "Origin: https://other.test")
+			s.expectEqual("the anonymous access to "+url, []bool{response.StatusCode == http.StatusOK, response.Header.Get("Access-Control-Allow-Origin") != ""}, []bool{isPublic, isPublic})
+		}
+		s.expectEqual("a signed read", s.readObject(key, nil), key)
+	}
+	s.RequireCommand(cliutil.ExitUsage, "bucket", "set", *s.bucket, "--private-prefix", "a", "--private-prefix", "")
+	s.setBucket("--private-prefix", "")
+	s.expectEqual("a read without the prefix", s.sendRequest(http.MethodGet, s.getURL("/backups/archive"), "").StatusCode, http.StatusOK)
 }
 
 func testDefaults(s site) {

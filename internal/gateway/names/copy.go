@@ -32,6 +32,17 @@ type CopyOptions struct {
 	Edit func(*Object) error
 	// IsNewVersion is that of Attributes.
 	IsNewVersion bool
+	// SuggestedVersionID is that of Completion.
+	SuggestedVersionID uint64
+}
+
+// FindChecksum returns the checksum of algorithm for the whole of content, if name's object has that content and that checksum.
+func (s *Store) FindChecksum(ctx context.Context, name Name, content *Object, algorithm string) (*wire.ObjectChecksum, error) {
+	object, err := s.readObject(ctx, name)
+	if err != nil || !haveEqualContent(object, content) || object.Checksum.GetAlgorithm() != algorithm || object.Checksum.GetIsComposite() {
+		return nil, err
+	}
+	return object.Checksum, nil
 }
 
 // Copy gives source's content a second name without moving bytes. A copy of the current object onto its own name is
@@ -48,7 +59,7 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, options Copy
 			}
 		}
 		change, isInPlace := newCopyChange(destination, next, options.Condition), source == destination && object.Retention == nil
-		if change.IsNewVersion = options.IsNewVersion; isInPlace {
+		if change.IsNewVersion, change.SuggestedVersionId = options.IsNewVersion, options.SuggestedVersionID; isInPlace {
 			change.Condition = &Condition{Reference: object.Reference, EntityTag: options.Condition.GetEntityTag(), IsAbsent: options.Condition.GetIsAbsent()}
 		}
 		copied, _, err = s.writeObject(ctx, objectWrite{change: change, source: source})

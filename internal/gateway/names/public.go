@@ -3,6 +3,8 @@ package names
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +26,7 @@ const (
 )
 
 // PublicBucket describes a bucket that allows anonymous reads by name. It is immutable.
-type PublicBucket struct{ cacheControl []string }
+type PublicBucket struct{ cacheControl, privatePrefixes []string }
 
 // GetCacheControl returns the Cache-Control of an anonymous read of object. The caller must not modify it.
 func (b *PublicBucket) GetCacheControl(object *Object) []string {
@@ -44,23 +46,31 @@ type publicSnapshot struct {
 	isRefreshing atomic.Bool
 }
 
-// FindPublicBucket returns nil unless bucket allows anonymous reads. Under steady traffic it takes no lock and waits
-// for no coordinator.
-func (s *Store) FindPublicBucket(ctx context.Context, bucket string) (*PublicBucket, error) {
+func (p *publicSnapshot) findBucket(name Name) *PublicBucket {
+	bucket := p.buckets[name.Bucket]
+	if bucket != nil && slices.ContainsFunc(bucket.privatePrefixes, func(prefix string) bool { return strings.HasPrefix(name.Key, prefix) }) {
+		return nil
+	}
+	return bucket
+}
+
+// FindPublicBucket returns nil unless name's bucket allows anonymous reads of its key, or of any key if that is empty. Under
+// steady traffic it takes no lock and waits for no coordinator.
+func (s *Store) FindPublicBucket(ctx context.Context, name Name) (*PublicBucket, error) {
 	snapshot, err := s.getFreshSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.buckets[bucket], nil
+	return snapshot.findBucket(name), nil
 }
 
-// FindCORSRules returns a bucket's CORS rules, which the caller must not modify, at the cost of FindPublicBucket.
-func (s *Store) FindCORSRules(ctx context.Context, bucket string) (rules []*wire.CorsRule, isPublic bool, err error) {
+// FindCORSRules returns the CORS rules of name's bucket, which the caller must not modify, at the cost of FindPublicBucket.
+func (s *Store) FindCORSRules(ctx context.Context, name Name) (rules []*wire.CorsRule, isPublic bool, err error) {
 	snapshot, err := s.getFreshSnapshot(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	return snapshot.corsRules[bucket], snapshot.buckets[bucket] != nil, nil
+	return snapshot.corsRules[name.Bucket], snapshot.findBucket(name) != nil, nil
 }
 
 func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
@@ -97,7 +107,9 @@ func (s *Store) startPublicScan() <-chan singleflight.Result {
 				snapshot.corsRules[bucket.Name] = rules
 			}
 			if snapshot.buckets[bucket.Name] = nil; bucket.Settings.GetPublicRead() {
-				snapshot.buckets[bucket.Name] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}}
+				snapshot.buckets[bucket.Name] = &PublicBucket{
+					[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}, bucket.Settings.GetPrivatePrefixes(),
+				}
 			}
 		}
 		s.publicSnapshot.Store(snapshot)
@@ -120,6 +132,28 @@ func (s *Store) SetPublicRead(ctx context.Context, bucket string, settings Publi
 		return err
 	}
 	return waitForSnapshotExpiry(ctx)
+}
+
+// maxPrivatePrefixCount bounds the comparisons of an anonymous read.
+const maxPrivatePrefixCount = 16
+
+// SetPrivatePrefixes replaces the directories that SetPublicRead does not open, and returns them, each with its final slash,
+// once every gateway applies them.
+func (s *Store) SetPrivatePrefixes(ctx context.Context, bucket string, directories []string) ([]string, error) {
+	if len(directories) > maxPrivatePrefixCount {
+		return nil, fmt.Errorf("%w: there are %d private prefixes; the limit is %d", ErrInvalidKey, len(directories), maxPrivatePrefixCount)
+	}
+	prefixes := make([]string, len(directories))
+	for index, directory := range directories {
+		if err := (Name{bucket, directory}).Validate(); err != nil {
+			return nil, fmt.Errorf("private prefix %d: %w", index+1, err)
+		}
+		prefixes[index] = strings.TrimSuffix(directory, "/") + "/"
+	}
+	if err := s.editSettings(ctx, bucket, func(stored *wire.BucketSettings) { stored.PrivatePrefixes = prefixes }, "private_prefixes", prefixes); err != nil {
+		return nil, err
+	}
+	return prefixes, waitForSnapshotExpiry(ctx)
 }
 
 func waitForSnapshotExpiry(ctx context.Context) error {

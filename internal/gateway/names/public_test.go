@@ -87,7 +87,7 @@ func TestNoGatewayTakesClosedOrRecreatedBucketForPublic(t *testing.T) {
 			random, shard := rand.New(rand.NewPCG(seed, 0)), newBucketShard()
 			cluster := &mockCluster{shard: shard, responseDelay: time.Duration(random.Int64N(int64(2 * snapshotLifetime)))}
 			publisher, reader := startPublisher(t, shard), startStore(t, cluster)
-			if bucket, err := reader.FindPublicBucket(t.Context(), testBucket); bucket == nil {
+			if bucket, err := reader.FindPublicBucket(t.Context(), Name{Bucket: testBucket}); bucket == nil {
 				t.Fatalf("seed %d: the opened bucket is not public; error: %v", seed, err)
 			}
 			var isClosed atomic.Bool
@@ -97,7 +97,7 @@ func TestNoGatewayTakesClosedOrRecreatedBucketForPublic(t *testing.T) {
 				requests.Go(func() {
 					time.Sleep(startDelay)
 					wasClosed := isClosed.Load()
-					if bucket, _ := reader.FindPublicBucket(t.Context(), testBucket); bucket != nil && wasClosed {
+					if bucket, _ := reader.FindPublicBucket(t.Context(), Name{Bucket: testBucket}); bucket != nil && wasClosed {
 						t.Errorf("seed %d: a request after the change found the bucket public", seed)
 					}
 				})
@@ -123,7 +123,7 @@ func TestSteadyPublicReadsDoNotWaitForCoordinator(t *testing.T) {
 		const duration, interval = 3 * snapshotLifetime, 10 * time.Millisecond
 		for index := range int(duration / interval) {
 			startTime := time.Now()
-			if bucket, err := reader.FindPublicBucket(t.Context(), testBucket); bucket == nil || (index > 0 && time.Since(startTime) > 0) {
+			if bucket, err := reader.FindPublicBucket(t.Context(), Name{Bucket: testBucket}); bucket == nil || (index > 0 && time.Since(startTime) > 0) {
 				t.Fatalf("request %d returned %v, %v after %v; expected the bucket at once", index, bucket, err, time.Since(startTime))
 			}
 			time.Sleep(interval)

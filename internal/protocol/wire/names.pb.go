@@ -417,10 +417,12 @@ type BucketSettings struct {
 	// The time for which HTTP caches may keep the response to an anonymous read.
 	MaxAgeS uint32 `protobuf:"varint,2,opt,name=max_age_s,json=maxAgeS,proto3" json:"max_age_s,omitempty"`
 	// The first rule that matches a request applies.
-	CorsRules     []*CorsRule `protobuf:"bytes,260,rep,name=cors_rules,json=corsRules,proto3" json:"cors_rules,omitempty"`
-	Tags          []*Tag      `protobuf:"bytes,261,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CorsRules []*CorsRule `protobuf:"bytes,260,rep,name=cors_rules,json=corsRules,proto3" json:"cors_rules,omitempty"`
+	Tags      []*Tag      `protobuf:"bytes,261,rep,name=tags,proto3" json:"tags,omitempty"`
+	// public_read does not apply to the keys that start with one of these. Each ends with a slash.
+	PrivatePrefixes []string `protobuf:"bytes,430,rep,name=private_prefixes,json=privatePrefixes,proto3" json:"private_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
@@ -477,6 +479,13 @@ func (x *BucketSettings) GetCorsRules() []*CorsRule {
 func (x *BucketSettings) GetTags() []*Tag {
 	if x != nil {
 		return x.Tags
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetPrivatePrefixes() []string {
+	if x != nil {
+		return x.PrivatePrefixes
 	}
 	return nil
 }
@@ -2609,14 +2618,15 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DELETING\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xaf\x01\n" +
+	"\rSTATE_DELETED\x10\x03\"\xdb\x01\n" +
 	"\x0eBucketSettings\x12\x1f\n" +
 	"\vpublic_read\x18\x01 \x01(\bR\n" +
 	"publicRead\x12\x1a\n" +
 	"\tmax_age_s\x18\x02 \x01(\rR\amaxAgeS\x127\n" +
 	"\n" +
 	"cors_rules\x18\x84\x02 \x03(\v2\x17.holdfast.wire.CorsRuleR\tcorsRules\x12'\n" +
-	"\x04tags\x18\x85\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"\xed\x01\n" +
+	"\x04tags\x18\x85\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\x12*\n" +
+	"\x10private_prefixes\x18\xae\x03 \x03(\tR\x0fprivatePrefixes\"\xed\x01\n" +
 	"\bCorsRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x0fallowed_origins\x18\x02 \x03(\tR\x0eallowedOrigins\x12'\n" +

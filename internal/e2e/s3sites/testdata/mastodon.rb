@@ -1,4 +1,4 @@
-# Sends the kinds of request that Mastodon does, with its client options. The bucket is public.
+# Sends the kinds of request that Mastodon does, with its client options. The bucket is public, except for backups/.
 require "aws-sdk-s3"
 require "net/http"
 require "tmpdir"
@@ -10,8 +10,8 @@ bucket = Aws::S3::Resource.new(endpoint: endpoint, region: "us-east-1", force_pa
 def expect_refusal
   yield
   raise "a private ACL was accepted in a public bucket"
-rescue Aws::S3::Errors::NotImplemented
-  nil
+rescue Aws::S3::Errors::NotImplemented => error
+  raise "the refusal names no setting: #{error.message}" unless error.message.include?("S3_PERMISSION")
 end
 
 Dir.mktmpdir do |directory|
@@ -29,7 +29,11 @@ Dir.mktmpdir do |directory|
   # Mastodon logs this refusal, and completes the suspension.
   expect_refusal { objects[0].acl.put(acl: "private") }
   objects[0].acl.put(acl: "public-read")
-  expect_refusal { bucket.object("backups/dumps/archive.zip").upload_file(source, acl: "private") }
+  archive = bucket.object("backups/dumps/archive.zip")
+  archive.upload_file(source, acl: "private")
+  statuses = [archive.public_url, archive.presigned_url(:get)].map { |url| Net::HTTP.get_response(URI(url)).code }
+  raise "the archive's URL and link have the statuses #{statuses}" unless statuses == %w[403 200]
+  archive.delete
   objects.pop.delete
   bucket.delete_objects(delete: { objects: objects.map { |object| { key: object.key } }, quiet: true })
   raise "objects remain" if bucket.objects.any?

@@ -28,7 +28,7 @@ async function sendRequests(checksumMode) {
     await client.putObjectAcl({ Bucket, Key, ACL: "public-read" });
     await assert.rejects(client.putObjectAcl({ Bucket, Key, ACL: "private" }), { name: "NotImplemented" });
   }
-  await assert.rejects(uploadContent("hls/private.mp4", randomBytes(10), "private"), { name: "NotImplemented" });
+  await assert.rejects(uploadContent("hls/private.mp4", randomBytes(10), "private"), { name: "NotImplemented", message: /upload_acl\.private/ });
   for (const expectedCount of [2, 0]) {
     const { Contents = [] } = await client.listObjectsV2({ Bucket, Prefix: "hls/" });
     assert.equal(Contents.length, expectedCount);

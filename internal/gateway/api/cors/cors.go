@@ -34,7 +34,7 @@ func AllowOrigin(ctx context.Context, store *names.Store, request *http.Request,
 	if name.Bucket == "" || !isPreflight && request.Header["Origin"] == nil {
 		return 0, nil
 	}
-	rules, isPublic, err := store.FindCORSRules(ctx, name.Bucket)
+	rules, isPublic, err := store.FindCORSRules(ctx, name)
 	if err != nil {
 		return 0, err
 	}

@@ -107,7 +107,7 @@ func (h *Handler) authorizeAnonymous(current *exchange, required scope, refusal 
 	if current.name.Bucket == "" || h.config.Names == nil {
 		return refusal
 	}
-	if current.publicBucket, err = h.config.Names.Store.FindPublicBucket(current.ctx, current.name.Bucket); current.publicBucket == nil {
+	if current.publicBucket, err = h.config.Names.Store.FindPublicBucket(current.ctx, current.name); current.publicBucket == nil {
 		return cmp.Or(err, refusal)
 	}
 	if httpheader.AllowCrossOriginRead(current.writer.Header()); required == scopeNamedFile {

@@ -86,6 +86,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 		"changes":  {allow: "GET, HEAD", get: define("list_changes", auth.ActionList, scopeListing, h.serveBucketChanges, "prefix", "cursor", "limit")},
 		"usage":    {allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeBucket, h.serveUsage)},
 		"cors":     {allow: "PUT", put: define("set_cors", auth.ActionDelete, scopeBucket, h.serveCORSChange, "origins")},
+		"private":  {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.servePrivatePrefixes, "prefixes")},
 		"settings": {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.serveBucketSettings, "public_read", "max_age_s")},
 	}
 	preflight := define("preflight", noAction, scopeKey, h.servePreflight)
@@ -157,7 +158,7 @@ func (h *Handler) serveBucketList(current exchange) (int, error) {
 			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
 			list.Buckets = append(list.Buckets, client.Bucket{
 				Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings, RetentionSeconds: bucket.Retention.Seconds(),
-				CORSOrigins: cors.ListOrigins(bucket.Settings.GetCorsRules()),
+				CORSOrigins: cors.ListOrigins(bucket.Settings.GetCorsRules()), PrivatePrefixes: bucket.Settings.GetPrivatePrefixes(),
 			})
 		}
 	}
@@ -190,6 +191,21 @@ func (h *Handler) serveBucketSettings(current exchange) (int, error) {
 		return 0, err
 	}
 	return h.writeJSON(current, http.StatusOK, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: maxAge}), nil
+}
+
+func (h *Handler) servePrivatePrefixes(current exchange) (int, error) {
+	if !current.query.Has("prefixes") {
+		return 0, newRequestError("prefixes is missing; expected one directory on each line, or none to remove them")
+	}
+	var directories []string
+	if text := current.query.Get("prefixes"); text != "" {
+		directories = strings.Split(text, "\n")
+	}
+	prefixes, err := h.config.Names.Store.SetPrivatePrefixes(current.ctx, current.name.Bucket, directories)
+	if err != nil {
+		return 0, err
+	}
+	return h.writeJSON(current, http.StatusOK, client.PrivateSettings{Prefixes: prefixes}), nil
 }
 
 func (h *Handler) serveBucketDeletion(current exchange) (int, error) {

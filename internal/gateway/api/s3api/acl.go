@@ -5,6 +5,7 @@ package s3api
 
 import (
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ const (
 	aclHeader     = "X-Amz-Acl"
 	aclPrivate    = "private"
 	aclPublicRead = "public-read"
+	// omitACLAdvice follows the refusal of aclPrivate.
+	omitACLAdvice = "accept that and omit the ACL (PeerTube: object_storage.upload_acl.private: null; Mastodon: an empty S3_PERMISSION; " +
+		"Omeka S: no expiration; rclone: --s3-acl bucket-owner-full-control)"
 
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
 	schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
@@ -24,12 +28,12 @@ const (
 // aclOperations create what a canned ACL applies to.
 var aclOperations = []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload", "CreateBucket"}
 
-// isPublic reports whether anyone can read version, which is nil for the bucket's current objects.
+// isPublic reports whether anyone can read version, which is nil for the current object of the request's key, or for those of its bucket.
 func (h *Handler) isPublic(e *exchange, version *names.Object) (bool, error) {
 	if isRetained := version.GetRetention() != nil; isRetained || h.PublicRead {
 		return !isRetained, nil
 	}
-	publicBucket, err := h.Names.FindPublicBucket(e.ctx, e.name.Bucket)
+	publicBucket, err := h.Names.FindPublicBucket(e.ctx, e.name)
 	return publicBucket != nil, err
 }
 
@@ -38,24 +42,27 @@ func (h *Handler) checkACL(e *exchange, acl string, version *names.Object) error
 	if acl = strings.ToLower(acl); acl != aclPrivate && acl != aclPublicRead {
 		return nil
 	}
-	newRefusal := func(cause string) error {
-		return newError(codeNotImplemented, "the ACL is %s, but %s bucket %.100q; change that with holdfast bucket set, omit the ACL, or send bucket-owner-full-control",
-			acl, cause, e.name.Bucket)
-	}
-	if acl == aclPublicRead && e.name.Key == "" {
-		return newRefusal("anonymous clients cannot list")
-	}
-	switch isPublic, err := h.isPublic(e, version); {
+	isPublic, err := h.isPublic(e, version)
+	var cause string
+	switch bucket, key := e.name.Bucket, e.name.Key; {
 	case err != nil:
 		return err
-	case acl == aclPrivate && isPublic:
-		return newRefusal("anyone can read every object in")
-	case acl == aclPublicRead && version.GetRetention() != nil:
-		return newRefusal("no anonymous client can read a retained version in")
-	case acl == aclPublicRead && !isPublic:
-		return newRefusal("no anonymous client can read an object in")
+	case acl == aclPublicRead && key == "":
+		cause = "no anonymous client can list a bucket; omit the ACL, and publish the objects with holdfast bucket set " + bucket + " --public-read"
+	case isPublic == (acl == aclPublicRead):
+		return nil
+	case version.GetRetention() != nil:
+		cause = "no anonymous client can read a retained version"
+	case h.PublicRead:
+		cause = "the gateway runs with --public-read, so anyone can read every object; remove that flag, or " + omitACLAdvice
+	case isPublic:
+		cause = fmt.Sprintf("anyone can read %v; keep it private with holdfast bucket set %s --private-prefix DIRECTORY or --public-read=false, or %s",
+			e.name, bucket, omitACLAdvice)
+	default:
+		cause = fmt.Sprintf("no anonymous client can read %v; publish it with holdfast bucket set %s --public-read, outside any --private-prefix, "+
+			"or omit the ACL or send private (Mastodon: S3_PERMISSION; PeerTube: object_storage.upload_acl.public; Omeka S: an expiration)", e.name, bucket)
 	}
-	return nil
+	return newError(codeNotImplemented, "the ACL is %s, but %s", acl, cause)
 }
 
 type grantee struct {

@@ -14,7 +14,7 @@ func (h *Handler) authorizeAnonymous(e *exchange, found *operation, isRead bool)
 		if h.PublicRead {
 			return nil
 		}
-		if e.publicBucket, err = h.Names.FindPublicBucket(e.ctx, e.name.Bucket); e.publicBucket != nil {
+		if e.publicBucket, err = h.Names.FindPublicBucket(e.ctx, e.name); e.publicBucket != nil {
 			httpheader.AllowCrossOriginRead(e.writer.Header())
 			return nil
 		}

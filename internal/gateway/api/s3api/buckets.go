@@ -38,12 +38,22 @@ func (h *Handler) createBucket(e *exchange) error {
 	return e.writeEmpty(http.StatusOK)
 }
 
+const regionHeader = "X-Amz-Bucket-Region"
+
+// announceRegion precedes the checks of a request. The SDKs for PHP and Go find a bucket's region in the refusal of a HeadBucket
+// without a signature. The value is that of GetBucketLocation, whether or not the bucket exists.
+func (e *exchange) announceRegion() {
+	if e.request.Method == http.MethodHead && e.name.Bucket != "" && e.name.Key == "" {
+		e.writer.Header().Set(regionHeader, "us-east-1")
+	}
+}
+
 func (h *Handler) headBucket(e *exchange) error {
 	if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
 		return err
 	}
 	// Every region is right, and SDKs that ask for a bucket's region compare it with their own.
-	e.writer.Header().Set("X-Amz-Bucket-Region", strings.Split(e.signature.scope, "/")[1])
+	e.writer.Header().Set(regionHeader, strings.Split(e.signature.scope, "/")[1])
 	return e.writeEmpty(http.StatusOK)
 }
 

@@ -106,6 +106,8 @@ type exchange struct {
 	xmlMemoryBytes int64
 	// expectedVersionID, unless it is zero, goes into a header that runWithKeepalive sends before the result is known.
 	expectedVersionID atomic.Uint64
+	// expectedSourceVersion is the same for the source of a copy.
+	expectedSourceVersion atomic.Pointer[names.Object]
 	// hasSentInterim is set by sendInterimResponse.
 	hasSentInterim bool
 }
@@ -187,6 +189,7 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	if e.name, err = h.splitAddress(request); err != nil {
 		return nil, err
 	}
+	e.announceRegion()
 	if err := h.allowOrigin(e); err != nil || request.Method == http.MethodOptions {
 		return &preflightOperation, err
 	}

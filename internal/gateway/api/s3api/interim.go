@@ -13,6 +13,19 @@ import (
 // responses badly, so only a request that would soon fail without them gets any.
 const interimInterval = 50 * time.Second
 
+// rubyInterval replaces interimInterval and keepaliveInterval for the SDK for Ruby, with which Mastodon waits 5 s and never retries.
+const rubyInterval = 2 * time.Second
+
+func (e *exchange) isRubySDK() bool { return strings.HasPrefix(e.request.UserAgent(), "aws-sdk-ruby") }
+
+// chooseInterval returns the time after which a waiting client gets a byte. usual suits every other client than the SDK for Ruby.
+func (e *exchange) chooseInterval(usual time.Duration) time.Duration {
+	if e.isRubySDK() {
+		return rubyInterval
+	}
+	return usual
+}
+
 // proxyHeaders are those by which a proxy shows itself.
 var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
@@ -22,13 +35,13 @@ func (e *exchange) startInterimResponses() (stop func()) {
 	if !e.acceptsInterimResponses() {
 		return func() {}
 	}
-	return syncutil.StartPeriodic(interimInterval, e.sendInterimResponse)
+	return syncutil.StartPeriodic(e.chooseInterval(interimInterval), e.sendInterimResponse)
 }
 
 // acceptsInterimResponses excludes other programs, because older Go clients accept only five.
 func (e *exchange) acceptsInterimResponses() bool {
 	userAgent := e.request.UserAgent()
-	return e.request.Proto == "HTTP/1.1" && (strings.HasPrefix(userAgent, "aws-cli/") || strings.Contains(userAgent, "Botocore/")) &&
+	return e.request.Proto == "HTTP/1.1" && (strings.HasPrefix(userAgent, "aws-cli/") || strings.Contains(userAgent, "Botocore/") || e.isRubySDK()) &&
 		!slices.ContainsFunc(proxyHeaders, func(name string) bool { return e.request.Header[name] != nil }) && e.isUnalteredRequest()
 }
 

@@ -28,7 +28,7 @@ func TestOnlySignedRequestsCountAsUnaltered(t *testing.T) {
 	}
 }
 
-func TestInterimResponsesGoOnlyToUnalteredRequestsOfBotocore(t *testing.T) {
+func TestInterimResponsesGoOnlyToUnalteredRequestsOfKnownSDKs(t *testing.T) {
 	const boto = "Boto3/1.35.0 Botocore/1.35.0"
 	signed := &signature{signedHeaders: "host"}
 	for name, test := range map[string]struct {
@@ -38,6 +38,7 @@ func TestInterimResponsesGoOnlyToUnalteredRequestsOfBotocore(t *testing.T) {
 	}{
 		"boto3":     {"HTTP/1.1", boto, signed, true},
 		"aws CLI":   {"HTTP/1.1", "aws-cli/2.15.0", signed, true},
+		"Ruby":      {"HTTP/1.1", "aws-sdk-ruby3/3.226.0", signed, true},
 		"rclone":    {"HTTP/1.1", "rclone/v1.60.1", signed, false},
 		"HTTP/1.0":  {"HTTP/1.0", boto, signed, false},
 		"anonymous": {"HTTP/1.1", boto, nil, false},
@@ -46,7 +47,11 @@ func TestInterimResponsesGoOnlyToUnalteredRequestsOfBotocore(t *testing.T) {
 			recorder := httptest.NewRecorder()
 			e := &exchange{writer: recorder, signature: test.signature, request: &http.Request{Proto: test.protocol, Header: http.Header{"User-Agent": {test.userAgent}}}}
 			stop := e.startInterimResponses()
-			time.Sleep(interimInterval * 3 / 2)
+			timeout := 60 * time.Second
+			if name == "Ruby" {
+				timeout = 5 * time.Second // Mastodon's default
+			}
+			time.Sleep(timeout - time.Millisecond)
 			if stop(); (recorder.Code == http.StatusContinue) != test.expected {
 				t.Errorf("%s: the first status is %d; expected an interim response: %v", name, recorder.Code, test.expected)
 			}

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -110,6 +109,7 @@ func (h *Handler) copyPart(e *exchange) error {
 	var original, part *names.Object
 	if err := e.runWithKeepalive(func() error {
 		return h.Names.VisitVersion(e.ctx, source, versionID, func(object *names.Object) error {
+			e.expectedSourceVersion.Store(object)
 			slice, err := h.sliceSource(e, object, upload.Checksum.GetAlgorithm())
 			if original = object; err == nil {
 				slice.IsSelfCopy = source == e.name && object.Retention == nil && !hasNewHeader(upload.Headers, object, e.request.UserAgent())
@@ -120,7 +120,9 @@ func (h *Handler) copyPart(e *exchange) error {
 	}); err != nil {
 		return convertSourceError(err)
 	}
-	e.setVersionHeader(sourceVersionHeader, original)
+	if err := e.confirmVersionHeader(sourceVersionHeader, original); err != nil {
+		return err
+	}
 	return e.writeXML("CopyPartResult", newCopyResult(part))
 }
 
@@ -252,11 +254,10 @@ func (h *Handler) completeUpload(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	// The repeated request finds the upload completed, and has the right header.
-	if sentID := e.writer.Header().Get(versionIDHeader); sentID != "" && sentID != wire.FormatVersionID(object.VersionId) {
-		return fmt.Errorf("%w: the object is stored, but not as version %s, because its key was changed meanwhile; repeat the request", gateway.ErrUnavailable, sentID)
+	// A repeated request finds the upload completed, and has the right header.
+	if err := e.confirmVersionHeader(versionIDHeader, object); err != nil {
+		return err
 	}
-	e.setVersionHeader(versionIDHeader, object)
 	return e.writeXML("CompleteMultipartUploadResult", struct {
 		Location string
 		uploadName

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/http"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -35,6 +37,15 @@ func (e *exchange) setVersionHeader(name string, object *names.Object) {
 	if e.signature != nil && e.status == 0 {
 		e.writer.Header()[name] = []string{wire.FormatVersionID(object.VersionId)}
 	}
+}
+
+// confirmVersionHeader is setVersionHeader after a committed change. It fails if runWithKeepalive has sent another ID.
+func (e *exchange) confirmVersionHeader(name string, object *names.Object) error {
+	if sentID := e.writer.Header().Get(name); e.status != 0 && sentID != "" && sentID != wire.FormatVersionID(object.VersionId) {
+		return fmt.Errorf("%w: the object is stored, but %s is not %s, because a key was changed meanwhile; repeat the request", gateway.ErrUnavailable, name, sentID)
+	}
+	e.setVersionHeader(name, object)
+	return nil
 }
 
 func (e *exchange) setDeleteMarkerHeaders(markerID uint64) {

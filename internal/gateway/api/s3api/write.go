@@ -188,7 +188,12 @@ func (h *Handler) copyObject(e *exchange) error {
 		return err
 	}
 	var original *names.Object
-	editCopy := func(object *names.Object) error {
+	options := names.CopyOptions{VersionID: versionID, Condition: condition, IsNewVersion: true}
+	if algorithm != "" {
+		options.SuggestedVersionID = names.SuggestVersionID()
+		e.expectedVersionID.Store(options.SuggestedVersionID)
+	}
+	options.Edit = func(object *names.Object) error {
 		if err := cmp.Or(checkSourceConditions(header, object), checkExpectedHash(e.expectedHash, object.Sha256)); err != nil {
 			return err
 		}
@@ -204,17 +209,27 @@ func (h *Handler) copyObject(e *exchange) error {
 		if !hasNewChecksum {
 			return nil
 		}
-		digest := checksumAlgorithms[algorithm]()
-		// Only this step may start the response, which then cannot have the version IDs.
-		err := e.runWithKeepalive(func() error { return h.Names.Stream(e.ctx, digest, object) })
-		object.Checksum = &wire.ObjectChecksum{Algorithm: algorithm, Digest: digest.Sum(nil)}
-		return err
+		return h.addChecksum(e, object, algorithm)
 	}
-	copied, err := h.Names.Copy(e.ctx, source, e.name, names.CopyOptions{VersionID: versionID, Condition: condition, Edit: editCopy, IsNewVersion: true})
+	copied, err := h.Names.Copy(e.ctx, source, e.name, options)
 	if err != nil {
 		return convertSourceError(err)
 	}
-	e.setVersionHeader(sourceVersionHeader, original)
-	e.setVersionHeader(versionIDHeader, copied)
+	if err := cmp.Or(e.confirmVersionHeader(sourceVersionHeader, original), e.confirmVersionHeader(versionIDHeader, copied)); err != nil {
+		return err
+	}
 	return e.writeXML("CopyObjectResult", newCopyResult(copied))
+}
+
+// addChecksum gives the source of a copy a checksum of algorithm. It is the only step of a copy that may start the response,
+// with the expected version IDs. A repeated request finds the checksum at the destination, and so waits for the real IDs.
+func (h *Handler) addChecksum(e *exchange, source *names.Object, algorithm string) (err error) {
+	if source.Checksum, err = h.Names.FindChecksum(e.ctx, e.name, source, algorithm); source.Checksum != nil || err != nil {
+		return err
+	}
+	digest := checksumAlgorithms[algorithm]()
+	e.expectedSourceVersion.Store(source)
+	err = e.runWithKeepalive(func() error { return h.Names.Stream(e.ctx, digest, source) })
+	source.Checksum = &wire.ObjectChecksum{Algorithm: algorithm, Digest: digest.Sum(nil)}
+	return err
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
-	// keepaliveInterval is well below the read timeout of any client.
+	// keepaliveInterval is well below the default read timeout of every SDK.
 	keepaliveInterval = 5 * time.Second
 )
 
@@ -78,10 +78,13 @@ func (e *exchange) writeXML(rootName string, value any) error {
 // runWithKeepalive calls run, which must not use the response. If run is slow, the response starts with status 200 and
 // white space, as in S3, and clients then find a failure in its body.
 func (e *exchange) runWithKeepalive(run func() error) error {
-	stop := syncutil.StartPeriodic(keepaliveInterval, func() {
+	stop := syncutil.StartPeriodic(e.chooseInterval(keepaliveInterval), func() {
 		if e.status == 0 {
 			if versionID := e.expectedVersionID.Load(); versionID != 0 {
 				e.setVersionHeader(versionIDHeader, &names.Object{VersionId: versionID})
+			}
+			if source := e.expectedSourceVersion.Load(); source != nil {
+				e.setVersionHeader(sourceVersionHeader, source)
 			}
 			e.startXML(http.StatusOK)
 		}
