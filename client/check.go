@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -45,7 +46,9 @@ type CheckOptions struct {
 	ChecksNames bool `json:"names,omitempty"`
 	// ReportsObjects selects objects instead of files, and passes each one to OnObject.
 	ReportsObjects bool `json:"report,omitempty"`
-	// OnObject is called for one object at a time. Its error ends the check.
+	// AfterName needs ReportsObjects, and continues a check after the object with this CheckedObject.Name.
+	AfterName string `json:"after_name,omitempty"`
+	// OnObject is called for one object at a time, in the order of buckets and keys. Its error ends the check.
 	OnObject func(CheckedObject) error `json:"-"`
 	// OnProgress, which may be nil, receives the lines that a gateway logs for the check.
 	OnProgress func(line string) `json:"-"`
@@ -68,6 +71,8 @@ func (o CheckOptions) Validate() error {
 		return fmt.Errorf("prefix is %.200q; expected BUCKET or BUCKET/PREFIX", o.Prefix)
 	case o.After != "" && (o.IsByName() || o.SampleFraction > 0):
 		return errors.New("after cannot be combined with sample, prefix or report")
+	case o.AfterName != "" && (!o.ReportsObjects || !strings.Contains(o.AfterName, "/")):
+		return fmt.Errorf("after_name is %.200q; expected BUCKET/KEY, and only with report", o.AfterName)
 	case o.ChecksNames && o.IsByName():
 		return errors.New("names cannot be combined with prefix or report, which name the files already")
 	case o.Job != "" && o.Job != JobStart && o.Job != JobStatus && o.Job != JobCancel:

@@ -73,47 +73,52 @@ func newBatchCommand(command *cobra.Command, extraFlags []batchFlag, action func
 			return cliutil.UsageErrorf("--parallel is %d; expected 1 to %d", options.Parallelism, maxParallelism)
 		}
 		options.Log = command.ErrOrStderr()
-		return action(ctx, &batchRun{command, arguments, archive, options, transfer.NewBatch(archive, options)})
+		batch := transfer.NewBatch(archive, options)
+		defer batch.Close()
+		return action(ctx, &batchRun{command, arguments, archive, options, batch})
 	}, completers...)
 }
 
-// runTasks prints a summary, also when some tasks fail. verb is a past participle, such as "stored".
-func (r *batchRun) runTasks(ctx context.Context, tasks []transfer.Task, verb, location string) error {
-	summary, err := r.batch.Run(ctx, tasks)
-	return r.printSummary(summary, err, verb, location)
+// runPlan prints a summary, also when some tasks fail. verb is a past participle, such as "stored".
+func (r *batchRun) runPlan(ctx context.Context, plan transfer.Plan, verb, location string) error {
+	return r.runAndPrint(func() (transfer.Summary, error) { return r.batch.Run(ctx, plan) }, verb, location)
 }
 
-// runTaskSequence is runTasks in bounded memory. Only a dry run with --json collects its paths.
+// runTaskSequence is runPlan for tasks that are listed while others run.
 func (r *batchRun) runTaskSequence(ctx context.Context, tasks iter.Seq2[transfer.Task, error], verb, location string) error {
-	if !cliutil.IsJSON(r.command) {
-		r.batch.OnPlanned = func(path string) { fmt.Fprint(r.command.OutOrStdout(), formatPlannedChange(path, verb)) }
-	}
-	summary, err := r.batch.RunSequence(ctx, tasks)
-	return r.printSummary(summary, err, verb, location)
+	return r.runAndPrint(func() (transfer.Summary, error) { return r.batch.RunSequence(ctx, tasks) }, verb, location)
 }
 
-// printSummary takes the results of a batch, and returns its error.
-func (r *batchRun) printSummary(summary transfer.Summary, err error, verb, location string) error {
+// runAndPrint returns the error of run. It prints each path of a dry run at once.
+func (r *batchRun) runAndPrint(run func() (transfer.Summary, error), verb, location string) error {
+	planned := cliutil.NewJSONList[string](r.command, "planned")
+	defer planned.Close()
+	r.batch.OnPlanned = func(path string) {
+		if cliutil.IsJSON(r.command) {
+			_ = planned.PrintItems([]string{path}) // The summary fails too.
+		} else {
+			fmt.Fprint(r.command.OutOrStdout(), formatPlannedChange(path, verb))
+		}
+	}
+	summary, err := run()
 	result := struct {
 		transfer.Summary
 		Location string `json:"location"`
 		Code     string `json:"code"`
 	}{summary, location, cliutil.GetExitCode(err).String()}
-	var planned strings.Builder
-	for _, path := range summary.Planned {
-		planned.WriteString(formatPlannedChange(path, verb))
-	}
-	if summary.IsDryRun {
+	if summary.IsDryRun && cliutil.IsJSON(r.command) {
+		return errors.Join(err, planned.Finish(result))
+	} else if summary.IsDryRun {
 		verb = "would be " + verb
 	}
-	text := fmt.Sprintf("%s%s: %d %s", &planned, cliutil.EscapeText(location), summary.DoneCount, verb)
+	text := fmt.Sprintf("%s: %d %s", cliutil.EscapeText(location), summary.DoneCount, verb)
 	if summary.DoneBytes > 0 {
 		text += " (" + cliutil.FormatBytes(summary.DoneBytes) + ")"
 	}
 	if summary.ExcludedCount > 0 {
 		text += fmt.Sprintf(", %d excluded", summary.ExcludedCount)
 	}
-	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, len(summary.Ignored), len(summary.Failed), summary.Seconds)
+	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, summary.IgnoredCount, summary.FailedCount, summary.Seconds)
 	return errors.Join(err, cliutil.PrintResult(r.command, result, text))
 }
 

@@ -12,34 +12,50 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 )
 
 var fixityColumns = []string{"name", "sha256", "size", "checked_at", "outcome", "verified_copies", "bad_copies", "absent_copies", "problems"}
 
-// writeFixityReport verifies objects, and replaces the file at path only with a complete report.
-func writeFixityReport(ctx context.Context, check checkFunction, options client.CheckOptions, path string) (report *operator.CheckReport, err error) {
+// The indexes in fixityColumns that a continued report reads.
+const nameColumn, timeColumn, problemsColumn = 0, 3, 8
+
+// writeFixityReport verifies objects, and replaces the file at path only with a complete report. Until then the rows are in a
+// partial file, after whose last one the next run with the same options continues.
+func writeFixityReport(ctx context.Context, check checkFunction, options client.CheckOptions, path string, log io.Writer) (*operator.CheckReport, error) {
 	if err := checkReportPath(path); err != nil {
 		return nil, err
 	}
-	err = fsutil.WriteStreamAtomic(path, 0o600, func(file io.Writer) (err error) {
-		writer := csv.NewWriter(file)
-		options.Verify = true
-		options.OnObject = func(object operator.ObjectResult) error {
-			return writer.Write([]string{
-				object.Name, object.SHA256, strconv.FormatInt(object.Size, 10), time.Now().UTC().Format(time.RFC3339), classifyFixity(object),
-				strconv.Itoa(object.GoodCopies), strconv.Itoa(object.BadCopies), strconv.Itoa(object.AbsentCopies), strings.Join(object.Problems, " "),
-			})
-		}
-		if err = writer.Write(fixityColumns); err == nil {
-			report, err = check(ctx, options)
-		}
-		writer.Flush()
-		return errors.Join(err, writer.Error())
-	})
-	return report, err
+	partial, err := openPartialReport(path, options)
+	if err != nil {
+		return nil, err
+	}
+	defer partial.close()
+	if partial.rowCount > 0 {
+		fmt.Fprintf(log, "continuing after the %d objects that were checked since %s; to start again, delete %s\n", partial.rowCount, partial.startedAt, partial.file.Name())
+	}
+	earlier, writer := partial.fixityTotals, csv.NewWriter(partial.file)
+	options.Verify, options.AfterName = true, partial.lastName
+	options.OnObject = func(object operator.ObjectResult) error {
+		partial.rowCount++
+		return writer.Write([]string{
+			object.Name, object.SHA256, strconv.FormatInt(object.Size, 10), time.Now().UTC().Format(time.RFC3339), classifyFixity(object),
+			strconv.Itoa(object.GoodCopies), strconv.Itoa(object.BadCopies), strconv.Itoa(object.AbsentCopies), strings.Join(object.Problems, " "),
+		})
+	}
+	report, err := check(ctx, options)
+	writer.Flush()
+	if err = errors.Join(err, writer.Error()); err == nil {
+		err = partial.copyTo(path)
+	}
+	if err != nil && partial.rowCount > 0 {
+		return nil, fmt.Errorf("%w; run the command again to continue after %d objects", err, partial.rowCount)
+	} else if err != nil {
+		return nil, err
+	}
+	earlier.addTo(report)
+	return report, nil
 }
 
 // checkReportPath refuses to replace anything but an earlier report, such as the cluster file.

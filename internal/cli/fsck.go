@@ -66,7 +66,7 @@ Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a 
 	flags.BoolVar(&f.ChecksNames, "names", false, "also check that every S3 name has its file and reference, and name the listed files")
 	flags.Float64Var(&f.SampleFraction, "sample", 0, "check a random `FRACTION` of the files, such as 0.01")
 	flags.StringVar(&f.Prefix, "prefix", "", "check only the objects in `BUCKET[/PREFIX]`")
-	flags.StringVar(&f.reportPath, "report", "", "write a fixity report to this CSV `FILE`, with a row for each checked object; implies --verify")
+	flags.StringVar(&f.reportPath, "report", "", "write a fixity report to this CSV `FILE`, with a row for each checked object; implies --verify, and continues an interrupted report")
 	return command
 }
 
@@ -93,7 +93,7 @@ func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, check 
 	}
 	var report *client.CheckReport
 	if f.ReportsObjects {
-		report, err = writeFixityReport(ctx, check, f.CheckOptions, f.reportPath)
+		report, err = writeFixityReport(ctx, check, f.CheckOptions, f.reportPath, command.ErrOrStderr())
 	} else {
 		report, err = check(ctx, f.CheckOptions)
 	}

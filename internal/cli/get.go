@@ -68,33 +68,35 @@ func getSource(ctx context.Context, run *batchRun, source, outputPath string) er
 	if err != nil {
 		return err
 	}
-	var objects []client.Object
-	for object, err := range selected.listObjects(ctx, run.archive) {
-		if err != nil {
+	isFile := !selected.isPrefix
+	if selected.isPrefix {
+		if isFile, err = selected.isContentOfPrefix(ctx, run.archive, outputPath); err != nil {
 			return err
 		}
-		objects = append(objects, object)
 	}
 	switch {
-	case !selected.isPrefix || isContentOfPrefix(selected.prefix.Key, objects, outputPath):
-		return getFile(ctx, run, objects[0], outputPath)
+	case isFile:
+		return getFile(ctx, run, *selected.first, outputPath)
 	case outputPath == standardStreamPath:
 		return errNoOutput
 	}
-	return getDirectory(ctx, run, selected.prefix.Key, objects, outputPath)
+	return getDirectory(ctx, run, selected.prefix.Key, selected, outputPath)
 }
 
 // isContentOfPrefix reports whether a name that ends with a slash means the key of that name, which has content. With
 // other keys under it, that needs an output that cannot be a directory.
-func isContentOfPrefix(prefix string, objects []client.Object, outputPath string) bool {
-	if len(objects) == 0 || objects[0].Key != prefix || objects[0].Size == 0 {
-		return false
+func (s selection) isContentOfPrefix(ctx context.Context, archive *client.Client, outputPath string) (bool, error) {
+	if s.first == nil || s.first.Key != s.prefix.Key || s.first.Size == 0 {
+		return false, nil
 	}
-	info, err := os.Stat(outputPath)
-	return len(objects) == 1 || outputPath == standardStreamPath || err == nil && !info.IsDir()
+	if info, err := os.Stat(outputPath); outputPath == standardStreamPath || err == nil && !info.IsDir() {
+		return true, nil
+	}
+	others, err := archive.ListPage(ctx, s.prefix.Bucket, client.ListOptions{Prefix: s.prefix.Key, After: s.prefix.Key, Limit: 1})
+	return len(others.Objects) == 0, err
 }
 
-func getDirectory(ctx context.Context, run *batchRun, prefix string, objects []client.Object, directory string) error {
+func getDirectory(ctx context.Context, run *batchRun, prefix string, selected selection, directory string) error {
 	if err := os.MkdirAll(directory, 0o777); err != nil { // The umask applies, as for mkdir.
 		return err
 	}
@@ -103,7 +105,11 @@ func getDirectory(ctx context.Context, run *batchRun, prefix string, objects []c
 		return err
 	}
 	defer root.Close()
-	return run.runTasks(ctx, run.batch.PlanDownload(root, prefix, objects), "fetched", directory)
+	plan, err := run.batch.PlanDownload(root, prefix, selected.listObjects(ctx, run.archive))
+	if err != nil {
+		return err
+	}
+	return run.runPlan(ctx, plan, "fetched", directory)
 }
 
 func getFile(ctx context.Context, run *batchRun, object client.Object, outputPath string) (err error) {
@@ -118,7 +124,7 @@ func getFile(ctx context.Context, run *batchRun, object client.Object, outputPat
 			return cliutil.UsageErrorf("OUTPUT is the directory %s, but the source has no file name; try %s", outputPath, fsutil.JoinPath(outputPath, "NAME"))
 		}
 		prefix, _ := path.Split(object.Key)
-		return getDirectory(ctx, run, prefix, []client.Object{object}, outputPath)
+		return getDirectory(ctx, run, prefix, selection{first: &object}, outputPath)
 	case statErr == nil && !info.Mode().IsRegular():
 		// A rename would remove the device or pipe.
 		err = getToDevice(ctx, run.archive, object, outputPath)

@@ -217,11 +217,11 @@ func putDirectory(ctx context.Context, run *batchRun, directory string, destinat
 	if err != nil {
 		return err
 	}
-	tasks, err := run.batch.PlanUpload(ctx, directory, destination)
+	plan, err := run.batch.PlanUpload(ctx, directory, destination)
 	if err != nil {
 		return err
 	}
-	return run.runTasks(ctx, tasks, "stored", destination.String())
+	return run.runPlan(ctx, plan, "stored", destination.String())
 }
 
 // checkBucket returns client.ErrNotFound if bucket does not exist.

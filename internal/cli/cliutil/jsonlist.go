@@ -39,8 +39,8 @@ func (l *JSONList[Item]) PrintItems(items []Item) error {
 
 func (l *JSONList[Item]) formatStart() string { return `{"` + l.field + `":[` }
 
-// Finish ends the result with otherFields, which must not be nil. Without --json it does nothing.
-func (l *JSONList[Item]) Finish(otherFields map[string]any) error {
+// Finish ends the result with otherFields, which is a struct, or a map that is not nil. Without --json it does nothing.
+func (l *JSONList[Item]) Finish(otherFields any) error {
 	object, err := encodeJSON(otherFields)
 	if err != nil || !IsJSON(l.command) {
 		return err
@@ -49,7 +49,7 @@ func (l *JSONList[Item]) Finish(otherFields map[string]any) error {
 	if !l.isOpen {
 		text.WriteString(l.formatStart())
 	}
-	if text.WriteString("]"); len(otherFields) > 0 {
+	if text.WriteString("]"); object != "{}" {
 		text.WriteString(",")
 	}
 	l.isOpen = false

@@ -15,7 +15,7 @@ func (s *Session) RunCheck(ctx context.Context, options client.CheckOptions) (*C
 		if !options.ReportsObjects {
 			options.OnObject = nil
 		}
-		return s.CheckObjects(ctx, ObjectCheckOptions{selection, options.Prefix, options.OnObject})
+		return s.CheckObjects(ctx, ObjectCheckOptions{selection, options.Prefix, options.AfterName, options.OnObject})
 	}
 	if options.After != "" {
 		if err := selection.After.Set(options.After); err != nil {

@@ -6,6 +6,7 @@
 //   - Different content is replaced only under Options.Overwrite, and never by another key of the same batch.
 //   - An upload counts as stored or unchanged only on the gateway's acknowledgement.
 //   - The failure of one file does not stop the others, and running a batch again does only what is left.
+//   - Memory does not grow with the number of files. Long lists are in temporary tables.
 package transfer
 
 import (
@@ -24,6 +25,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/glob"
+	"github.com/selwyn-commons/holdfast/internal/base/scratch"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -38,6 +40,8 @@ const (
 	maxConsecutiveOutages = 32
 	// A download that is refused for overload runs again with overloadWeightFactor times the slots, until it runs alone.
 	overloadWeightFactor = 4
+	// maxListedProblems bounds Summary.Failed and Summary.Ignored. The log has every problem.
+	maxListedProblems = 10_000
 )
 
 // Options configures a Batch.
@@ -48,7 +52,7 @@ type Options struct {
 	Overwrite bool
 	// Resend sends a file also when its name has the content, so that the holders' proofs are checked against it.
 	Resend bool
-	// IsDryRun makes uploads compare, but neither send nor change anything. Summary.Planned then lists the tasks with work to do.
+	// IsDryRun makes uploads compare, but neither send nor change anything. Batch.OnPlanned then gets the tasks with work to do.
 	IsDryRun bool
 	// Exclude has patterns for the paths, relative to an uploaded directory, that are left out.
 	Exclude []glob.Pattern
@@ -73,13 +77,14 @@ type Summary struct {
 	// ExcludedCount counts the files and directories that Options.Exclude matched.
 	ExcludedCount int `json:"excluded,omitempty"`
 	// RemainingCount counts the files that an interruption or an outage left undone.
-	RemainingCount int       `json:"remaining"`
-	Failed         []Problem `json:"failed"`
-	Ignored        []Problem `json:"ignored"`
-	Seconds        float64   `json:"seconds"`
-	IsDryRun       bool      `json:"dry_run,omitempty"`
-	// Planned has the sorted paths that a dry run counts in DoneCount.
-	Planned []string `json:"planned,omitempty"`
+	RemainingCount int `json:"remaining"`
+	FailedCount    int `json:"failed_count"`
+	IgnoredCount   int `json:"ignored_count"`
+	// Failed and Ignored have the first problems of each kind.
+	Failed   []Problem `json:"failed"`
+	Ignored  []Problem `json:"ignored"`
+	Seconds  float64   `json:"seconds"`
+	IsDryRun bool      `json:"dry_run,omitempty"`
 }
 
 // Task is the work for one file.
@@ -94,7 +99,7 @@ type Task struct {
 
 // Batch runs the tasks of one command.
 type Batch struct {
-	// OnPlanned, if not nil, receives the paths of Summary.Planned instead, one call at a time.
+	// OnPlanned, if not nil, receives the paths that a dry run counts in Summary.DoneCount, in order and one call at a time.
 	OnPlanned func(path string)
 	// isUpload is set by PlanUpload. Unlike a download, an upload is not unavailable for the absence of one file's holders.
 	isUpload  bool
@@ -103,6 +108,9 @@ type Batch struct {
 	startedAt time.Time
 	// isRepeatable means that the tasks change nothing in the archive, so a refused one may run again.
 	isRepeatable bool
+	tables       []*scratch.Table
+	// encodingErr is the first failure to convert a row of tables.
+	encodingErr error
 
 	mutex       sync.Mutex
 	log         io.Writer
@@ -121,7 +129,9 @@ func NewBatch(archive *client.Client, options Options) *Batch {
 func (b *Batch) RecordIgnored(path, code, reason string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.summary.Ignored = append(b.summary.Ignored, Problem{path, code, reason})
+	if b.summary.IgnoredCount++; b.summary.IgnoredCount <= maxListedProblems {
+		b.summary.Ignored = append(b.summary.Ignored, Problem{path, code, reason})
+	}
 	fmt.Fprintln(b.log, cliutil.EscapeText("ignored "+path+": "+reason))
 }
 
@@ -133,7 +143,9 @@ func (b *Batch) recordFailure(path string, err error) {
 		// The name of this file is invalid, not the command line.
 		code = cliutil.ExitFailure
 	}
-	b.summary.Failed = append(b.summary.Failed, Problem{path, code.String(), err.Error()})
+	if b.summary.FailedCount++; b.summary.FailedCount <= maxListedProblems {
+		b.summary.Failed = append(b.summary.Failed, Problem{path, code.String(), err.Error()})
+	}
 	if b.failureCode = cmp.Or(b.failureCode, code); b.failureCode != code {
 		b.failureCode = cliutil.ExitFailure
 	}
@@ -174,30 +186,31 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 		b.summary.DoneBytes += task.Size
 		if b.options.IsDryRun && b.OnPlanned != nil {
 			b.OnPlanned(task.Path)
-		} else if b.options.IsDryRun {
-			b.summary.Planned = append(b.summary.Planned, task.Path)
 		}
 	}
 	return b.outageCount < maxConsecutiveOutages
 }
 
-// Run runs tasks concurrently. It returns an error unless every file of the batch succeeded or was ignored. The error
+// Run runs the tasks of plan concurrently. It returns an error unless every file of the batch succeeded or was ignored. The error
 // has the exit code that all failures share, or ExitFailure.
-func (b *Batch) Run(ctx context.Context, tasks []Task) (Summary, error) {
-	b.summary.RemainingCount = len(tasks)
-	return b.runTasks(ctx, startProgress(b.options, tasks), slices.Values(tasks))
+func (b *Batch) Run(ctx context.Context, plan Plan) (Summary, error) {
+	b.summary.RemainingCount = plan.taskCount
+	summary, err := b.runTasks(ctx, startProgress(b.options, plan), func(yield func(Task) bool) {
+		plan.tasks(func(task Task) bool { return b.checkTables() == nil && yield(task) })
+	})
+	return summary, cmp.Or(b.checkTables(), err)
 }
 
 // RunReads is Run for tasks that change nothing in the archive.
 func (b *Batch) RunReads(ctx context.Context, tasks []Task) (Summary, error) {
 	b.isRepeatable = true
-	return b.Run(ctx, tasks)
+	return b.Run(ctx, NewPlan(tasks...))
 }
 
 // RunSequence is Run for tasks without a Size that are listed while others run, so that its memory does not grow with
 // their number. An error ends the sequence. Summary.RemainingCount omits the tasks that were not listed.
 func (b *Batch) RunSequence(ctx context.Context, tasks iter.Seq2[Task, error]) (Summary, error) {
-	display := startProgress(b.options, nil)
+	display := startProgress(b.options, Plan{})
 	var listErr error
 	summary, err := b.runTasks(ctx, display, func(yield func(Task) bool) {
 		for task, err := range tasks {
@@ -261,14 +274,13 @@ func (b *Batch) runTasks(parent context.Context, display *progress, tasks iter.S
 	display.stop()
 	summary := b.summary
 	summary.Seconds, summary.IsDryRun = time.Since(b.startedAt).Seconds(), b.options.IsDryRun
-	slices.Sort(summary.Planned)
 	slices.SortFunc(summary.Failed, func(first, second Problem) int { return cmp.Compare(first.Path, second.Path) })
 	switch {
 	case summary.RemainingCount > 0 && parent.Err() != nil:
 		return summary, fmt.Errorf("%s left; run the command again to continue: %w", english.Plural(summary.RemainingCount, "file", ""), parent.Err())
-	case len(summary.Failed) > 0:
+	case summary.FailedCount > 0:
 		return summary, cliutil.WithExitCode(b.failureCode, fmt.Errorf("%s failed, %d not tried; a rerun skips the others",
-			english.Plural(len(summary.Failed), "file", ""), summary.RemainingCount))
+			english.Plural(summary.FailedCount, "file", ""), summary.RemainingCount))
 	}
 	return summary, nil
 }
@@ -278,7 +290,7 @@ func (b *Batch) RunOne(ctx context.Context, task Task) (isUnchanged bool, err er
 	if task.Size < minBarBytes {
 		return task.Run(ctx, func(int64) {})
 	}
-	display := startProgress(b.options, []Task{task})
+	display := startProgress(b.options, NewPlan(task))
 	defer display.stop()
 	onProgress, finish := display.trackTask(task)
 	isUnchanged, err = task.Run(ctx, onProgress)

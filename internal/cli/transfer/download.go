@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,10 +18,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 )
 
+const maxCachedDirectories = 4096
+
 // outputTree is the output directory of a batch.
 type outputTree struct {
 	root *os.Root
-	// directories has the result of creating each directory. Only planning uses it.
+	// directories has the result of creating each recent directory. Only planning uses it.
 	directories map[string]error
 	// commitMutex makes the check of a final name and the rename to it one step.
 	commitMutex sync.Mutex
@@ -28,7 +31,8 @@ type outputTree struct {
 
 // aliasGroup serializes the paths that a filesystem may take for one, as macOS does with "a" and "A".
 type aliasGroup struct {
-	mutex sync.Mutex
+	foldedPath string
+	mutex      sync.Mutex
 	// paths are those that hold a key of this batch.
 	paths []string
 }
@@ -42,13 +46,15 @@ func foldPath(path string) string {
 	return strings.Join(elements, "/")
 }
 
-// PlanDownload creates the directories for objects in root, and returns a task for each file. A path is the key
-// without prefix.
-func (b *Batch) PlanDownload(root *os.Root, prefix string, objects []client.Object) (tasks []Task) {
+// PlanDownload creates the directories for objects in root, and has a task for each file. A path is the key without prefix.
+func (b *Batch) PlanDownload(root *os.Root, prefix string, objects iter.Seq2[client.Object, error]) (plan Plan, err error) {
 	b.isRepeatable = true
-	tree := &outputTree{root: root, directories: map[string]error{".": nil}}
-	groups := map[string]*aliasGroup{}
-	for _, object := range objects {
+	// A key of files is a folded path and the path, with a NUL between them, so the members of an aliasGroup are adjacent.
+	tree, files := &outputTree{root: root, directories: map[string]error{}}, b.newTable()
+	for object, err := range objects {
+		if err != nil {
+			return plan, err
+		}
 		path, isDirectory, err := convertKey(strings.TrimPrefix(object.Key, prefix), object.Size)
 		if err == nil && isDirectory {
 			err = tree.createDirectory(path)
@@ -57,26 +63,36 @@ func (b *Batch) PlanDownload(root *os.Root, prefix string, objects []client.Obje
 		}
 		if err != nil {
 			b.recordFailure(object.String(), err)
+		} else if !isDirectory {
+			files.Set(foldPath(path)+"\x00"+path, b.encodeObject(object))
+			plan.countTask(object.Size)
 		}
-		if err != nil || isDirectory {
-			continue
-		}
-		foldedPath := foldPath(path)
-		if groups[foldedPath] == nil {
-			groups[foldedPath] = &aliasGroup{}
-		}
-		group := groups[foldedPath]
-		tasks = append(tasks, Task{object.String(), object.Size, func(ctx context.Context, onProgress func(int64)) (bool, error) {
-			group.mutex.Lock()
-			defer group.mutex.Unlock()
-			isUnchanged, err := b.downloadIntoTree(ctx, tree, group.paths, path, object, onProgress)
-			if err == nil {
-				group.paths = append(group.paths, path)
-			}
-			return isUnchanged, err
-		}})
 	}
-	return tasks
+	plan.tasks = func(yield func(Task) bool) {
+		var group *aliasGroup
+		for key, value := range files.Scan("") {
+			foldedPath, path, _ := strings.Cut(key, "\x00")
+			if group == nil || group.foldedPath != foldedPath {
+				group = &aliasGroup{foldedPath: foldedPath}
+			}
+			if !yield(b.makeDownloadTask(tree, group, path, b.decodeObject(value))) {
+				return
+			}
+		}
+	}
+	return plan, b.checkTables()
+}
+
+func (b *Batch) makeDownloadTask(tree *outputTree, group *aliasGroup, path string, object client.Object) Task {
+	return Task{object.String(), object.Size, func(ctx context.Context, onProgress func(int64)) (bool, error) {
+		group.mutex.Lock()
+		defer group.mutex.Unlock()
+		isUnchanged, err := b.downloadIntoTree(ctx, tree, group.paths, path, object, onProgress)
+		if err == nil {
+			group.paths = append(group.paths, path)
+		}
+		return isUnchanged, err
+	}}
 }
 
 // convertKey returns the local path of a relative key. An empty object whose key ends with a slash is a directory.
@@ -95,8 +111,11 @@ func convertKey(key string, size int64) (path string, isDirectory bool, err erro
 
 func (t *outputTree) createDirectory(path string) error {
 	err, isKnown := t.directories[path]
-	if isKnown {
+	if isKnown || path == "." {
 		return err
+	}
+	if len(t.directories) >= maxCachedDirectories {
+		clear(t.directories)
 	}
 	if err = t.createDirectory(filepath.Dir(path)); err == nil {
 		if err = t.root.Mkdir(path, 0o777); errors.Is(err, fs.ErrExist) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,7 +88,7 @@ func TestOverloadedDownloadsRunAgainWithFewerBesideThem(t *testing.T) {
 	root, err := os.OpenRoot(t.TempDir())
 	require(t, err)
 	defer root.Close()
-	if summary, err := batch.Run(t.Context(), batch.PlanDownload(root, "", objects)); err != nil || summary.DoneCount != fileCount {
+	if summary, err := batch.Run(t.Context(), planDownload(t, batch, root, objects...)); err != nil || summary.DoneCount != fileCount {
 		t.Errorf("%d of %d files were fetched: %v", summary.DoneCount, fileCount, err)
 	}
 }
@@ -102,7 +103,7 @@ func TestUnchangedFilesEndASeriesOfRefusals(t *testing.T) {
 			return false, &client.Error{StatusCode: http.StatusServiceUnavailable, Code: "upload_refused"}
 		}
 	}
-	if summary, _ := newTestBatch(t, Options{Parallelism: 1}, nil).Run(t.Context(), tasks); summary.RemainingCount != 0 {
+	if summary, _ := newTestBatch(t, Options{Parallelism: 1}, nil).Run(t.Context(), NewPlan(tasks...)); summary.RemainingCount != 0 {
 		t.Errorf("%d files were not tried", summary.RemainingCount)
 	}
 }
@@ -121,7 +122,7 @@ func TestOverlappingDownloadKeepsFinishedFile(t *testing.T) {
 		}
 		fmt.Fprint(writer, "content")
 	})
-	_, err = first.RunOne(t.Context(), first.PlanDownload(root, "", []client.Object{object})[0])
+	_, err = first.RunOne(t.Context(), slices.Collect(planDownload(t, first, root, object).tasks)[0])
 	if content, _ := os.ReadFile(path); string(content) != "changed" || !errors.Is(err, client.ErrConflict) {
 		t.Errorf("the first run returned %v, and the output has %q; expected a conflict and the edit", err, content)
 	}

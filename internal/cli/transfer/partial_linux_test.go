@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -44,7 +45,7 @@ func TestDownloadGetsItsNameOnlyAfterSync(t *testing.T) {
 	if _, err := batch.DownloadFile(t.Context(), object, filepath.Join(root.Name(), "single")); !errors.Is(err, unix.EIO) {
 		t.Errorf("DownloadFile returned %v; expected EIO", err)
 	}
-	if _, err := batch.RunOne(t.Context(), batch.PlanDownload(root, "", []client.Object{object})[0]); !errors.Is(err, unix.EIO) {
+	if _, err := batch.RunOne(t.Context(), slices.Collect(planDownload(t, batch, root, object).tasks)[0]); !errors.Is(err, unix.EIO) {
 		t.Errorf("the task of PlanDownload returned %v; expected EIO", err)
 	}
 	if entries, err := os.ReadDir(root.Name()); err != nil || len(entries) > 0 {

@@ -48,14 +48,11 @@ func (w *lockedWriter) Write(data []byte) (int, error) {
 	return w.writer.Write(data)
 }
 
-func startProgress(options Options, tasks []Task) *progress {
-	p := &progress{log: &lockedWriter{writer: options.Log}, startedAt: time.Now(), stopUpdates: func() {}}
-	p.taskCount.Store(int64(len(tasks)))
+func startProgress(options Options, plan Plan) *progress {
+	p := &progress{log: &lockedWriter{writer: options.Log}, totalBytes: plan.totalBytes, startedAt: time.Now(), stopUpdates: func() {}}
+	p.taskCount.Store(int64(plan.taskCount))
 	if options.IsQuiet {
 		return p
-	}
-	for _, task := range tasks {
-		p.totalBytes += task.Size
 	}
 	interval, update := lineInterval, func() { fmt.Fprintln(p.log, p.formatState()) }
 	if file, ok := options.Log.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {

@@ -4,11 +4,11 @@ package transfer
 // equal. A new name therefore takes the spelling of a stored key or directory that is canonically equivalent.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +17,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/scratch"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -25,19 +26,31 @@ func hasOtherSpelling(text string) bool {
 }
 
 // spellingSet has the spellings of keys and of their directories, by their NFC form. It omits those that have no other spelling.
-type spellingSet map[string][]string
+type spellingSet struct{ table *scratch.Table }
 
-func collectSpellings(keys iter.Seq[string]) spellingSet {
-	set := spellingSet{}
+// spellingSeparator is in no key.
+const spellingSeparator = "\x00"
+
+func (s spellingSet) findSpellings(text string) []string {
+	if value := s.table.Get(norm.NFC.String(text)); len(value) > 0 {
+		return strings.Split(string(value), spellingSeparator)
+	}
+	return nil
+}
+
+func (b *Batch) collectSpellings(keys iter.Seq[string]) spellingSet {
+	set, previous := spellingSet{b.newTable()}, ""
 	for key := range keys {
 		end := 0
 		for element := range strings.SplitAfterSeq(key, "/") {
-			if end += len(element); hasOtherSpelling(key[:end]) {
-				if normal := norm.NFC.String(key[:end]); !slices.Contains(set[normal], key[:end]) {
-					set[normal] = append(set[normal], key[:end])
+			end += len(element)
+			if start := key[:end]; hasOtherSpelling(start) && (end == len(key) || !strings.HasPrefix(previous, start)) {
+				if spellings := set.findSpellings(start); !slices.Contains(spellings, start) {
+					set.table.Set(norm.NFC.String(start), []byte(strings.Join(append(spellings, start), spellingSeparator)))
 				}
 			}
 		}
+		previous = key
 	}
 	return set
 }
@@ -47,26 +60,47 @@ func collectSpellings(keys iter.Seq[string]) spellingSet {
 func respellKey(key string, sources, stored spellingSet) (result string) {
 	for element := range strings.SplitAfterSeq(key, "/") {
 		result += element
-		normal := norm.NFC.String(result)
-		if len(sources[normal]) > 1 {
+		if len(sources.findSpellings(result)) > 1 {
 			return key
 		}
-		if spellings := stored[normal]; len(spellings) > 0 && !slices.Contains(spellings, result) {
+		if spellings := stored.findSpellings(result); len(spellings) > 0 && !slices.Contains(spellings, result) {
 			result = slices.Min(spellings)
 		}
 	}
-	if slices.Contains(stored[norm.NFC.String(key)], key) {
+	if slices.Contains(stored.findSpellings(key), key) {
 		return key
 	}
 	return result
 }
 
-// respellKeys replaces each of keys by the spelling that storedKeys have, and reports the look-alikes among keys.
-func (b *Batch) respellKeys(keys []string, storedKeys iter.Seq[string]) {
-	sources, stored, respelledCount := collectSpellings(slices.Values(keys)), collectSpellings(storedKeys), 0
+// newSpeller returns a function that gives each of sourceKeys the spelling that storedKeys have, and reports the look-alikes among
+// sourceKeys. It reads each sequence at most twice.
+func (b *Batch) newSpeller(sourceKeys, storedKeys iter.Seq[string]) func(key string) string {
+	if !hasMixedNormalizations(sourceKeys, storedKeys) {
+		return func(key string) string { return key }
+	}
+	sources, stored := b.collectSpellings(sourceKeys), b.collectSpellings(storedKeys)
 	b.reportLookAlikes(sources)
-	for index, key := range keys {
-		if keys[index] = respellKey(key, sources, stored); keys[index] != key {
+	return func(key string) string {
+		if !hasOtherSpelling(key) {
+			return key
+		}
+		return respellKey(key, sources, stored)
+	}
+}
+
+func (b *Batch) reportLookAlikes(sources spellingSet) {
+	for _, value := range sources.table.Scan("") {
+		if spellings := strings.Split(string(value), spellingSeparator); len(spellings) > 1 {
+			fmt.Fprintf(b.log, "warning: the names %+q look equal, but differ in Unicode normalization; each keeps its own key\n", spellings)
+		}
+	}
+}
+
+func (b *Batch) reportRespelledKeys(keys iter.Seq[string], respell func(string) string) {
+	respelledCount := 0
+	for key := range keys {
+		if respell(key) != key {
 			respelledCount++
 		}
 	}
@@ -75,24 +109,16 @@ func (b *Batch) respellKeys(keys []string, storedKeys iter.Seq[string]) {
 	}
 }
 
-func (b *Batch) reportLookAlikes(sources spellingSet) {
-	for _, normal := range slices.Sorted(maps.Keys(sources)) {
-		if spellings := sources[normal]; len(spellings) > 1 {
-			fmt.Fprintf(b.log, "warning: the names %+q look equal, but differ in Unicode normalization; each keeps its own key\n", spellings)
-		}
-	}
-}
-
 func (b *Batch) reportRespelling(subject string) {
 	fmt.Fprintf(b.log, "using the stored Unicode normalization for %s\n", cliutil.EscapeText(subject))
 }
 
 // NewKeyChooser returns a function that gives a key under source its key under destination, in the spelling that is stored there.
-// At the first key that has another spelling, it lists both prefixes. Only if they mix normalizations does it keep such keys in memory.
+// At the first key that has another spelling, it lists both prefixes.
 func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Name) func(sourceKey string) (string, error) {
 	convertKey := func(key string) string { return destination.Key + strings.TrimPrefix(key, source.Key) }
 	var listErr error
-	listKeys := func(prefix client.Name, isSource bool) iter.Seq[string] {
+	listPrefix := func(prefix client.Name, isSource bool) iter.Seq[string] {
 		return func(yield func(string) bool) {
 			for object, err := range b.archive.ListObjects(ctx, prefix) {
 				switch {
@@ -105,13 +131,8 @@ func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Na
 			}
 		}
 	}
-	sourceKeys, storedKeys := listKeys(source, true), listKeys(destination, false)
-	loadSpellings := sync.OnceValues(func() (sources, stored spellingSet) {
-		if hasMixedNormalizations(sourceKeys, storedKeys) {
-			sources, stored = collectSpellings(sourceKeys), collectSpellings(storedKeys)
-			b.reportLookAlikes(sources)
-		}
-		return sources, stored
+	loadSpeller := sync.OnceValue(func() func(string) string {
+		return b.newSpeller(listPrefix(source, true), listPrefix(destination, false))
 	})
 	reportRespelling := sync.OnceFunc(func() { b.reportRespelling("names in " + destination.String()) })
 	return func(sourceKey string) (string, error) {
@@ -119,12 +140,11 @@ func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Na
 		if !hasOtherSpelling(key) {
 			return key, nil
 		}
-		sources, stored := loadSpellings()
-		respelled := respellKey(key, sources, stored)
+		respelled := loadSpeller()(key)
 		if respelled != key {
 			reportRespelling()
 		}
-		return respelled, listErr
+		return respelled, cmp.Or(listErr, b.checkTables())
 	}
 }
 

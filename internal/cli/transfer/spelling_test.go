@@ -22,8 +22,13 @@ func TestKeysTakeStoredSpellingAndStayDistinct(t *testing.T) {
 		{"C/a D/a D/b", "C/a C/b", "C/a D/a D/b", "look equal"},
 	} {
 		var log strings.Builder
-		keys := expand(test.keys)
-		NewBatch(nil, Options{Log: &log}).respellKeys(keys, slices.Values(expand(test.stored)))
+		keys, batch := expand(test.keys), NewBatch(nil, Options{Log: &log})
+		respell := batch.newSpeller(slices.Values(keys), slices.Values(expand(test.stored)))
+		batch.reportRespelledKeys(slices.Values(keys), respell)
+		for index, key := range keys {
+			keys[index] = respell(key)
+		}
+		require(t, batch.Close())
 		if !slices.Equal(keys, expand(test.expected)) || !strings.Contains(log.String(), test.message) || (test.message == "") != (log.Len() == 0) {
 			t.Errorf("%+v: the keys are %+q, and the log is %q", test, keys, &log)
 		}

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,18 @@ func newTestBatch(t *testing.T, options Options, handler http.HandlerFunc) *Batc
 	archive, err := client.New(client.Options{Gateways: []string{server.URL}, MaxAttempts: 1})
 	require(t, err)
 	options.Log = io.Discard
-	return NewBatch(archive, options)
+	batch := NewBatch(archive, options)
+	t.Cleanup(func() { require(t, batch.Close()) })
+	return batch
+}
+
+func planDownload(t *testing.T, batch *Batch, root *os.Root, objects ...client.Object) Plan {
+	t.Helper()
+	plan, err := batch.PlanDownload(root, "", func(yield func(client.Object, error) bool) {
+		slices.Values(objects)(func(object client.Object) bool { return yield(object, nil) })
+	})
+	require(t, err)
+	return plan
 }
 
 func FuzzConvertKey(f *testing.F) {
@@ -58,11 +70,12 @@ func TestAliasesNeverOverwriteEachOther(t *testing.T) {
 		batch := newTestBatch(t, Options{Overwrite: true}, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "first") })
 		root, err := os.OpenRoot(t.TempDir())
 		require(t, err)
+		slices.Sort(keys[:])
 		var objects []client.Object
 		for index, content := range []string{"first", "other"} {
 			objects = append(objects, client.Object{Name: client.Name{Key: keys[index]}, File: client.File{SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: 5}})
 		}
-		tasks := batch.PlanDownload(root, "", objects)
+		tasks := slices.Collect(planDownload(t, batch, root, objects...).tasks)
 		_, err = batch.RunOne(t.Context(), tasks[0])
 		require(t, err)
 		if err := root.Link(keys[0], keys[1]); !errors.Is(err, os.ErrExist) {
@@ -103,7 +116,7 @@ func TestOnlyAnOutageStopsBatch(t *testing.T) {
 				return false, &client.Error{StatusCode: http.StatusServiceUnavailable, Code: code}
 			}
 		}
-		summary, err := NewBatch(nil, Options{Parallelism: 2, Log: io.Discard}).Run(t.Context(), tasks)
+		summary, err := NewBatch(nil, Options{Parallelism: 2, Log: io.Discard}).Run(t.Context(), NewPlan(tasks...))
 		if cliutil.GetExitCode(err) != cliutil.ExitUnavailable || (summary.RemainingCount > 0) != isStopped || summary.RemainingCount+len(summary.Failed) != len(tasks) {
 			t.Errorf("code %s: %d failed, %d remain, error %v", code, len(summary.Failed), summary.RemainingCount, err)
 		}

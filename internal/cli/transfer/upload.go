@@ -1,85 +1,130 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
+	"iter"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/glob"
+	"github.com/selwyn-commons/holdfast/internal/base/scratch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
-// PlanUpload returns a task for each regular file under directory, and each directory without one. A key is prefix.Key and
+// directoryBatchSize is the number of a directory's entries that are in memory at once.
+const directoryBatchSize = 4096
+
+// PlanUpload has a task for each regular file under directory, and each directory without one. A key is prefix.Key and
 // the relative path with slashes; that of a directory ends with one. Symbolic links are reported, not followed.
-func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (tasks []Task, err error) {
+func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.Name) (plan Plan, err error) {
 	b.isUpload = true
-	storedObjects := map[string]client.Object{}
-	for object, err := range b.archive.ListObjects(ctx, prefix) {
-		if b.options.IsDryRun && errors.Is(err, client.ErrNotFound) {
-			break // A dry run has not created the bucket.
+	// files has the size and the local path of each key.
+	files, hasOtherSpellings := b.newTable(), false
+	b.visitLocalFiles(ctx, directory, "", func(localPath, relativePath string, size int64) {
+		// The top of a bucket has no marker.
+		if key := prefix.Key + relativePath; key != "" {
+			files.Set(key, append(binary.BigEndian.AppendUint64(nil, uint64(size)), localPath...))
+			plan.countTask(size)
+			hasOtherSpellings = hasOtherSpellings || hasOtherSpelling(key)
 		}
-		if b.isWriteOnly(err) {
-			break
+	})
+	stored, err := b.loadStoredObjects(ctx, prefix, files, hasOtherSpellings)
+	if err != nil {
+		return plan, err
+	}
+	respell := b.newSpeller(listKeys(files), listKeys(stored))
+	if hasOtherSpellings {
+		b.reportRespelledKeys(listKeys(files), respell)
+	}
+	plan.tasks = func(yield func(Task) bool) {
+		for key, value := range files.Scan("") {
+			name, size, localPath := client.Name{Bucket: prefix.Bucket, Key: respell(key)}, int64(binary.BigEndian.Uint64(value)), string(value[8:])
+			object := b.decodeObject(stored.Get(name.Key))
+			task := b.makeFileTask(localPath, size, name, object)
+			if strings.HasSuffix(name.Key, "/") {
+				task = b.makeMarkerTask(localPath, name, object)
+			}
+			if !yield(task) {
+				return
+			}
 		}
-		if err != nil {
+	}
+	return plan, cmp.Or(ctx.Err(), b.checkTables())
+}
+
+func listKeys(table *scratch.Table) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		table.Scan("")(func(key string, _ []byte) bool { return yield(key) })
+	}
+}
+
+// loadStoredObjects returns a table of the objects under prefix. Unless needsAll is set, it skips the pages without a key of files,
+// so that a small upload into a large collection lists little.
+func (b *Batch) loadStoredObjects(ctx context.Context, prefix client.Name, files *scratch.Table, needsAll bool) (*scratch.Table, error) {
+	stored := b.newTable()
+	for options := (client.ListOptions{Prefix: prefix.Key}); ; {
+		page, err := b.archive.ListPage(ctx, prefix.Bucket, options)
+		// A dry run has not created the bucket.
+		if b.options.IsDryRun && errors.Is(err, client.ErrNotFound) || b.isWriteOnly(err) {
+			return stored, nil
+		} else if err != nil {
 			return nil, err
 		}
-		storedObjects[object.Key] = object
-	}
-	files := b.listLocalFiles(ctx, directory, "")
-	if len(files) == 1 && files[0].relativePath == "" && prefix.Key == "" {
-		return nil, ctx.Err() // The top of a bucket has no marker.
-	}
-	keys := make([]string, len(files))
-	for index, file := range files {
-		keys[index] = prefix.Key + file.relativePath
-	}
-	b.respellKeys(keys, maps.Keys(storedObjects))
-	for index, file := range files {
-		if name := (client.Name{Bucket: prefix.Bucket, Key: keys[index]}); strings.HasSuffix(name.Key, "/") {
-			tasks = append(tasks, b.makeMarkerTask(file.path, name, storedObjects[name.Key]))
-		} else {
-			tasks = append(tasks, b.makeFileTask(file.path, file.size, name, storedObjects[name.Key]))
+		for _, object := range page.Objects {
+			stored.Set(object.Key, b.encodeObject(object))
+		}
+		if options.After = page.NextAfter; options.After != "" && !needsAll {
+			options.After = skipToNextKey(files, options.After)
+		}
+		if options.After == "" {
+			return stored, nil
 		}
 	}
-	return tasks, ctx.Err()
 }
 
-// localFile is a regular file, or a directory without one. The relativePath of a directory ends with a slash, or is empty.
-type localFile struct {
-	path, relativePath string
-	size               int64
-}
-
-func (b *Batch) listLocalFiles(ctx context.Context, directory, relativeDirectory string) (files []localFile) {
-	entries, readErr := os.ReadDir(directory)
-	if readErr != nil {
-		b.recordFailure(directory, readErr)
+// skipToNextKey returns a position from after on that precedes the next valid key of files, or "" if there is none.
+func skipToNextKey(files *scratch.Table, after string) string {
+	for key := range files.Scan(after + "\x00") {
+		if _, lastSize := utf8.DecodeLastRuneInString(key); utf8.ValidString(key) && len(key) <= names.MaxKeyBytes {
+			return max(after, key[:len(key)-lastSize])
+		}
 	}
-	for _, entry := range entries {
+	return ""
+}
+
+// visitLocalFiles calls visit for each regular file, and for each directory without one, whose relativePath ends with a slash or is
+// empty. It reports whether it has called visit.
+func (b *Batch) visitLocalFiles(ctx context.Context, directory, relativeDirectory string, visit func(localPath, relativePath string, size int64)) (hasVisited bool) {
+	for entry, readErr := range readDirectory(directory) {
+		if readErr != nil {
+			b.recordFailure(directory, readErr)
+			return hasVisited
+		}
 		localPath, relativePath := fsutil.JoinPath(directory, entry.Name()), relativeDirectory+entry.Name()
 		if entry.IsDir() {
 			relativePath += "/"
 		}
 		switch info, err := entry.Info(); {
 		case ctx.Err() != nil:
-			return nil
+			return hasVisited
 		case slices.ContainsFunc(b.options.Exclude, func(pattern glob.Pattern) bool { return pattern.Matches(relativePath) }):
 			b.summary.ExcludedCount++
 		case err != nil:
 			b.recordFailure(localPath, err)
 		case entry.IsDir():
-			files = append(files, b.listLocalFiles(ctx, localPath, relativePath)...)
+			hasVisited = b.visitLocalFiles(ctx, localPath, relativePath, visit) || hasVisited
 		case info.Mode()&fs.ModeSymlink != 0:
 			b.RecordIgnored(localPath, "symlink", "it is a symbolic link")
 		case !info.Mode().IsRegular():
@@ -87,13 +132,37 @@ func (b *Batch) listLocalFiles(ctx context.Context, directory, relativeDirectory
 		case isPartialName(entry.Name()):
 			b.RecordIgnored(localPath, "partial", "it is an unfinished download")
 		default:
-			files = append(files, localFile{localPath, relativePath, info.Size()})
+			visit(localPath, relativePath, info.Size())
+			hasVisited = true
 		}
 	}
-	if readErr == nil && len(files) == 0 {
-		return []localFile{{directory, relativeDirectory, 0}}
+	if !hasVisited {
+		visit(directory, relativeDirectory, 0)
 	}
-	return files
+	return true
+}
+
+// readDirectory sorts each batch of entries by name. An error ends the sequence.
+func readDirectory(path string) iter.Seq2[fs.DirEntry, error] {
+	return func(yield func(fs.DirEntry, error) bool) {
+		directory, err := os.Open(path)
+		if err == nil {
+			defer directory.Close()
+		}
+		for err == nil {
+			var entries []fs.DirEntry
+			entries, err = directory.ReadDir(directoryBatchSize)
+			slices.SortFunc(entries, func(first, second fs.DirEntry) int { return strings.Compare(first.Name(), second.Name()) })
+			for _, entry := range entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, err)
+		}
+	}
 }
 
 // isWriteOnly reports whether an upload continues without the listing that failed with err. It then sends every file, and the
