@@ -1,8 +1,8 @@
 package names
 
-// A write to a bucket with a quota reads the bucket's exact usage, and adds the writes in progress at this gateway. So only
-// writes that overlap at different gateways can exceed the quota, each gateway's by at most one write or maxOverlappingBytes,
-// and by at most the space that was left.
+// A write to a bucket with a quota reads the bucket's exact usage just before it commits its name, and adds the other commits in
+// progress at this gateway. So only commits that overlap at different gateways can exceed the quota. Each further gateway
+// adds at most one write or the result of getOverlapLimit, and at most the space that was left.
 
 import (
 	"cmp"
@@ -20,10 +20,13 @@ import (
 // ErrQuotaExceeded means that a write would take its bucket past its quota.
 var ErrQuotaExceeded = errors.New("quota exceeded")
 
-// maxOverlappingBytes bounds the writes to one bucket that a gateway commits concurrently, because no other gateway counts them.
-const maxOverlappingBytes = 256 << 20
+// getOverlapLimit bounds the commits to one bucket that a gateway runs concurrently, because no other gateway counts them. The limits of all
+// gateways add up to a hundredth of the quota.
+func getOverlapLimit(quotaBytes int64, gatewayCount int) int64 {
+	return quotaBytes / 100 / int64(max(gatewayCount, 1))
+}
 
-// reservation is a write in progress, which the shards' counters may or may not include yet.
+// reservation is a commit in progress, which the shards' counters may or may not include yet.
 type reservation struct {
 	byteCount int64
 	done      chan struct{}
@@ -113,8 +116,12 @@ func (s *Store) computeGrowth(ctx context.Context, shard *shard, write objectWri
 	return change.Object.Size, nil
 }
 
-// findRetriedWrite returns the result of the attempt that has filled the quota with this very change, or else refusal.
+// findRetriedWrite returns the result of the attempt that has filled the quota with this very change, or else refusal, which is
+// an error of checkFit or reserveQuota.
 func (s *Store) findRetriedWrite(ctx context.Context, shard *shard, change *wire.ChangeName, refusal error) (*wire.NameResult, error) {
+	if !errors.Is(refusal, ErrQuotaExceeded) {
+		return nil, refusal
+	}
 	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
 	if err != nil || !existing.IsEquivalent(change.Object) {
 		return nil, cmp.Or(err, refusal)
@@ -127,16 +134,32 @@ func (s *Store) findRetriedWrite(ctx context.Context, shard *shard, change *wire
 	return result, err
 }
 
-// reserveQuota fails if write does not fit its bucket's quota. The caller calls release once the write has ended.
-func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (release func(), err error) {
+// findQuota returns nil if no quota applies to write.
+func (s *Store) findQuota(write objectWrite) *int64 {
 	change := write.change
-	quotaBytes := s.getDirectory().GetQuota(change.Bucket)
 	// A completion ends its parts, and a move within the bucket its source.
 	endsEqualBytes := change.IsObjectChange() && change.UploadId != "" || len(change.SourceReference) > 0 && write.source.Bucket == change.Bucket
-	if quotaBytes == nil || change.Object.Size == 0 || endsEqualBytes {
+	if change.Object.Size == 0 || endsEqualBytes {
+		return nil
+	}
+	return s.getDirectory().GetQuota(change.Bucket)
+}
+
+// checkFit fails if write does not fit its bucket's quota now. It only saves the work of a write that reserveQuota would refuse.
+func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) error {
+	if quotaBytes := s.findQuota(write); quotaBytes != nil {
+		return s.checkReservation(ctx, shard, write, *quotaBytes, nil)
+	}
+	return nil
+}
+
+// reserveQuota fails if write does not fit its bucket's quota. The caller calls release once the commit of its name has ended.
+func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (release func(), err error) {
+	quotaBytes := s.findQuota(write)
+	if quotaBytes == nil {
 		return func() {}, nil
 	}
-	earlier, release := s.reservations.addReservation(change.Bucket, change.Object.Size)
+	earlier, release := s.reservations.addReservation(write.change.Bucket, write.change.Object.Size)
 	if err := s.checkReservation(ctx, shard, write, *quotaBytes, earlier); err != nil {
 		release()
 		return nil, err
@@ -144,25 +167,37 @@ func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrit
 	return release, nil
 }
 
+// waitForReservations waits for the first of earlier until the rest has at most maxBytes, and returns the rest and its bytes.
+func waitForReservations(ctx context.Context, earlier []*reservation, maxBytes int64) (rest []*reservation, restBytes int64, err error) {
+	for _, other := range earlier {
+		restBytes += other.byteCount
+	}
+	for rest = earlier; len(rest) > 0 && restBytes > maxBytes; rest = rest[1:] {
+		select {
+		case <-rest[0].done:
+			restBytes -= rest[0].byteCount
+		case <-ctx.Done():
+			return nil, 0, fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
+		}
+	}
+	return rest, restBytes, nil
+}
+
 func (s *Store) checkReservation(ctx context.Context, shard *shard, write objectWrite, quotaBytes int64, earlier []*reservation) error {
 	change := write.change
-	reservedBytes := change.Object.Size
-	for _, other := range earlier {
-		reservedBytes += other.byteCount
+	earlier, earlierBytes, err := waitForReservations(ctx, earlier, getOverlapLimit(quotaBytes, len(s.getDirectory().GatewayAddresses))-change.Object.Size)
+	if err != nil {
+		return err
 	}
 	freeBytes, err := s.readFreeBytes(ctx, change.Bucket, quotaBytes)
-	if err != nil || reservedBytes <= freeBytes && (len(earlier) == 0 || reservedBytes <= maxOverlappingBytes) {
+	if err != nil || earlierBytes+change.Object.Size <= freeBytes {
 		return err
 	}
 	// An earlier write may be counted twice, or may fail, so only its end decides.
-	for _, other := range earlier {
-		select {
-		case <-other.done:
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
-		}
-	}
 	if len(earlier) > 0 {
+		if _, _, err := waitForReservations(ctx, earlier, 0); err != nil {
+			return err
+		}
 		return s.checkReservation(ctx, shard, write, quotaBytes, nil)
 	}
 	growthBytes, err := s.computeGrowth(ctx, shard, write)

@@ -12,11 +12,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// quotaCluster has an empty bucket with a quota of 1 TiB.
+// quotaCluster has an empty bucket with a quota of 1 TB, and ten gateways.
 type quotaCluster struct{ mockCluster }
 
 func (*quotaCluster) WaitForDirectory(context.Context) (*wire.Directory, error) {
-	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, BucketQuotaBytes: map[string]int64{testBucket: 1 << 40}}, nil
+	return &wire.Directory{Settings: &wire.Settings{ShardCount: 1}, BucketQuotaBytes: map[string]int64{testBucket: 1e12}, GatewayAddresses: make([]string, 10)}, nil
 }
 
 func TestWritesThatOtherGatewaysCannotCountAreBounded(t *testing.T) {
@@ -35,8 +35,9 @@ func TestWritesThatOtherGatewaysCannotCountAreBounded(t *testing.T) {
 		defer store.Close()
 		shard, err := store.findShard(t.Context(), name)
 		testutil.RequireNoError(t, err)
+		const overlapBytes = 1e9
 		releases := make(chan func(), 3)
-		for _, size := range []int64{maxOverlappingBytes - 1, 1, 2 * maxOverlappingBytes} {
+		for _, size := range []int64{overlapBytes - 1, 1, 2 * overlapBytes} {
 			go func() {
 				release, err := store.reserveQuota(t.Context(), shard, objectWrite{change: newPutChange(name, &Object{Size: size}, nil)})
 				if releases <- release; err != nil {

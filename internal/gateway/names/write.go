@@ -67,14 +67,10 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	default:
 		s.setRequestKey(ctx, write.change, write.source)
 	}
-	release, err := s.reserveQuota(ctx, shard, write)
-	if errors.Is(err, ErrQuotaExceeded) {
+	if err := s.checkFit(ctx, shard, write); err != nil {
 		result, err := s.findRetriedWrite(ctx, shard, write.change, err)
 		return result.GetObject(), result, err
-	} else if err != nil {
-		return nil, nil, err
 	}
-	defer release()
 	uploadKey := deriveUploadKey(write.change.RequestKey)
 	for attempt := range maxAttempts {
 		if attempt == maxKeyedUploads {
@@ -95,8 +91,14 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		if err != nil {
 			return nil, nil, err
 		}
+		release, err := s.reserveQuota(ctx, shard, write)
+		if err != nil {
+			s.cancelChange(shard, change.Object.FileId, change.Object.Reference)
+			result, err := s.findRetriedWrite(ctx, shard, write.change, err)
+			return result.GetObject(), result, err
+		}
 		result, err := s.commitChange(ctx, shard, change, nil)
-		if err == nil {
+		if release(); err == nil {
 			unused := result.References
 			if result.IsRepeated && result.HasReleased {
 				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
