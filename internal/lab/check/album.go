@@ -34,6 +34,8 @@ type album struct {
 	random   *rand.Rand
 	prefix   string
 	states   map[string]versionState
+	// files have an object or a retained version in states.
+	files []*file
 	// cursor is the position in the change feed, and unreadChanges has each key's changes after it, as formatFeedChange writes them.
 	cursor        string
 	unreadChanges map[string][]string
@@ -44,7 +46,7 @@ func formatFeedChange(oldHash, newHash string) string {
 }
 
 // runAlbumSequence changes the keys of a new prefix. After each bulk request it overwrites a key, and repeats a part of the
-// request, which must do nothing. After a delay of up to maxDelay it compares the listing and the change feed with its model.
+// request, which must do nothing. After a delay of up to maxDelay it compares the listing, the versions and the change feed with its model.
 // It ends at the first change with an unknown outcome.
 func (w *Workload) runAlbumSequence(ctx context.Context, random *rand.Rand, maxDelay Time) {
 	// The keys sort after those that listKeys covers.
@@ -66,7 +68,7 @@ func (w *Workload) runAlbumSequence(ctx context.Context, random *rand.Rand, maxD
 		changes = slices.DeleteFunc(changes, func(change bulkChange) bool { return change.expectedStatus != http.StatusOK })
 		slices.Reverse(changes)
 		a.sendRequest(http.MethodPost, "/bulk", idempotencyKey, encodeBulkRequest(changes))
-		for _, check := range []func() probeResult{a.checkListing, a.checkFeed} {
+		for _, check := range []func() probeResult{a.checkListing, a.checkVersions, a.checkFeed} {
 			result := probeUndecided
 			for result == probeUndecided && syncutil.Sleep(ctx, drawDuration(random, 0, maxDelay/2)) {
 				result = check()
@@ -115,7 +117,7 @@ func (a *album) setState(key string, next versionState) {
 	a.states[key] = next
 }
 
-// putKey records the upload as one by hash. No change of an album purges content, so every rule for files applies to it.
+// putKey records the upload as one by hash. Every rule for files applies to it, until the purge of its last version.
 func (a *album) putKey(key string) bool {
 	w, upload := a.workload, a.workload.createFile()
 	w.valuesByEntityTag.Store(computeEntityTag(upload.content), upload.sha256)
@@ -124,13 +126,14 @@ func (a *album) putKey(key string) bool {
 	operation := Operation{File: upload.key, Gateway: w.gatewayNames[gatewayIndex], Method: MethodPut, Start: start, End: getTime(), Status: status}
 	w.recorder.record(func(h *History) { h.Operations = append(h.Operations, operation) })
 	a.setState(key, a.states[key].replaceCurrent(upload.sha256))
+	a.files = append(a.files, upload)
 	return isSuccess(status)
 }
 
 // drawChanges returns changes of different keys, and applies them to the model.
 func (a *album) drawChanges() (changes []bulkChange) {
 	for indexes := a.random.Perm(albumKeyCount); len(indexes) > 1; indexes = indexes[1:] {
-		change := bulkChange{Action: []string{"delete", "undelete", "copy", "move", "move"}[a.random.IntN(5)], Key: a.formatKey(indexes[0])}
+		change := bulkChange{Action: []string{"delete", "undelete", "copy", "move", "move", "purge"}[a.random.IntN(6)], Key: a.formatKey(indexes[0])}
 		state, hash, sourceKey := a.states[change.Key], "", ""
 		if change.Action == "undelete" && len(state.retained) > 0 {
 			hash = state.retained[0]
@@ -141,6 +144,9 @@ func (a *album) drawChanges() (changes []bulkChange) {
 		}
 		change.Overwrite = change.Action != "delete" && a.random.IntN(2) == 0
 		switch {
+		case change.Action == "purge":
+			change.expectedStatus, change.Overwrite = http.StatusOK, false
+			a.setState(change.Key, versionState{})
 		case change.Action != "delete" && hash == "":
 			change.expectedStatus = http.StatusNotFound
 		case change.Action != "delete" && !change.Overwrite && state.current != "" && state.current != hash:
@@ -153,6 +159,13 @@ func (a *album) drawChanges() (changes []bulkChange) {
 		}
 		changes = append(changes, change)
 	}
+	a.files = slices.DeleteFunc(a.files, func(upload *file) bool {
+		isPurged := !slices.ContainsFunc(slices.Collect(maps.Values(a.states)), func(state versionState) bool { return state.hasContent(upload.sha256) })
+		if isPurged {
+			a.workload.recordPossibleDelete(upload, getTime())
+		}
+		return isPurged
+	})
 	return changes
 }
 
@@ -200,6 +213,30 @@ func (a *album) checkListing() probeResult {
 	}
 	if status != http.StatusOK || err != nil || !maps.Equal(actual, expected) {
 		probe.Mismatch = fmt.Sprintf("the listing of %s has status %d and %v; expected %v", a.prefix, status, actual, expected)
+	}
+	return a.recordProbe(probe)
+}
+
+func (a *album) checkVersions() probeResult {
+	probe := Probe{Rule: RuleBulk, Start: getTime()}
+	status, answer := a.sendRequest(http.MethodGet, "/versions?prefix="+a.prefix, "", nil)
+	if isUndecided(status) {
+		return probeUndecided
+	}
+	var page struct {
+		Versions []struct{ Key, SHA256 string }
+	}
+	err, actual, expected := json.Unmarshal(answer, &page), map[string][]string{}, map[string][]string{}
+	for _, version := range page.Versions {
+		actual[version.Key] = append(actual[version.Key], version.SHA256)
+	}
+	for key, state := range a.states {
+		if len(state.retained) > 0 {
+			expected[key] = state.retained
+		}
+	}
+	if status != http.StatusOK || err != nil || !maps.EqualFunc(actual, expected, slices.Equal) {
+		probe.Mismatch = fmt.Sprintf("the versions of %s have status %d and are %v; expected %v", a.prefix, status, actual, expected)
 	}
 	return a.recordProbe(probe)
 }

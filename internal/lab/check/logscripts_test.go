@@ -111,3 +111,13 @@ func changeAlbums(r *scriptedRun) {
 		r.workload.runAlbumSequence(r.ctx, r.random, retryDelay)
 	}
 }
+
+func fillQuotas(r *scriptedRun) {
+	r.storeNames()
+	if err := r.setQuotas(r.ctx); err != nil {
+		r.t.Fatal(err)
+	}
+	for _, bucket := range r.workload.quotaBuckets {
+		r.workload.runQuotaSequence(r.ctx, r.random, bucket, scriptedFileCount, retryDelay)
+	}
+}

@@ -238,6 +238,21 @@ var plantedBugs = []struct {
 	{"BulkCopyAlwaysOverwrites", RuleBulk, smallCluster, changeAlbums, []SourceEdit{
 		{"internal/gateway/api/httpapi/bulk.go", "client.ActionMove, MayOverwrite: change.Overwrite", "client.ActionMove, MayOverwrite: true"},
 	}},
+	{"BulkPurgeRetainsVersions", RuleBulk, smallCluster, changeAlbums, []SourceEdit{
+		{"internal/gateway/api/httpapi/bulk.go", "store.Purge(ctx, name)", "store.Delete(ctx, name, nil)"},
+	}},
+	{"RepeatedPurgeAppliesAgain", RuleBulk, smallCluster, changeAlbums, []SourceEdit{
+		{"internal/gateway/names/access.go", `origin = "purge"`, "origin = change.Key + fmt.Sprintf(`%p`, change)"},
+	}},
+	{"QuotaOmitsConcurrentWrites", RuleQuota, smallCluster, fillQuotas, []SourceEdit{
+		{"internal/gateway/names/quota.go", "slices.Clone(t.buckets[bucket])", "[]*reservation(nil)"},
+	}},
+	{"QuotaOmitsVersions", RuleQuota, smallCluster, fillQuotas, []SourceEdit{
+		{"internal/gateway/names/quota.go", "quotaBytes - usage.SumBytes()", "quotaBytes - usage.ObjectBytes"},
+	}},
+	{"QuotaRefusesLastObject", RuleQuota, smallCluster, fillQuotas, []SourceEdit{
+		{"internal/gateway/names/quota.go", "quotaBytes - usage.SumBytes()", "quotaBytes - usage.SumBytes() - 1"},
+	}},
 	{"FeedOmitsDeletes", RuleFeed, smallCluster, changeAlbums, []SourceEdit{
 		{"internal/coordinator/catalog/feed.go", "|| current == next ||", "|| next == nil ||"},
 	}},

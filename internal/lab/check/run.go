@@ -235,6 +235,9 @@ func (t *testbed) runLoadAndFaults(ctx context.Context, seed uint64) (scenarios 
 		clientContext, stopClients := context.WithCancel(ctx)
 		defer clients.Wait()
 		defer stopClients()
+		if err := t.setQuotas(ctx); err != nil {
+			return nil, err
+		}
 		clients.Go(func() { t.workload.Run(clientContext) })
 		waitUntil(ctx, readinessTimeout, func() bool { return t.workload.keyCount.Load() > 0 })
 		scenarios, err = t.runFaults(ctx, seed, func(elapsed time.Duration) bool {

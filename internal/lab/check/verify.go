@@ -29,6 +29,7 @@ const (
 	RuleAvailability    = "availability"
 	RuleVersions        = "versions"
 	RuleBulk            = "bulk"
+	RuleQuota           = "quota"
 	RuleFeed            = "feed"
 	RuleTakedown        = "takedown"
 	RuleNameOrder       = "name-order"

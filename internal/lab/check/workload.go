@@ -79,6 +79,8 @@ type Workload struct {
 	// recycled files have one writer at a time, and no write with an unknown outcome.
 	recycled chan *file
 	media    []*mediaFile
+	// quotaBuckets have the quota of setQuotas.
+	quotaBuckets []string
 
 	mutex        sync.Mutex
 	createdCount uint64
@@ -231,6 +233,11 @@ func (w *Workload) Run(ctx context.Context) {
 	if w.options.OpensBuckets {
 		startWorkers(1, w.options.WriteRate/50, w.runPublicSequence)
 	}
+	for _, bucket := range w.quotaBuckets {
+		stream++
+		random := rand.New(rand.NewPCG(w.options.Seed, stream))
+		group.Go(func() { w.runQuotaSequence(ctx, random, bucket, math.MaxInt, maxFaultDuration/2) })
+	}
 	w.createBucket(ctx)
 	for index := 0; syncutil.Sleep(ctx, contendedFileLifetime); index++ {
 		w.keyCount.Add(1)
@@ -240,6 +247,12 @@ func (w *Workload) Run(ctx context.Context) {
 		w.mutex.Unlock()
 	}
 	group.Wait()
+}
+
+// recordPossibleDelete records that a file may end at any time from start on, because it may have lost its last name.
+func (w *Workload) recordPossibleDelete(ended *file, start Time) {
+	operation := Operation{File: ended.key, Gateway: w.gatewayNames[0], Method: MethodDelete, Start: start, End: getTime(), Status: statusNoAnswer}
+	w.recorder.record(func(h *History) { h.Operations = append(h.Operations, operation) })
 }
 
 func (w *Workload) readAnyFile(random *rand.Rand, gatewayIndex int) int {
