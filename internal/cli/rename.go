@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/mediatype"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
@@ -208,7 +209,7 @@ func attachName(ctx context.Context, run *batchRun, hash string, name client.Nam
 	}
 	object := client.Object{File: client.File{SHA256: strings.ToLower(hash)}}
 	if !run.options.IsDryRun {
-		object, err = run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: transfer.LookUpContentType(name.Key), Overwrite: run.options.Overwrite})
+		object, err = run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: mediatype.LookUp(name.Key), Overwrite: run.options.Overwrite})
 		err = transfer.ExplainConflict(err)
 	} else if _, err = run.archive.ListCopies(ctx, hash); err == nil {
 		err = checkPlannedCopy(ctx, run, object.SHA256, name)

@@ -19,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/glob"
+	"github.com/selwyn-commons/holdfast/internal/base/mediatype"
 	"github.com/selwyn-commons/holdfast/internal/base/scratch"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
@@ -226,7 +227,7 @@ func (b *Batch) UploadFile(ctx context.Context, file *client.LocalFile, modTime 
 
 func (b *Batch) uploadFile(ctx context.Context, file *client.LocalFile, modTime time.Time, name client.Name, stored client.Object, onProgress func(int64),
 ) (client.Object, bool, error) {
-	options := client.PutOptions{ContentType: detectContentType(name.Key, file), ModTime: modTime, OnProgress: onProgress}
+	options := client.PutOptions{ContentType: mediatype.Detect(name.Key, file), ModTime: modTime, OnProgress: onProgress}
 	object, isUnchanged, err := b.uploadContent(ctx, name, stored, file, file.Info.Size(), options)
 	if err == nil && !b.options.IsDryRun && errors.Is(file.CheckUnmodified(), client.ErrModified) {
 		err = fmt.Errorf("%s was modified after it was read; %v has the complete earlier version", file.Info.Name(), name)

@@ -42,7 +42,7 @@ func TestFileBrowser(t *testing.T) {
 	})
 	for name, run := range map[string]func(*page){
 		"keyboard": testKeyboardOnPhone, "upload": testUpload, "hostile": testHostileNamesAndContent, "limits": testLimitedCredentials,
-		"paging": testPagingAndSearch, "video": testDroppedVideoPlays, "tickets": testTickets, "zip": testArchive, "zip64": testLargeArchive,
+		"camera": testUploadOfCameraFiles, "paging": testPagingAndSearch, "video": testDroppedVideoPlays, "tickets": testTickets, "zip": testArchive, "zip64": testLargeArchive,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

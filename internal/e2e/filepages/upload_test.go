@@ -91,7 +91,7 @@ func testUpload(p *page) {
 			p.expectObject("album/"+name, content)
 		}
 	}
-	if response := p.RequireStatus(http.StatusOK, http.MethodHead, p.getObjectPath("album/inner/stuck é#?%.txt"), nil); response.Header.Get("Content-Type") != "text/plain" || response.Header["X-Holdfast-Mtime"] == nil {
+	if response := p.RequireStatus(http.StatusOK, http.MethodHead, p.getObjectPath("album/inner/stuck é#?%.txt"), nil); response.Header.Get("Content-Type") != "text/plain; charset=utf-8" || response.Header["X-Holdfast-Mtime"] == nil {
 		p.T.Errorf("the upload has the headers %v", response.Header)
 	}
 
@@ -103,6 +103,35 @@ func testUpload(p *page) {
 	p.pressControl("Replace 1 existing file")
 	p.waitForText(".job [role=status]", "Finished: 1 uploaded")
 	p.expectObject("album/size-64", changed)
+	p.expectNoScriptError()
+}
+
+// A Mac writes decomposed names, and a memory card has raw photos and AppleDouble files.
+func testUploadOfCameraFiles(p *page) {
+	const composed, decomposed = "Z\u00fcrich", "Zu\u0308rich"
+	p.putObject("album/"+composed+"/"+decomposed+"/first", "text/plain", "first")
+	types := map[string]string{"a.CR2": "image/x-canon-cr2", "._a.JPG": "application/applefile", "b.JPG": "image/png"}
+	contents, inner := map[string]string{}, decomposed+"/"+composed+"/"
+	contents[inner+"a.CR2"], contents[inner+"._a.JPG"], contents[inner+"b.JPG"] = "II*\x00", "\x00\x05\x16\x07", "\x89PNG\r\n\x1a\n"
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, "camera/")
+	p.waitForRows("album/")
+	p.chooseFiles("#directory-input", p.writeFiles(contents))
+	p.finishJob("Finished: 3 uploaded")
+	for name, expected := range types {
+		path := p.getObjectPath("album/" + composed + "/" + decomposed + "/" + name)
+		if actual := p.RequireStatus(http.StatusOK, http.MethodHead, path, nil).Header.Get("Content-Type"); actual != expected {
+			p.T.Errorf("%s has the type %q; expected %q", name, actual, expected)
+		}
+	}
+	p.pressControl("album/")
+	p.waitForRows(composed + "/")
+	p.pressControl("New folder")
+	p.focusControl("Name")
+	p.evaluateScript(fmt.Sprintf("document.activeElement.value = %q", decomposed))
+	p.pressControl("Create")
+	p.waitForRows(decomposed + "/")
+	p.RequireStatus(http.StatusNotFound, http.MethodHead, p.getObjectPath("album/"+decomposed+"/"), nil)
+	p.RequireStatus(http.StatusBadRequest, http.MethodPut, p.getObjectPath("typed")+"?detect_type=true", []byte("text"), "Content-Type", "text/plain")
 	p.expectNoScriptError()
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// The rules, which docs/promises.md defines.
+// The rules, which README.md defines.
 const (
 	RuleAcknowledgement = "acknowledgement"
 	RuleExactRead       = "exact-read"

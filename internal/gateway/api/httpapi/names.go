@@ -65,7 +65,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 			hasKey: true,
 			allow:  "GET, HEAD, PUT, DELETE",
 			get:    h.allowAnonymous(define("read_object", auth.ActionRead, scopeKey, h.serveObjectRead, httpheader.PlayerParameter, "version_id")),
-			put:    define("put_object", auth.ActionWrite, scopeKey, h.serveObjectPut, "overwrite", "attach", "copy_from", "move_from", "source_sha256"),
+			put:    define("put_object", auth.ActionWrite, scopeKey, h.serveObjectPut, "overwrite", "detect_type", "attach", "copy_from", "move_from", "source_sha256"),
 			delete: define("delete_object", auth.ActionDelete, scopeKey, h.serveObjectDeletion, "purge", "version"),
 		},
 		"metadata": {

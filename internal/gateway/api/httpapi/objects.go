@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/mediatype"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/filebody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
@@ -120,6 +122,9 @@ func (h *Handler) serveObjectPut(current exchange) (int, error) {
 	if sourceCount > 1 || (sourceCount == 1 && current.request.ContentLength != 0) {
 		return 0, newRequestError("expected only one of a body, attach, copy_from and move_from")
 	}
+	if query.Has("detect_type") && (sourceCount > 0 || current.request.Header["Content-Type"] != nil) {
+		return 0, newRequestError("detect_type needs a body without a Content-Type")
+	}
 	isCopy := query.Has("copy_from") || query.Has("move_from")
 	if query.Has("source_sha256") && !isCopy {
 		return 0, newRequestError("source_sha256 needs copy_from or move_from; the header %s checks a body", client.SHA256Header)
@@ -160,26 +165,40 @@ func (h *Handler) checkVersionBeforeBody(current exchange) error {
 func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Object, error) {
 	request, ctx := current.request, current.ctx
 	attributes, err := parseAttributes(request.Header)
-	if err != nil {
+	detectsType, typeErr := current.parseBoolean("detect_type", false)
+	if err := cmp.Or(err, typeErr); err != nil {
 		return nil, err
 	}
 	if err := h.config.Names.Store.CheckQuota(ctx, current.name, "", 0, request.ContentLength); err != nil {
 		return nil, err
 	}
-	received, err := h.receiveContent(current)
+	var head headRecorder
+	received, err := h.receiveContent(current, &head)
 	if err != nil {
 		return nil, err
 	}
 	defer received.Close()
-	attributes.EntityTag = received.EntityTag
+	if attributes.EntityTag = received.EntityTag; detectsType {
+		detected := names.MakeAttributes(mediatype.Detect(current.name.Key, bytes.NewReader(head)), time.Time{})
+		attributes.Headers = append(detected.Headers, attributes.Headers...)
+	}
 	if mayOverwrite {
 		return h.config.Names.Store.Put(ctx, current.name, received.Upload, attributes, nil)
 	}
 	return h.config.Names.Store.PutUnlessDifferent(ctx, current.name, received.Upload, attributes)
 }
 
-// receiveContent returns the attached file or the body, verified against the request's digests. The caller closes it.
-func (h *Handler) receiveContent(current exchange) (received *names.Received, err error) {
+// headRecorder keeps the bytes that mediatype.Detect reads.
+type headRecorder []byte
+
+func (r *headRecorder) Write(data []byte) (int, error) {
+	*r = append(*r, data[:min(len(data), mediatype.HeadBytes-len(*r))]...)
+	return len(data), nil
+}
+
+// receiveContent returns the attached file or the body, verified against the request's digests. It also writes a body to head.
+// The caller closes the result.
+func (h *Handler) receiveContent(current exchange, head io.Writer) (received *names.Received, err error) {
 	request, store := current.request, h.config.Names.Store
 	if current.query.Has("attach") {
 		var hash [32]byte
@@ -198,7 +217,7 @@ func (h *Handler) receiveContent(current exchange) (received *names.Received, er
 		return store.ReceiveStored(current.ctx, hash)
 	}
 	err = h.readBody(current, func(body io.Reader, verify func([32]byte) error) (err error) {
-		if received, err = store.Receive(current.ctx, body, request.ContentLength); err != nil {
+		if received, err = store.Receive(current.ctx, io.TeeReader(body, head), request.ContentLength); err != nil {
 			return err
 		}
 		if err = verify(received.SHA256); err != nil {

@@ -2,6 +2,7 @@
 import { createHTML, createNote, formatQuantity } from "../dashboard/dom.js";
 import { applyChanges, callAPI, formatBucketURL, formatKeyURL, getBaseName, getParent, isDirectory, listSelectedObjects, splitPath } from "./api.js";
 import { createJob } from "./jobs.js";
+import { createSpeller, respellDirectory } from "./spelling.js";
 import { putObject } from "./upload.js";
 import { createName, escapeName, openForm } from "./widgets.js";
 
@@ -42,8 +43,9 @@ export function askForDirectory(directory, onCreated) {
     title: directory ? "New folder" : "New bucket", submitLabel: "Create",
     fields: [createField("Name", input), directory ? [] : createNote("3 to 63 lowercase letters, digits, dots and hyphens.")],
     async submit() {
-      const name = input.value.trim(), path = `${directory}${name}/`;
-      checkPath(path);
+      const name = input.value.trim(), typedPath = `${directory}${name}/`;
+      checkPath(typedPath);
+      const path = await respellDirectory(typedPath);
       if (directory) await putObject(path, { query: { overwrite: false }, body: new Blob([], { type: "application/x-directory" }) });
       else await callAPI("PUT", formatBucketURL(name));
       onCreated(path);
@@ -67,8 +69,9 @@ export function askForMove(entries, onStarted) {
       createField(entries.length === 1 ? "New name, with its bucket and folders" : "Destination folder, with its bucket", input),
       createNote(`${entries.length === 1 ? "End it with / to move into that folder. " : ""}Existing files are never replaced.`),
     ],
-    submit() {
-      const targets = new Map(entries.map((entry) => [entry, chooseTarget(entry, input.value.trim(), entries.length)]));
+    async submit() {
+      const respellPath = createSpeller({}), targets = new Map();
+      for (const entry of entries) targets.set(entry, await respellPath(chooseTarget(entry, input.value.trim(), entries.length)));
       for (const [entry, target] of targets) {
         checkPath(target);
         if (target === entry.path || isInSource(target)) throw new Error("the destination is the same as the source, or inside it");

@@ -1,8 +1,9 @@
 // Uploads. Choosing the same files again resumes one, because a file is skipped if its name has its SHA-256 and its holders prove that.
 import { formatBytes, formatQuantity, sumValues } from "../dashboard/dom.js";
-import { callAPI, findResource, formatBucketURL, formatKeyURL, splitPath } from "./api.js";
+import { callAPI, findResource, formatBucketURL, formatKeyURL, getBaseName, getParent, splitPath } from "./api.js";
 import { createJob } from "./jobs.js";
 import { hashFile } from "./sha256.js";
+import { createSpeller, listSpellings } from "./spelling.js";
 import { createName } from "./widgets.js";
 
 // Stores a body, and creates its bucket if needed.
@@ -15,9 +16,9 @@ export async function putObject(path, options) {
   });
 }
 
-// Returns the object of path, or else of a name that looks equal, as macOS and other systems write accents differently.
+// Returns the object of path, or else of a name that looks equal.
 async function findStoredObject(path, options) {
-  for (const candidate of new Set([path, path.normalize("NFC"), path.normalize("NFD")])) {
+  for (const candidate of new Set([...[...listSpellings(getBaseName(path))].map((name) => getParent(path) + name), ...listSpellings(path)])) {
     // The other form can be outside the credential's prefix.
     const object = await findResource(formatKeyURL("metadata", candidate), options).catch((error) => { if (candidate === path || ![400, 403].includes(error.status)) throw error; });
     if (object) return { ...object, path: candidate };
@@ -35,7 +36,8 @@ async function uploadFile({ path, file }, { session, mayOverwrite, requestOption
   if (stored && stored.sha256 !== sha256 && !mayOverwrite) throw Object.assign(new Error("the name exists with different content"), { code: "conflict" });
   if (stored?.sha256 === sha256 && await isConfirmed(stored, requestOptions)) return "already stored";
   await putObject(stored?.path ?? path, {
-    ...requestOptions, body: file, onProgress, query: { overwrite: mayOverwrite },
+    // A slice has no type. A browser knows few formats of cameras, and goes by the extension alone.
+    ...requestOptions, body: file.slice(), onProgress, query: { overwrite: mayOverwrite, detect_type: true },
     headers: { "X-Holdfast-Sha256": sha256, "X-Holdfast-Mtime": new Date(file.lastModified).toISOString() },
     // A browser reports a file that has changed or gone as a failure of the network. This read then throws.
     onRetry: async (error) => { await file.slice(0, 1).arrayBuffer(); requestOptions.onRetry(error); },
@@ -46,12 +48,12 @@ async function uploadFile({ path, file }, { session, mayOverwrite, requestOption
 // Each of uploads has a file and its path.
 export async function startUpload(session, directory, uploads, mayOverwrite = false) {
   const title = [`Upload ${formatQuantity(uploads.length, "file")} to `, createName(directory)];
-  const job = createJob(title, sumValues(uploads.map(({ file }) => file.size))), conflicts = [];
+  const job = createJob(title, sumValues(uploads.map(({ file }) => file.size))), conflicts = [], respellPath = createSpeller(job.requestOptions);
   await job.runTasks(uploads.values(), async (upload) => {
     let sentBytes = 0;
     const onProgress = (byteCount) => { job.addBytes(byteCount - sentBytes); sentBytes = byteCount; };
     try {
-      return await uploadFile(upload, { session, mayOverwrite, requestOptions: job.requestOptions, onProgress });
+      return await uploadFile({ ...upload, path: await respellPath(upload.path) }, { session, mayOverwrite, requestOptions: job.requestOptions, onProgress });
     } catch (error) {
       if (error.code === "conflict") conflicts.push(upload);
       throw error;

@@ -1,4 +1,5 @@
-package transfer
+// Package mediatype chooses the content type of a file, equally on every computer.
+package mediatype
 
 import (
 	"bytes"
@@ -62,14 +63,16 @@ var contentTypes = map[string]string{
 var browserImageTypes = []string{"image/avif", "image/gif", "image/heic", "image/heif", "image/jpeg", "image/png", "image/webp"}
 
 const (
+	// HeadBytes is the length of the start of a file that Detect reads.
+	HeadBytes = 512
 	// macOS keeps the attributes of "a.jpg" in "._a.jpg" on memory cards and in archives. RFC 1740 has the type and the signature.
 	appleDoublePrefix    = "._"
 	appleDoubleType      = "application/applefile"
 	appleDoubleSignature = "\x00\x05\x16\x07"
 )
 
-// LookUpContentType returns the content type for a key's extension, in any case, or "" if that is unknown.
-func LookUpContentType(key string) string {
+// LookUp returns the content type for a key's extension, in any case, or "" if that is unknown.
+func LookUp(key string) string {
 	if strings.HasPrefix(path.Base(key), appleDoublePrefix) {
 		return appleDoubleType
 	}
@@ -78,9 +81,9 @@ func LookUpContentType(key string) string {
 
 func lookUpExtension(key string) string { return contentTypes[strings.ToLower(path.Ext(key))] }
 
-// detectContentType uses the key's extension if that is known and the first bytes do not contradict it, and otherwise those bytes.
-func detectContentType(key string, content io.ReaderAt) string {
-	head := make([]byte, 512)
+// Detect uses the key's extension if that is known and the first bytes do not contradict it, and otherwise those bytes.
+func Detect(key string, content io.ReaderAt) string {
+	head := make([]byte, HeadBytes)
 	// The upload reports a read error.
 	count, _ := content.ReadAt(head, 0)
 	if head = head[:count]; bytes.HasPrefix(head, []byte(appleDoubleSignature)) {

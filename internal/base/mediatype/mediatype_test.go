@@ -1,19 +1,21 @@
-package transfer
+package mediatype
 
 import (
 	"mime"
 	"strings"
 	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func TestContentTypeIgnoresHostTables(t *testing.T) {
 	for _, extension := range []string{".mts", ".mp4", ".unknown"} {
-		require(t, mime.AddExtensionType(extension, "application/x-host"))
+		testutil.RequireNoError(t, mime.AddExtensionType(extension, "application/x-host"))
 	}
 	for key, expected := range map[string]string{
 		"a/00001.MTS": "video/mp2t", "a.mp4": "video/mp4", "a.mkv": "video/x-matroska", "a.unknown": "application/pdf", "a.mp4/b": "application/pdf",
 	} {
-		if actual := detectContentType(key, strings.NewReader("%PDF-1.7")); actual != expected {
+		if actual := Detect(key, strings.NewReader("%PDF-1.7")); actual != expected {
 			t.Errorf("the content type of %s is %s; expected %s", key, actual, expected)
 		}
 	}
@@ -40,7 +42,7 @@ func TestContentTypeOfFilesFromCamerasAndMacOS(t *testing.T) {
 		{"scan", tiff, "image/tiff"},
 		{"drawing", `<svg xmlns="http://www.w3.org/2000/svg"></svg>`, "text/plain; charset=utf-8"},
 	} {
-		if actual := detectContentType(test.key, strings.NewReader(test.content)); actual != test.expected {
+		if actual := Detect(test.key, strings.NewReader(test.content)); actual != test.expected {
 			t.Errorf("the content type of %s with %q is %s; expected %s", test.key, test.content, actual, test.expected)
 		}
 	}
