@@ -56,4 +56,8 @@ A gateway counts only its own writes in progress, so each could take all the spa
 | Reserve in the catalog before each write | Exact, but a further commit for each write, and a crashed gateway's reservation lasts until the sweep. |
 | Reserve in one leader's memory | A further round trip, and as inexact as before at each failover. |
 | Give each gateway its share of the free space | No bound: the others fill the bucket while one holds its share. |
-| At most 256 MiB, or one write, in progress at a gateway | Chosen. It needs no message, and small files seldom wait. |
+| At most 256 MiB, or one write, in progress at a gateway | The first choice. With 64 gateways that is 16 GiB or more, and the writes overlap for as long as their uploads to peers take. |
+| Check again between the upload and the commit of its name, with one write, or the gateway's share of 1% of the quota, in that step | Chosen. It needs no message. Writes overlap only for a commit, and large uploads no longer wait for each other. It costs one more read of the counters. |
+
+The checker's rule `quota` sends bursts of puts to one gateway or to all, and allows one object for each further gateway. It finds each of three planted bugs: concurrent writes or retained versions that do not count, and a last object that is refused.
+Its albums now also purge in bulk and compare the retained versions, which finds a purge that retains, and one that is applied again when it is repeated.

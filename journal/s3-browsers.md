@@ -17,3 +17,15 @@ Wrong guesses: the first policy parser decoded `null` as an empty prefix, which 
 `private` in a public bucket stays refused, so PeerTube cannot keep private videos beside public ones. Accepting it would publish them.
 Both applications have a setting that sends no ACL, and the manual states what that exposes. Mastodon's source shows that it logs a 501 and completes a suspension, and that it waits only 5 s for a response and never retries.
 No SDK for PHP was available.
+
+## What the applications' sources showed
+
+The first version took each application's requests from its storage class alone. Reading the SDKs' sources too found three failures. The applications, kt-paperclip and the SDK for PHP could still not be installed.
+
+| Failure | Options | Chosen |
+| --- | --- | --- |
+| Omeka's module refused to save its settings. The SDK for PHP removes its signer for the HeadBucket that finds the region, and reads the header of the 403. The test had used a signed request. | | Every answer to a HeadBucket has a region, whether or not the bucket exists. |
+| Mastodon stores account archives as `private` in its one public bucket. Without ACLs they were readable at their URLs. | An ACL for each object, which every copy, move, version and cache would have to carry. A second bucket, which Mastodon cannot use. | Private prefixes in the bucket's settings. They are in the snapshot that anonymous reads use already, so `private` is true under `backups/`. |
+| Mastodon waits 5 s for a byte and never retries. White space came after 5 s, and `100 Continue` never. | A shorter interval for all clients, which makes more responses start before their result is known | 2 s for the SDK for Ruby, whose HTTP library skips interim responses. |
+
+A suspension in Mastodon and a private video in PeerTube ask for `private` on a key among public ones. They stay refused, with a message that names each application's setting. The status stays 501 instead of S3's `AccessControlListNotSupported`, because Mastodon continues only after a 501.

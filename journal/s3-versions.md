@@ -35,4 +35,5 @@ After 5 s a completion sends its header and white space, so it lacked `x-amz-ver
 | The shard refuses a completion whose announced ID is out of order | The client would repeat the whole join. |
 | The gateway suggests an ID, which the shard takes if it is in order | Chosen. Otherwise the object is stored, the body has a retryable error, and the retry is quick and has the right ID. |
 
-A slow copy does not do this: its retry is as slow, so a lost response would always end in that error.
+A copy that computes a checksum at first did not do this: its retry was as slow, so a lost response would always have ended in that error. It now takes the checksum from its destination if that has the content, which makes the retry quick.
+Asking the shard for the earlier attempt's result would have cost a Raft entry, and would not help a client without an invocation ID.
