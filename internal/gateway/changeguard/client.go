@@ -76,12 +76,17 @@ func checkClientWithTimeout(ctx context.Context, timeout time.Duration) error {
 
 // WaitForDisconnect gives the disconnect of a client that has left time to arrive. After an outage TCP sends the
 // request by itself, and what follows it only once that is acknowledged. It precedes a change that can destroy data.
-func WaitForDisconnect(ctx context.Context) {
+func WaitForDisconnect(ctx context.Context) { syncutil.Sleep(ctx, time.Until(BeginDisconnectWait(ctx))) }
+
+// BeginDisconnectWait returns when a WaitForDisconnect that began now would end, so that other work can fill that time. It follows
+// the request's last byte. CheckClient counts only from the result on.
+func BeginDisconnectWait(ctx context.Context) (end time.Time) {
 	connection, _ := ctx.Value(connectionKey{}).(Connection)
-	if delay := inspectSocket(connection.Socket).computeDisconnectDelay(); delay > 0 {
+	delay := inspectSocket(connection.Socket).computeDisconnectDelay()
+	if delay > 0 {
 		sendAcknowledgement(connection.Socket)
-		syncutil.Sleep(ctx, delay)
 	}
+	return time.Now().Add(delay)
 }
 
 // computeDisconnectDelay returns how long a disconnect may take to follow an acknowledgement that is sent now.

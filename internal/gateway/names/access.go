@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -40,7 +41,7 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 		origin = *change.RemovedVersionId
 	}
 	s.setRequestKey(ctx, change, origin)
-	return s.commitChange(ctx, shard, change, precondition)
+	return s.commitChange(ctx, shard, change, changeguard.BeginDisconnectWait(ctx), precondition)
 }
 
 // applyLimits enforces the limits of the context's actor. A credential that may not delete replaces no object and no part. It

@@ -29,13 +29,16 @@ func (s *Store) getDirectory() *wire.Directory {
 	return directory
 }
 
-// readFence takes the first two steps of package changeguard for a command to shard.
-func (s *Store) readFence(ctx context.Context, shard *shard) (sequence uint64, deadline changeguard.Deadline, err error) {
+// readFence takes the first two steps of package changeguard for a command to shard. The second one waits for disconnectEnd,
+// which is zero or a result of changeguard.BeginDisconnectWait.
+func (s *Store) readFence(ctx context.Context, shard *shard, disconnectEnd time.Time) (sequence uint64, deadline changeguard.Deadline, err error) {
 	log, result := &wire.ChangeLog{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG))
 	if _, err := result.decodeInto(log); err != nil {
 		return 0, deadline, err
 	}
-	return log.Sequence, changeguard.NewDeadline(result.leaderTime), s.checkRequest(ctx, result.directoryVersion)
+	deadline = changeguard.NewDeadline(result.leaderTime)
+	syncutil.Sleep(ctx, time.Until(disconnectEnd))
+	return log.Sequence, deadline, s.checkRequest(ctx, result.directoryVersion)
 }
 
 // checkRequest fails unless the request's client still waits, and its credential is valid at directoryVersion or later.
@@ -52,12 +55,12 @@ func (s *Store) checkRequest(ctx context.Context, directoryVersion uint64) error
 
 // sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
 // can still be proposed, unless ctx has ended.
-// check precedes each call of send, and the fence covers any change after it.
-func (s *Store) sendFenced(ctx context.Context, shard *shard, check func() error,
+// check precedes each call of send, and the fence covers any change after it. disconnectEnd is that of readFence.
+func (s *Store) sendFenced(ctx context.Context, shard *shard, disconnectEnd time.Time, check func() error,
 	send func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
 ) (*wire.NameResult, error) {
 	for startedAt := time.Now(); ; {
-		sequence, deadline, err := s.readFence(ctx, shard)
+		sequence, deadline, err := s.readFence(ctx, shard, disconnectEnd)
 		if err == nil {
 			err = check()
 		}
@@ -94,13 +97,13 @@ func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, orig
 }
 
 // commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
-// fails, the reference of change.Object is released, unless the change took effect. precondition is that of sendUntilFinal.
-func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
+// fails, the reference of change.Object is released, unless the change took effect. The last two arguments are those of sendUntilFinal.
+func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, disconnectEnd time.Time, precondition func() error) (*wire.NameResult, error) {
 	name, object := Name{change.Bucket, change.Key}, change.Object
 	if change.OperationId = object.GetReference(); object == nil {
 		change.OperationId = wire.NewReference(shard.index, time.Now())
 	}
-	result, err := s.sendUntilFinal(ctx, shard, change, precondition)
+	result, err := s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)
 	s.logChange(ctx, change, result, err)
 	// A change without a fence was never sent, so it leaves at most its object's reference.
 	if err != nil && (object != nil || change.FenceSequence != nil) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED {
@@ -144,14 +147,15 @@ func (s *Store) chooseDate(ctx context.Context) time.Time {
 
 // sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
 // precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline. It replaces the check for a
-// silent client. A change without a retention gets that of its bucket.
-func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, precondition func() error) (*wire.NameResult, error) {
+// silent client. A change without a retention gets that of its bucket. One that can destroy data waits for disconnectEnd, which is
+// a result of changeguard.BeginDisconnectWait.
+func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, disconnectEnd time.Time, precondition func() error) (*wire.NameResult, error) {
 	object := change.Object
 	if object != nil && object.ModifiedMs == 0 {
 		object.ModifiedMs = s.chooseDate(ctx).UnixMilli()
 	}
-	if change.Kind != wire.ChangeName_KIND_CREATE_UPLOAD && !change.Condition.GetIsAbsent() && !change.Condition.GetIsEqual() {
-		changeguard.WaitForDisconnect(ctx)
+	if change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD || change.Condition.GetIsAbsent() || change.Condition.GetIsEqual() {
+		disconnectEnd = time.Time{}
 	}
 	name, skipsProbe, usesBucketRetention := Name{change.Bucket, change.Key}, precondition != nil, change.RetentionMs == nil
 	var probedAt time.Time
@@ -171,7 +175,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
-		result, err := s.sendFenced(ctx, shard, checkVersion, func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+		result, err := s.sendFenced(ctx, shard, disconnectEnd, checkVersion, func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, &sequence, deadline, 0
 			if usesBucketRetention {
 				// The fence has waited for the directory that the shard's coordinator has.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -101,7 +102,7 @@ func (p *versionPurge) commitBatch(ctx context.Context) error {
 		return nil
 	}
 	// The client must still wait, and its credential be valid, after the versions were listed.
-	if _, _, err := p.store.readFence(ctx, p.shard); err != nil {
+	if _, _, err := p.store.readFence(ctx, p.shard, time.Time{}); err != nil {
 		return err
 	}
 	describeSubject := func(version *wire.VersionName) []any {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -71,7 +72,8 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		result, err := s.findRetriedWrite(ctx, shard, write.change, err)
 		return result.GetObject(), result, err
 	}
-	uploadKey := deriveUploadKey(write.change.RequestKey)
+	// The upload to the peers fills the wait.
+	uploadKey, disconnectEnd := deriveUploadKey(write.change.RequestKey), changeguard.BeginDisconnectWait(ctx)
 	for attempt := range maxAttempts {
 		if attempt == maxKeyedUploads {
 			uploadKey = nil
@@ -97,7 +99,7 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 			result, err := s.findRetriedWrite(ctx, shard, write.change, err)
 			return result.GetObject(), result, err
 		}
-		result, err := s.commitChange(ctx, shard, change, nil)
+		result, err := s.commitChange(ctx, shard, change, disconnectEnd, nil)
 		if release(); err == nil {
 			unused := result.References
 			if result.IsRepeated && result.HasReleased {
@@ -128,7 +130,7 @@ func deriveUploadKey(key []byte) []byte {
 func (s *Store) findEarlierResult(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
 	query := proto.CloneOf(change)
 	query.Condition = &Condition{Reference: query.Object.Reference}
-	return s.commitChange(ctx, shard, query, nil)
+	return s.commitChange(ctx, shard, query, time.Time{}, nil)
 }
 
 // removeReplacedReferences lets the caller's next delete of a file's last name end the file. After a failure, the

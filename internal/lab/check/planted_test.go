@@ -140,7 +140,7 @@ var plantedBugs = []struct {
 		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
-		{"internal/gateway/names/commit.go", "sequence, deadline, err := s.readFence(ctx, shard)", "sequence, deadline, err := uint64(0), changeguard.Deadline{}, error(nil)"},
+		{"internal/gateway/names/commit.go", "sequence, deadline, err := s.readFence(ctx, shard, disconnectEnd)", "sequence, deadline, err := uint64(0), changeguard.Deadline{}, error(nil)"},
 		{"internal/coordinator/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
 		{"internal/gateway/names/commit.go", "attempt, &sequence, deadline, 0", "attempt, nil, nil, 0"},
 		{"internal/gateway/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
@@ -148,7 +148,7 @@ var plantedBugs = []struct {
 	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
 	{"RetriedDeleteAppliesTwice", RuleNotFound, smallCluster, retryFileChanges, ignoredIdempotencyKeyEdits},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
-		{"internal/gateway/names/commit.go", "s.sendUntilFinal(ctx, shard, change, precondition)", "s.sendUntilFinal(ctx, shard, change, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+		{"internal/gateway/names/commit.go", "s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)", "s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
 	{"ListingOmitsUnreachableShard", RuleNameOrder, smallCluster, listWithPausedLeaders, []SourceEdit{
 		{"internal/gateway/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
