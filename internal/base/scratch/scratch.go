@@ -100,12 +100,12 @@ func (t *Table) Scan(firstKey string) iter.Seq2[string, []byte] {
 		if t.database == nil || t.err != nil {
 			return
 		}
-		rows, err := t.database.NewIter(nil)
+		rows, err := t.database.NewIter(&pebble.IterOptions{LowerBound: append([]byte(nil), firstKey...)})
 		if t.err = err; err != nil {
 			return
 		}
 		defer func() { t.err = cmp.Or(t.err, rows.Close()) }()
-		for hasRow := rows.SeekGE([]byte(firstKey)); hasRow && yield(string(rows.Key()), rows.Value()); {
+		for hasRow := rows.First(); hasRow && yield(string(rows.Key()), rows.Value()); {
 			hasRow = rows.Next()
 		}
 	}

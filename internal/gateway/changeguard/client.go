@@ -76,7 +76,9 @@ func checkClientWithTimeout(ctx context.Context, timeout time.Duration) error {
 
 // WaitForDisconnect gives the disconnect of a client that has left time to arrive. After an outage TCP sends the
 // request by itself, and what follows it only once that is acknowledged. It precedes a change that can destroy data.
-func WaitForDisconnect(ctx context.Context) { syncutil.Sleep(ctx, time.Until(BeginDisconnectWait(ctx))) }
+func WaitForDisconnect(ctx context.Context) {
+	syncutil.Sleep(ctx, time.Until(BeginDisconnectWait(ctx)))
+}
 
 // BeginDisconnectWait returns when a WaitForDisconnect that began now would end, so that other work can fill that time. It follows
 // the request's last byte. CheckClient counts only from the result on.
