@@ -3,6 +3,7 @@ package labcli
 import (
 	"os"
 	"os/signal"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -83,7 +84,14 @@ func addReplayFlags(flags *pflag.FlagSet, options *replay.Options) *cliutil.Sett
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of the cluster's ports; 0 selects free ports")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
-	flags.Var((*cliutil.ByteSize)(&options.GatewayCacheBytes), "gateway-cache-bytes", "size of each gateway's cache; 0 disables it")
+	flags.Var((*cliutil.ByteSize)(&options.GatewayCacheBytes), "gateway-cache-bytes", "size of each gateway's cache in memory; 0 also disables the disk cache")
+	flags.BoolFunc("no-disk-cache", "disable the gateways' disk caches, which have room for every scaled file", func(text string) error {
+		isDisabled, err := strconv.ParseBool(text)
+		if isDisabled {
+			options.GatewayDiskCacheBytes = localcluster.NoGatewayCache
+		}
+		return err
+	})
 	flags.StringVar(&options.Settings.Policy, "policy", "holdfast", "placement and repair policy")
 	flags.StringVar(&options.Executable, "executable", "", "path of the holdfast program (default: beside this program, or on PATH)")
 	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)

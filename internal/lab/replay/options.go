@@ -47,7 +47,9 @@ type Options struct {
 	PeerDelay time.Duration `json:"peer_delay_ns,omitempty"`
 	// SizeScale is gateway.Config.SizeScale. The load's options report it.
 	SizeScale float64 `json:"-"`
-	// GatewayCacheBytes is the size of each gateway's cache; 0 disables it.
+	// GatewayDiskCacheBytes is localcluster.Options.GatewayDiskCacheBytes.
+	GatewayDiskCacheBytes int64 `json:"gateway_disk_cache_bytes,omitempty"`
+	// GatewayCacheBytes is the size of each gateway's cache in memory; 0 disables it.
 	GatewayCacheBytes int64          `json:"gateway_cache_bytes"`
 	PublicRead        bool           `json:"-"`
 	Settings          *wire.Settings `json:"settings"`

@@ -66,7 +66,8 @@ func Start(ctx context.Context, source *trace.Trace, options Options) (*Replay, 
 		Directory: options.Directory, Executable: options.Executable, BasePort: options.BasePort,
 		GatewayCount: options.GatewayCount, CoordinatorCount: options.CoordinatorCount, Settings: options.Settings,
 		GatewayCacheBytes: cmp.Or(options.GatewayCacheBytes, localcluster.NoGatewayCache), PublicRead: options.PublicRead, Logger: options.Logger,
-		Peers: p.listPeerOptions(), PeerDelay: options.PeerDelay, SizeScale: options.SizeScale, IgnoresDiskSize: true,
+		GatewayDiskCacheBytes: options.GatewayDiskCacheBytes,
+		Peers:                 p.listPeerOptions(), PeerDelay: options.PeerDelay, SizeScale: options.SizeScale, IgnoresDiskSize: true,
 		BeforePeers: func(ctx context.Context, cluster *localcluster.Cluster) error {
 			return r.importWarmup(ctx, cluster.Client(), cluster.GetPeerID)
 		},
