@@ -22,6 +22,8 @@ const (
 	routeProbeTimeout = 30 * time.Second
 	// After alternativeProbeTimeout the other routes are listed again, because the peer may have opened a new link.
 	alternativeProbeTimeout = time.Second
+	// The time between two probes of the other routes doubles up to maxAlternativeInterval.
+	maxAlternativeInterval = 2 * time.Second
 )
 
 // RouteMonitor detects that one route to a peer has stalled: it delivers nothing, while another route to the same peer
@@ -113,8 +115,9 @@ func (m *RouteMonitor) checkRoute() {
 		// A route that fails its probe also fails its calls, so they need no interruption.
 		_, _ = m.caller.Call(ctx, link.Request{Method: wire.Probe.ID, Target: m.peerID})
 	})
-	for syncutil.Sleep(ctx, routeCheckInterval) {
-		start := time.Now()
+	// The backoff keeps slow peers that have only this route from costing the servers ten calls a second each.
+	for delay, start := routeCheckInterval, time.Now(); syncutil.Sleep(ctx, max(delay-time.Since(start), routeCheckInterval)); delay = min(2*delay, maxAlternativeInterval) {
+		start = time.Now()
 		if m.hasCalls() && m.probeAlternatives(ctx) && syncutil.Sleep(ctx, time.Since(start)+stallMargin) {
 			m.interruptCalls()
 			if m.onStall != nil {

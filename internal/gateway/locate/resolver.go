@@ -107,13 +107,13 @@ type Resolver struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 
-	leases                             *lease.Client
-	shards                             []*shard
-	loadedShardCount                   atomic.Uint32
-	cache                              *locationCache
-	freeIndexBytes                     atomic.Int64
-	locator, slowLocator, pacedLocator *locator
-	otherGateways                      *tombstoneExchange
+	leases                                                 *lease.Client
+	shards                                                 []*shard
+	loadedShardCount                                       atomic.Uint32
+	cache                                                  *locationCache
+	freeIndexBytes                                         atomic.Int64
+	locator, slowLocator, pacedLocator, speculativeLocator *locator
+	otherGateways                                          *tombstoneExchange
 	// lookupBatchers maps a coordinator's address to its *lookupBatcher.
 	lookupBatchers sync.Map
 }
@@ -127,6 +127,7 @@ func Start(ctx context.Context, config Config, registration Registration) *Resol
 		r.shards = append(r.shards, newShard(r, index))
 	}
 	r.locator, r.slowLocator, r.pacedLocator = startLocator(r, fastSearch), startLocator(r, slowSearch), startLocator(r, pacedSearch)
+	r.speculativeLocator = startLocator(r, speculativeSearch)
 	r.otherGateways = newTombstoneExchange(r)
 	r.freeIndexBytes.Store(config.IndexBytes)
 	config.StartGoroutine(func() { r.leases.Run(r.ctx) })

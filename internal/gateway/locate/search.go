@@ -33,7 +33,7 @@ const (
 	claimCheckTimeout = time.Minute
 	// maxClaims bounds the peers that are heard about one file.
 	maxClaims = 128
-	// See admitSpeculativeSearch.
+	// See speculativeSearch and admitSpeculativeSearch.
 	speculativeCallInterval = 200 * time.Microsecond
 	minSpeculativeInterval  = time.Second
 )
@@ -43,14 +43,18 @@ type searchTerms struct {
 	callTimeout, peerInterval, minInterval, maxInterval time.Duration
 	// arrivalTimeout ends the wait for claims.
 	arrivalTimeout time.Duration
+	// isShared makes peerInterval apply to all gateways together.
+	isShared bool
 }
 
 var (
-	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout}
+	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout, false}
 	// Longer rounds start less often, so that no more of them overlap.
-	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout}
+	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout, false}
 	// pacedSearch is for files that the location index lacks. Nearly all of those do not exist, and any client can ask for them.
-	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout}
+	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout, false}
+	// speculativeSearch is for copies that a current catalog does not list. It nearly always finds none, and every failed read asks for it.
+	speculativeSearch = searchTerms{locateCallTimeout, speculativeCallInterval, fastSearch.minInterval, time.Minute, searchTimeout, true}
 )
 
 // locator finds files by asking every online peer, for use when the catalog gives no current answer.
@@ -88,10 +92,13 @@ func startLocator(r *Resolver, terms searchTerms) *locator {
 // the file by at most locateCallTimeout. Only a failed search waits longer, because that peer may be a slow holder.
 func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 	var hasTimeout atomic.Bool
-	if key.mode == lookupPeers && shard.hasLease() && !r.locator.admitSpeculativeSearch() {
-		return nil
+	first := r.locator
+	if key.mode == lookupPeers && shard.hasLease() {
+		if first = r.speculativeLocator; !first.admitSpeculativeSearch() {
+			return nil
+		}
 	}
-	file := r.locator.locateFile(shard, key, &hasTimeout)
+	file := first.locateFile(shard, key, &hasTimeout)
 	// With a lease, the failed fetch has already waited for the current holders.
 	if file != nil || !hasTimeout.Load() || key.mode == lookupPeers && shard.hasLease() {
 		return file
@@ -103,12 +110,17 @@ func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 	return r.locator.locateFile(shard, key, &hasTimeout)
 }
 
-// admitSpeculativeSearch paces the searches for copies that a current catalog does not list, which nearly always find none.
-// All gateways together send one call in speculativeCallInterval. A cluster so small that each gateway may search once in
-// minSpeculativeInterval refuses none.
+// computeRoundInterval returns the time that a round for peerCount peers takes from the locator's rate of calls.
+func (l *locator) computeRoundInterval(peerCount int64) time.Duration {
+	if l.isShared {
+		peerCount *= int64(len(l.resolver.config.Cluster.GetDirectory().GetGatewayAddresses()))
+	}
+	return time.Duration(peerCount) * l.peerInterval
+}
+
+// admitSpeculativeSearch refuses a search that could wait longer than minSpeculativeInterval for its round.
 func (l *locator) admitSpeculativeSearch() bool {
-	gatewayCount := len(l.resolver.config.Cluster.GetDirectory().GetGatewayAddresses())
-	interval := time.Duration(l.peerCount.Load()*int64(gatewayCount)) * speculativeCallInterval
+	interval := l.computeRoundInterval(l.peerCount.Load())
 	last := l.speculativeSearchTime.Load()
 	if interval <= minSpeculativeInterval {
 		l.speculativeSearchTime.Store(new(time.Now()))
@@ -251,7 +263,7 @@ func (l *locator) runRounds() {
 			l.runRound(batch, peerIDs)
 			return nil
 		})
-		syncutil.Sleep(r.ctx, min(max(time.Duration(len(peerIDs))*l.peerInterval, l.minInterval), l.maxInterval))
+		syncutil.Sleep(r.ctx, min(max(l.computeRoundInterval(int64(len(peerIDs))), l.minInterval), l.maxInterval))
 	}
 }
 
