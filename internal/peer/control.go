@@ -138,6 +138,7 @@ func (d *daemon) handleControl(conn net.Conn, file *controlFile) {
 	if err != nil || !isSameToken(request.Token, file.RequestToken) || !d.isOwnDirectory(request.Directory) {
 		return
 	}
+	syncutil.Notify(d.activityWakeup)
 	response := controlResponse{Token: file.ResponseToken}
 	if err := d.changeSettings(request.Change); err != nil {
 		response.Error = err.Error()

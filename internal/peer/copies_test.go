@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -203,7 +202,7 @@ func TestPacksOfUnknownOrOtherPeerAreRefused(t *testing.T) {
 func TestRefusedDuplicateDialsNoFurtherGateway(t *testing.T) {
 	directory, c := t.TempDir(), newFakeCluster(t, homeLinkCount+1)
 	invitation, _ := c.authority.NewInvitation(identity.InvitationOptions{GatewayAddresses: c.addresses, PeerName: "alice"})
-	ranked := presence.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
+	ranked := wire.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
 	conflict := link.Errorf(link.CodeConflict, "peer is already connected")
 	for _, address := range ranked[:homeLinkCount] {
 		c.gateways[address].helloError.Store(&conflict)

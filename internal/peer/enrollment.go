@@ -40,6 +40,8 @@ type enrollment struct {
 	InvitationAddresses []string `json:"invitation_addresses"`
 
 	principal identity.Principal
+	// privateKey is that of KeySeed. Deriving it for each dial would take a tenth of the dial's CPU time.
+	privateKey ed25519.PrivateKey
 	// acceptsFormerCertificate is what the gateway that issued Certificate to this process reported.
 	acceptsFormerCertificate bool
 }
@@ -57,6 +59,7 @@ func parseEnrollment(data []byte) (*enrollment, error) {
 	case len(e.GatewayAddresses) == 0:
 		return nil, errors.New("gateway_addresses is empty")
 	}
+	e.privateKey = ed25519.NewKeyFromSeed(e.KeySeed)
 	e.principal, err = identity.ParsePeerCertificate(e.Certificate)
 	return e, err
 }
@@ -77,7 +80,7 @@ func readEnrollment(directory string) (*enrollment, error) {
 }
 
 func (e *enrollment) newTLSConfig() *tls.Config {
-	return identity.NewPeerTLS(e.CAPublicKey, ed25519.NewKeyFromSeed(e.KeySeed), e.Certificate)
+	return identity.NewPeerTLS(e.CAPublicKey, e.privateKey, e.Certificate)
 }
 
 func (e *enrollment) save(directory string) error {
@@ -89,7 +92,7 @@ func (e *enrollment) save(directory string) error {
 
 // requestCertificate obtains a certificate for e's key. A renewal has no invitation.
 func (e *enrollment) requestCertificate(ctx context.Context, gateway link.Caller, invitationText string) error {
-	publicKey := ed25519.NewKeyFromSeed(e.KeySeed).Public().(ed25519.PublicKey)
+	publicKey := e.privateKey.Public().(ed25519.PublicKey)
 	response, err := wire.Enroll.Call(ctx, gateway, &wire.EnrollRequest{Invitation: invitationText, PublicKey: publicKey})
 	if err != nil {
 		return err
@@ -140,6 +143,7 @@ func (d *daemon) enroll(ctx context.Context, invitationText string, invitation *
 	} else {
 		return err
 	}
+	e.privateKey = ed25519.NewKeyFromSeed(e.KeySeed)
 	addresses := slices.Clone(invitation.GatewayAddresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	for failureCount := 1; ; failureCount++ {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
@@ -35,7 +35,10 @@ func computeBackoff(failureCount int, heartbeatInterval time.Duration) time.Dura
 type gateway struct {
 	session      *session
 	failureCount int
-	retryTime    time.Time
+	// retryTime applies while the peer has no link, and spareRetryTime otherwise.
+	retryTime, spareRetryTime time.Time
+	// wasSlow reports that the last attempt took at least fallbackDelay to fail.
+	wasSlow bool
 	// isDuplicate is set while the gateway's last answer was that another process has the peer's identity.
 	isDuplicate bool
 	// closeTime is set while the link is surplus. The delay lets its requests finish and routes change.
@@ -61,6 +64,9 @@ type linkManager struct {
 	// substituteIndex selects the next substitute to dial, and substituteBudgetTime is when all earlier dials will be paid for.
 	substituteIndex      int
 	substituteBudgetTime time.Time
+	// linkCount is the number of links that are not stalled. While it is positive, no dial starts before spareDialTime.
+	linkCount     int
+	spareDialTime time.Time
 }
 
 // maintainLinks returns when ctx ends or the peer is refused permanently.
@@ -171,14 +177,16 @@ func (m *linkManager) scheduleRetry(g *gateway, cause error) {
 	if g.failureCount == 1 || s.isLinked.Load() {
 		m.daemon.logger.Warn("no link to gateway; retrying", "gateway", s.address, "error", cause)
 	}
-	// A dial that timed out has already waited.
-	backoffStart := s.startTime
-	if s.isLinked.Load() {
-		backoffStart = time.Now()
-	}
+	now, backoff := time.Now(), computeBackoff(g.failureCount, m.heartbeatInterval)
 	*g = gateway{
-		failureCount: g.failureCount, retryTime: backoffStart.Add(computeBackoff(g.failureCount, m.heartbeatInterval)),
-		isDuplicate: link.GetCode(cause) == link.CodeConflict,
+		failureCount: g.failureCount, retryTime: now.Add(backoff), spareRetryTime: now.Add(max(backoff, m.drawRetryDelay())),
+		wasSlow: !s.isLinked.Load() && now.Sub(s.startTime) >= fallbackDelay, isDuplicate: link.GetCode(cause) == link.CodeConflict,
+	}
+	switch {
+	case g.wasSlow && s.isAccepted.Load(): // The gateway may be overloaded.
+		g.retryTime = g.spareRetryTime
+	case !s.isLinked.Load(): // A dial that timed out has already waited.
+		g.retryTime, g.spareRetryTime = s.startTime.Add(backoff), g.spareRetryTime.Add(s.startTime.Sub(now))
 	}
 }
 
@@ -196,6 +204,7 @@ func (m *linkManager) updateLinks(ctx context.Context) {
 func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 	stored := m.daemon.enrollment.Load()
 	isNeeded, count := map[string]bool{}, 0
+	m.countLinks()
 	visit := func(addresses []string, limit int) {
 		for _, address := range addresses {
 			if count < limit && !isNeeded[address] {
@@ -206,7 +215,7 @@ func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 			}
 		}
 	}
-	ranked := presence.RankGateways(stored.principal.PeerID, stored.GatewayAddresses)
+	ranked := wire.RankGateways(stored.principal.PeerID, stored.GatewayAddresses)
 	substitutes := ranked[min(homeLinkCount, len(ranked)):]
 	visit(ranked[:len(ranked)-len(substitutes)], homeLinkCount)
 	for _, address := range substitutes {
@@ -253,13 +262,13 @@ func (m *linkManager) selectSubstitute(substitutes []string, isVisited map[strin
 			pendingCount++
 		}
 	}
-	if pendingCount >= homeLinkCount {
+	if pendingCount >= homeLinkCount || m.isDialDeferred() {
 		return "", false
 	}
 	dialCost := min(m.heartbeatInterval, maxBackoff) / homeLinkCount
 	for offset := range substitutes {
 		address = substitutes[(m.substituteIndex+offset)%len(substitutes)]
-		if g := m.gateways[address]; isVisited[address] || g != nil && m.scheduleWakeup(g.retryTime) {
+		if g := m.gateways[address]; isVisited[address] || g != nil && m.isRetryDeferred(g) {
 			continue
 		}
 		if m.scheduleWakeup(m.substituteBudgetTime.Add(-(homeLinkCount - 1) * dialCost)) {
@@ -311,7 +320,7 @@ func (m *linkManager) connect(ctx context.Context, address string) bool {
 	}
 	g.closeTime = time.Time{}
 	if g.session == nil {
-		if m.scheduleWakeup(g.retryTime) {
+		if m.isRetryDeferred(g) || m.isDialDeferred() {
 			return g.isDuplicate
 		}
 		g.session = m.startSession(ctx, address)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -31,7 +30,7 @@ func TestSubstitutesAreDialedInTurnAtALimitedRate(t *testing.T) {
 	t.Parallel()
 	c := newFakeCluster(t, 16)
 	invitation, _ := c.invite()
-	ranked := presence.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
+	ranked := wire.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
 	var isOutage atomic.Bool
 	var substituteDialCount atomic.Int64
 	config := Config{DataDirectory: t.TempDir(), Invitation: invitation, Logger: slog.New(slog.DiscardHandler), SharedProcess: true}
@@ -73,7 +72,7 @@ func TestSubstitutesAreDialedInTurnAtALimitedRate(t *testing.T) {
 }
 
 func TestFewSubstitutesAreDialedAtATime(t *testing.T) {
-	m := &linkManager{gateways: map[string]*gateway{"a": {session: &session{}}, "b": {session: &session{}}}, heartbeatInterval: time.Second}
+	m := &linkManager{daemon: &daemon{}, gateways: map[string]*gateway{"a": {session: &session{}}, "b": {session: &session{}}}, heartbeatInterval: time.Second}
 	substitutes, isVisited := []string{"a", "b", "c"}, map[string]bool{"a": true, "b": true}
 	if address, ok := m.selectSubstitute(substitutes, isVisited); ok {
 		t.Errorf("%s was selected while two dials are pending", address)

@@ -94,9 +94,11 @@ type daemon struct {
 	linkWakeup chan struct{}
 	// quotaWakeup is signalled while the packs exceed the quota and no release is active.
 	quotaWakeup chan struct{}
-	// activityWakeup is signalled by requests that allocate buffers.
+	// activityWakeup is signalled by work that needs more memory than heartbeats.
 	activityWakeup  chan struct{}
 	linkedAddresses atomic.Pointer[[]string]
+	// reconnectSpread is the time.Duration of the last ping's reconnect_spread_ms.
+	reconnectSpread atomic.Int64
 }
 
 // Run serves until ctx ends or the peer has left, and then returns nil. It returns an error if the data directory is

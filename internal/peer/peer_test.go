@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -66,7 +65,7 @@ func TestLinksFailOverAndReturnToPreferredGateways(t *testing.T) {
 	directory, c := t.TempDir(), newFakeCluster(t, 4)
 	invitation, _ := c.invite()
 	stop := startPeer(t, directory, invitation)
-	ranked := presence.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
+	ranked := wire.RankGateways(c.authority.DerivePeerID("alice", nil), c.addresses)
 	c.waitForLinks(ranked[0], ranked[1])
 
 	first, second := c.gateways[ranked[0]], c.gateways[ranked[1]]

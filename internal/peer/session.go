@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// connectTimeout covers the dial and Hello.
+// connectTimeout covers the dial, and again the handshake and Hello. A home link gets two reconnect spreads more for those, so that
+// it does not abandon the work of an overloaded gateway.
 const connectTimeout = 10 * time.Second
 
 // session is one attempt to connect to a gateway, and the link that results.
@@ -25,8 +27,9 @@ type session struct {
 	// changed is signalled after any of the following fields changes.
 	changed chan struct{}
 
-	isLinked atomic.Bool
-	// isStalled is true while a repeated Hello has had no byte in return for fallbackDelay.
+	// isAccepted is set once the TCP connection exists, and isLinked once the gateway has answered Hello.
+	isAccepted, isLinked atomic.Bool
+	// isStalled is true while a repeated Hello has had no byte in return for the timeout of probeLink.
 	isStalled         atomic.Bool
 	heartbeatInterval atomic.Int64
 	gatewayAddresses  atomic.Pointer[[]string] // as last reported by this gateway
@@ -35,6 +38,16 @@ type session struct {
 
 func (s *session) run(ctx context.Context) error {
 	d := s.daemon
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	// The socket comes first, so that a refused dial costs little.
+	socket, err := d.dialSocket(dialCtx, s.address)
+	if err != nil {
+		return fmt.Errorf("connect to %s: %w", s.address, err)
+	}
+	s.isAccepted.Store(true)
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout+2*time.Duration(d.reconnectSpread.Load()))
+	defer cancel()
 	idleTimer := time.NewTimer(0)
 	defer idleTimer.Stop()
 	mux, initialInterval := d.newMux(), s.heartbeatInterval.Load()
@@ -43,12 +56,13 @@ func (s *session) run(ctx context.Context) error {
 	wire.OfferUpdate.Handle(mux, d.handleOffer)
 	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
 		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
+		if request.HeartbeatIntervalMs > 0 {
+			d.reconnectSpread.Store(min(max(request.ReconnectSpreadMs, 0), maxReconnectSpread.Milliseconds()) * int64(time.Millisecond))
+		}
 		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.
 		return d.getHealth(), nil, nil
 	})
-	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	conn, err := d.dialLink(connectCtx, s.address, mux)
+	conn, err := d.openLink(connectCtx, s.address, socket, mux)
 	if err != nil {
 		return err
 	}
@@ -73,8 +87,17 @@ func (s *session) run(ctx context.Context) error {
 	return s.watchLink(ctx, conn, idleTimer)
 }
 
-// dialLink opens a home link or a data link.
 func (d *daemon) dialLink(ctx context.Context, address string, mux *link.Mux) (*link.Conn, error) {
+	socket, err := d.dialSocket(ctx, address)
+	if err != nil {
+		return nil, link.Errorf(link.CodeUnavailable, "connect to %s: %w", address, err)
+	}
+	return d.openLink(ctx, address, socket, mux)
+}
+
+// openLink makes socket a home link or a data link, or closes it.
+func (d *daemon) openLink(ctx context.Context, address string, socket net.Conn, mux *link.Mux) (*link.Conn, error) {
+	syncutil.Notify(d.activityWakeup)
 	return link.Dial(ctx, address, d.enrollment.Load().newTLSConfig(), link.Options{
 		Handler:               mux,
 		MaxConcurrentRequests: maxRequestsPerLink,
@@ -82,7 +105,7 @@ func (d *daemon) dialLink(ctx context.Context, address string, mux *link.Mux) (*
 		Uplink:                d.uplink.Load(),
 		Traffic:               &d.traffic.counter,
 		SendDelay:             d.sendDelay,
-		DialSocket:            d.dialSocket,
+		DialSocket:            func(context.Context, string) (net.Conn, error) { return socket, nil },
 	})
 }
 
@@ -153,7 +176,8 @@ func (s *session) probeLink(ctx context.Context, conn *link.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer.Go(func() {
-		if syncutil.Sleep(ctx, fallbackDelay) && conn.GetIdleTime() >= fallbackDelay {
+		// An overloaded gateway answers late, and a new handshake from each of its peers would add to its load.
+		if timeout := max(fallbackDelay, time.Duration(s.daemon.reconnectSpread.Load())/2); syncutil.Sleep(ctx, timeout) && conn.GetIdleTime() >= timeout {
 			s.isStalled.Store(true)
 			syncutil.Notify(s.changed)
 		}

@@ -207,7 +207,7 @@ func TestLongOutageOfCoordinatorMakesNoPeerOffline(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		test.reportPeers(gateways[slices.Index(addresses, RankGateways(peerID, addresses)[2])], true, otherPeerID, otherPeerID)
+		test.reportPeers(gateways[slices.Index(addresses, wire.RankGateways(peerID, addresses)[2])], true, otherPeerID, otherPeerID)
 		test.requireState(Unknown, peerID, peerID)
 	})
 }
@@ -233,7 +233,7 @@ func checkLossOfHomeGateways(t *testing.T, isRefused bool, expectedDelay time.Du
 		const peerID, otherPeerID = 1, 2
 		addresses := makeAddresses(3)
 		view, gateways := newUnwatchedView(addresses, nil)
-		test := &partitionTest{T: t, view: view, near: gateways[slices.Index(addresses, RankGateways(peerID, addresses)[2])]}
+		test := &partitionTest{T: t, view: view, near: gateways[slices.Index(addresses, wire.RankGateways(peerID, addresses)[2])]}
 		test.reportPeers(test.near, true, otherPeerID, otherPeerID)
 		homes := selectHomeGateways(peerID, gateways)
 		for _, home := range homes {

@@ -43,10 +43,10 @@ func TestRankGatewaysIsBalancedAndStable(t *testing.T) {
 	slices.Reverse(reversed)
 	counts := make(map[string]int)
 	for peerID := range uint64(peerCount) {
-		ranked := RankGateways(peerID, addresses)
+		ranked := wire.RankGateways(peerID, addresses)
 		counts[ranked[0]]++
 		expected := slices.DeleteFunc(ranked, func(address string) bool { return address == addresses[0] })
-		if actual := RankGateways(peerID, reversed); !slices.Equal(actual, expected) {
+		if actual := wire.RankGateways(peerID, reversed); !slices.Equal(actual, expected) {
 			t.Fatalf("after a removal, peer %d ranks %v; expected %v", peerID, actual, expected)
 		}
 	}
@@ -83,7 +83,7 @@ func compareViewWithModel(t *rapid.T) {
 			}
 		}
 		var homes []observation
-		for _, address := range RankGateways(peerID, addresses)[:min(2, len(addresses))] {
+		for _, address := range wire.RankGateways(peerID, addresses)[:min(2, len(addresses))] {
 			homes = append(homes, observations[address])
 		}
 		_, hasDeparted := departures[peerID]
@@ -158,7 +158,7 @@ func TestDepartureOutlastsLossOfHomeGateways(t *testing.T) {
 				addresses := makeAddresses(3)
 				view, gateways := newUnwatchedView(addresses, nil)
 				var ranked []*gateway
-				for _, address := range RankGateways(peerID, addresses) {
+				for _, address := range wire.RankGateways(peerID, addresses) {
 					ranked = append(ranked, gateways[slices.Index(addresses, address)])
 					view.applyUpdate(ranked[len(ranked)-1], observationSettled, &wire.WatchPresenceResponse{Snapshot: true, Peers: []*wire.PeerPresence{{PeerId: otherPeerID, Online: true}}})
 				}

@@ -87,6 +87,12 @@ func (l *changeLog) appendEntry(presence *wire.PeerPresence) {
 	l.changed = make(chan struct{})
 }
 
+func (l *changeLog) countOnlinePeers() int {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return len(l.online)
+}
+
 // getChangeSignal returns a channel that the next change closes, or nil when the watcher is not up to date.
 func (l *changeLog) getChangeSignal(request *wire.WatchPresenceRequest) <-chan struct{} {
 	l.mutex.RLock()

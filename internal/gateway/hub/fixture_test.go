@@ -113,7 +113,7 @@ func (c *testCluster) serveGateway(g *testGateway) {
 
 // rankGateways returns the gateways in the peer's order.
 func (c *testCluster) rankGateways(p *mockPeer) (ranked []*testGateway) {
-	for _, address := range presence.RankGateways(p.id, c.directory.GatewayAddresses) {
+	for _, address := range wire.RankGateways(p.id, c.directory.GatewayAddresses) {
 		for _, g := range c.gateways {
 			if g.proxy.GetAddress() == address {
 				ranked = append(ranked, g)

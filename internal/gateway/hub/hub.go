@@ -175,7 +175,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
 	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate, h.config.ReadCPUSample) })
 
-	err := link.Serve(ctx, noKeepaliveListener{listener}, h.config.Authority.NewServerTLS(), h.acceptConnection)
+	err := link.Serve(ctx, noKeepaliveListener{listener}, queueHandshakes(h.config.Authority.NewServerTLS()), h.acceptConnection)
 
 	h.mutex.Lock()
 	cancel()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/liveness/livenesstest"
-	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -40,7 +39,7 @@ func runWithOwner(t *testing.T, fetchTime time.Duration, test func(*testing.T, *
 }
 
 func (c *testCluster) findOwnedKey(g *testGateway) (key uint64) {
-	for presence.RankGateways(key, c.directory.GatewayAddresses)[0] != g.proxy.GetAddress() {
+	for wire.RankGateways(key, c.directory.GatewayAddresses)[0] != g.proxy.GetAddress() {
 		key++
 	}
 	return key

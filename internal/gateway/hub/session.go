@@ -134,7 +134,10 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 		}
 		current := h.settings.Load()
 		timer.Reset(s.limitPingDelay(current.heartbeatInterval))
-		request := &wire.PingRequest{HeartbeatIntervalMs: current.heartbeatInterval.Milliseconds()}
+		request := &wire.PingRequest{
+			HeartbeatIntervalMs: current.heartbeatInterval.Milliseconds(),
+			ReconnectSpreadMs:   computeReconnectSpread(h.log.countOnlinePeers(), current.heartbeatInterval).Milliseconds(),
+		}
 		if current != sent && !slices.Equal(h.listPeerGateways(current), h.listPeerGateways(sent)) {
 			request.GatewayAddresses = h.listPeerGateways(current)
 		}

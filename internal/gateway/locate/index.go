@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locationindex"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -40,7 +39,7 @@ func (s *shard) listIndexGateways() []string {
 	if current := s.indexAssignment.Load(); current != nil && current.directory == directory {
 		return current.addresses
 	}
-	addresses := presence.RankGateways(uint64(s.index), directory.ListAwaitedGateways())
+	addresses := wire.RankGateways(uint64(s.index), directory.ListAwaitedGateways())
 	if addresses = addresses[:min(len(addresses), indexReplicaCount)]; len(addresses) > 0 {
 		first := slices.Index(addresses, r.config.Address)
 		if first < 0 {

@@ -17,6 +17,9 @@ var ErrForeignCertificate = errors.New("certificate belongs to another cluster")
 // subject of their certificates.
 const ProtocolVersion = 2
 
+// serverDialName is the TLS server name that a server or an operator sends. A peer sends none, and waits in a gateway's queue.
+const serverDialName = "server.holdfast.invalid"
+
 // GetProtocolVersion returns the ProtocolVersion of a remote side that has RoleServer. Version 1 wrote no number.
 func GetProtocolVersion(state tls.ConnectionState) int {
 	version, err := strconv.Atoi(state.PeerCertificates[0].Subject.SerialNumber)
@@ -52,6 +55,7 @@ func (a *Authority) NewServerTLS() *tls.Config {
 // NewClientTLS returns the configuration with which a server or an operator dials a server.
 func (a *Authority) NewClientTLS() *tls.Config {
 	config := newDialConfig(a.Identify)
+	config.ServerName = serverDialName
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return a.getServerCertificate() }
 	return config
 }

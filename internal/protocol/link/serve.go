@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout is the longest that any client waits. A shorter one would discard the work of an overloaded server.
+	handshakeTimeout = 30 * time.Second
 	// maxConcurrentHandshakes bounds the memory of unauthenticated sockets; more wait in the listen backlog.
-	maxConcurrentHandshakes = 2048
+	maxConcurrentHandshakes = 10_240
 	// acceptRetryDelay follows a failed accept, such as one that found no free file descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
 	// refusalTimeout is how long a refused client has to read the reason.
@@ -42,7 +43,7 @@ func performHandshake(ctx context.Context, handshake *tlsrecord.Handshake) error
 	return nil
 }
 
-// Dial connects to a server within ten seconds. The connection outlives ctx.
+// Dial connects to a server within 30 seconds. The connection outlives ctx.
 //
 // A TLS 1.3 client finishes its handshake before the server has seen its certificate. A refusal therefore
 // appears as the error of the first call, with the code and message of the server's accept function.

@@ -594,8 +594,10 @@ type PingRequest struct {
 	// Set only when the list changed since the previous message on this connection.
 	GatewayAddresses    []string `protobuf:"bytes,1,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	HeartbeatIntervalMs int64    `protobuf:"varint,2,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time over which this gateway's peers spread the dials that replace a lost link. Valid if heartbeat_interval_ms is set.
+	ReconnectSpreadMs int64 `protobuf:"varint,440,opt,name=reconnect_spread_ms,json=reconnectSpreadMs,proto3" json:"reconnect_spread_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PingRequest) Reset() {
@@ -638,6 +640,13 @@ func (x *PingRequest) GetGatewayAddresses() []string {
 func (x *PingRequest) GetHeartbeatIntervalMs() int64 {
 	if x != nil {
 		return x.HeartbeatIntervalMs
+	}
+	return 0
+}
+
+func (x *PingRequest) GetReconnectSpreadMs() int64 {
+	if x != nil {
+		return x.ReconnectSpreadMs
 	}
 	return 0
 }
@@ -1913,10 +1922,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x11inventory_version\x18\x04 \x01(\x04R\x10inventoryVersion\x12\x1c\n" +
 	"\treleasing\x18\n" +
 	" \x01(\bR\treleasing\x12F\n" +
-	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\"n\n" +
+	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\"\x9f\x01\n" +
 	"\vPingRequest\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\"\x8f\x01\n" +
+	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12/\n" +
+	"\x13reconnect_spread_ms\x18\xb8\x03 \x01(\x03R\x11reconnectSpreadMs\"\x8f\x01\n" +
 	"\tFileEntry\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1e\n" +
 	"\n" +
