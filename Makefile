@@ -13,7 +13,7 @@ SIMULATION_PACKAGE = internal/coordinator/shardleader
 .PHONY: build demo test test-race test-race-packages test-race-simulation test-windows test-arm check check-planted-bugs check-upgrade lint vet-platforms generate release clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/holdfast ./cmd/holdfast-lab
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/holdfast ./cmd/holdfast-peer ./cmd/holdfast-lab
 
 demo: build
 	bin/holdfast-lab demo

@@ -31,12 +31,20 @@ mkdir "$staging/release"
 build_package=github.com/selwyn-commons/holdfast/internal/base/buildinfo
 # ARMv6 includes every Raspberry Pi. COPYFILE_DISABLE keeps the tar of macOS from adding files.
 export CGO_ENABLED=0 GOARM=6 COPYFILE_DISABLE=1
+checksum='shasum -a 256'
+if command -v sha256sum >/dev/null; then checksum=sha256sum; fi
+
+# build_program PACKAGE LINKER_FLAGS
+build_program() {
+	GOOS=${platform%-*} GOARCH=${platform#*-} "$GO" build -trimpath -o "$staging/$name/" \
+		-ldflags="-s -w -X $build_package.version=$version -X $build_package.updateKeys=$update_keys $2" "$1"
+}
 
 for platform in $platforms; do
 	name=holdfast-$version-$platform
 	mkdir "$staging/$name"
-	GOOS=${platform%-*} GOARCH=${platform#*-} "$GO" build -trimpath -o "$staging/$name/" \
-		-ldflags="-s -w -X $build_package.version=$version -X $build_package.updateKeys=$update_keys" ./cmd/holdfast
+	build_program ./cmd/holdfast-peer ''
+	build_program ./cmd/holdfast "-X $build_package.peerProgramSHA256=$($checksum "$staging/$name"/holdfast-peer* | cut -c 1-64)"
 	cp -R README.md CHANGELOG.md docs "$staging/$name/"
 	if [ -f LICENSE ]; then cp LICENSE "$staging/$name/"; fi
 	case $platform in linux-*)
@@ -54,8 +62,6 @@ if [ -n "$image_platforms" ]; then
 	"$GO" run -C tools/image . -version "$version" -staging "$staging" -goroot "$("$GO" env GOROOT)" $image_platforms
 fi
 
-checksum='shasum -a 256'
-if command -v sha256sum >/dev/null; then checksum=sha256sum; fi
 (cd "$staging/release" && $checksum holdfast-* >SHA256SUMS)
 mkdir -p "$release_directory"
 rm -f "$release_directory"/holdfast-v* "$release_directory"/SHA256SUMS*

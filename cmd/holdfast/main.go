@@ -6,9 +6,10 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/peercli"
 )
 
 func main() {
-	os.Args = append(os.Args[:1:1], cli.DefaultToPage(os.Args[1:])...)
+	os.Args = append(os.Args[:1:1], peercli.DefaultToPage(os.Args[1:])...)
 	cliutil.Main(cli.NewRootCommand())
 }

@@ -11,9 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"golang.org/x/text/encoding/unicode"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -171,23 +168,6 @@ func TestDataDirectoryExpandsTilde(t *testing.T) {
 	}
 }
 
-func TestParseTimeZone(t *testing.T) {
-	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.FixedZone("", 2*3600))
-	for text, expected := range map[string]int32{"0": 0, "-8": -480, "5.75": 345, "+05:30": 330, "-00:30": -30, "UTC-3:30": -210, "local": 120, "-12": -720, "+14:00": 840} {
-		if minutes, err := parseTimeZone(text, now); err != nil || *minutes != expected {
-			t.Errorf("time zone %q is %v, %v; expected %d minutes", text, minutes, err, expected)
-		}
-	}
-	if minutes, err := parseTimeZone("", now); minutes != nil || err != nil {
-		t.Errorf("the empty time zone is %v, %v; expected nil", minutes, err)
-	}
-	for _, text := range []string{"NaN", "Inf", "25", "-12:01", "14.25", "5:60", "east"} {
-		if _, err := parseTimeZone(text, now); err == nil {
-			t.Errorf("time zone %q was accepted", text)
-		}
-	}
-}
-
 func TestServiceInstallRefusesFlagsThatAreNotStored(t *testing.T) {
 	// Without an invitation, the command fails before it reaches the service manager.
 	arguments := []string{"peer", "service", "install", "--data-directory", t.TempDir()}
@@ -196,24 +176,6 @@ func TestServiceInstallRefusesFlagsThatAreNotStored(t *testing.T) {
 		runCommand(t, cliutil.ExitUsage, append(arguments, flag)...)
 	}
 }
-
-// writeUTF16File writes text as the redirection operator of Windows PowerShell does, and returns the path.
-func writeUTF16File(t *testing.T, text string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "utf16.txt")
-	data, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(text + "\r\n"))
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-	return path
-}
-
-func TestInvitationFileInUTF16(t *testing.T) {
-	flags := peerFlags{invitationFile: writeUTF16File(t, "holdfast1_text")}
-	if config, err := flags.getConfig(newPeerCommand()); err != nil || config.Invitation != "holdfast1_text" {
-		t.Errorf("the invitation is %q, %v; expected the text in UTF-8", config.Invitation, err)
-	}
-}
-
 func TestGatewayListIgnoresWhitespaceAndEmptyElements(t *testing.T) {
 	url := startFakeGateway(t)
 	t.Setenv("HOLDFAST_GATEWAY", url+", "+url+",\r")

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
@@ -102,7 +103,7 @@ func (f *initFlags) prepareClusterFile(command *cobra.Command) (*identity.Cluste
 		return nil, nil, cliutil.WithExitCode(cliutil.ExitConflict, fmt.Errorf("--coordinators is %s, but %s has %s",
 			strings.Join(f.coordinatorAddresses, ","), f.clusterFilePath, strings.Join(clusterFile.CoordinatorAddresses, ",")))
 	}
-	if err := checkDialAddresses("--coordinators", clusterFile.CoordinatorAddresses...); err != nil {
+	if err := rolecli.CheckDialAddresses("--coordinators", clusterFile.CoordinatorAddresses...); err != nil {
 		return nil, nil, err
 	}
 	settings := wire.NewArchiveSettings()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/cluster/invitations"
 )
 
@@ -44,7 +45,7 @@ The command needs the cluster file, or a token from 'holdfast credentials create
 }
 
 func runInvite(ctx context.Context, run *operatorRun, options invitations.Options) error {
-	if err := errors.Join(options.Validate(), checkDialAddresses("--gateway-addresses", options.GatewayAddresses...)); err != nil {
+	if err := errors.Join(options.Validate(), rolecli.CheckDialAddresses("--gateway-addresses", options.GatewayAddresses...)); err != nil {
 		return err
 	}
 	isRecordOptional := len(options.GatewayAddresses) > 0 && options.MaxUses == 0

@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/storehost"
 )
@@ -31,8 +32,8 @@ The store announces itself to the coordinators, which prefer it to the gateways'
 			if config.Cluster, err = server.loadClusterFile(); err != nil {
 				return err
 			}
-			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
-			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
+			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger = logger
 				return storehost.Run(ctx, config)
 			})
@@ -62,7 +63,7 @@ and never start those stores from their old disks: together with old coordinator
 		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, run *operatorRun) error {
 		request.Addresses = run.arguments
-		if err := checkDialAddresses("ADDRESS", request.Addresses...); err != nil {
+		if err := rolecli.CheckDialAddresses("ADDRESS", request.Addresses...); err != nil {
 			return err
 		}
 		if err := run.CheckRetirement(ctx, request); err != nil {

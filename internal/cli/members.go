@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -39,7 +40,7 @@ func newChangeCommand(usage, summary string) *cobra.Command {
 			addresses := map[string]string{}
 			for index, parameter := range parameters {
 				addresses[parameter] = run.arguments[index]
-				if err := checkDialAddresses(parameter, run.arguments[index]); err != nil {
+				if err := rolecli.CheckDialAddresses(parameter, run.arguments[index]); err != nil {
 					return err
 				}
 			}

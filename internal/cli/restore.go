@@ -14,6 +14,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -64,7 +65,7 @@ func (f *restoreFlags) checkFlags(hasFile bool) error {
 	case len(f.Coordinators) == 0:
 		return cliutil.UsageErrorf("--coordinators is empty; expected at least one address")
 	}
-	return errors.Join(checkDialAddresses("--coordinators", f.Coordinators...), checkDialAddresses("--log-stores", f.LogStores...))
+	return errors.Join(rolecli.CheckDialAddresses("--coordinators", f.Coordinators...), rolecli.CheckDialAddresses("--log-stores", f.LogStores...))
 }
 
 func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) (err error) {

@@ -4,13 +4,11 @@
 package cli
 
 import (
-	"fmt"
-	"runtime"
-
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/peercli"
 )
 
 // NewRootCommand returns the holdfast command, to be run by cliutil.Execute.
@@ -34,8 +32,8 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 not found, 4 unavailable, 5 denied,
 		newFindCommand(), newChangesCommand(), newVerifyCommand(), newBucketCommand(), newStatusCommand())
 	addGroup(root, "Operator commands:", newClusterCommand(), newInitCommand(), newInviteCommand())
 	addGroup(root, "Administration commands:", newAdministrationCommands()...)
-	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newLogStoreCommand(), newPeerCommand())
-	root.AddCommand(newVersionCommand())
+	addGroup(root, "Roles:", newCoordinatorCommand(), newGatewayCommand(), newLogStoreCommand(), peercli.NewCommand())
+	root.AddCommand(cliutil.NewVersionCommand())
 	return root
 }
 
@@ -44,19 +42,5 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	for _, command := range commands {
 		command.GroupID = title
 		root.AddCommand(command)
-	}
-}
-
-func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			version, platform := buildinfo.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
-			return cliutil.PrintResult(command,
-				map[string]any{"version": version, "go_version": runtime.Version(), "platform": platform, "update_keys": buildinfo.ListUpdateKeys()},
-				fmt.Sprintf("holdfast %s %s %s\n", version, runtime.Version(), platform))
-		},
 	}
 }

@@ -3,20 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
-	"strconv"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/coordinator"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
 	"github.com/selwyn-commons/holdfast/internal/gateway/gatewayd"
@@ -25,74 +17,16 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-const debugHeaderTimeout = 10 * time.Second
-
-// roleFlags are the flags of every long-running role.
-type roleFlags struct {
-	dataDirectory string
-	debugAddress  string
-	logLevel      slog.Level
-}
-
-func (f *roleFlags) addFlags(command *cobra.Command) {
-	flags := command.Flags()
-	flags.Var((*cliutil.Path)(&f.dataDirectory), "data-directory", "directory for this node's data")
-	flags.StringVar(&f.debugAddress, "debug-address", "", "host:port that serves /debug/pprof/ without authentication (default: off)")
-	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	addConfigFlag(command)
-}
-
-// runRole calls run with the debug server started. Stopping through the command's context is a success.
-func (f *roleFlags) runRole(command *cobra.Command, run func(context.Context, *slog.Logger) error) error {
-	ctx, logger := command.Context(), cliutil.NewLogger(command, f.logLevel)
-	if f.debugAddress != "" {
-		stop, err := startDebugServer(f.debugAddress, logger)
-		if err != nil {
-			return err
-		}
-		defer stop()
-	}
-	err := run(ctx, logger)
-	switch {
-	case ctx.Err() != nil && errors.Is(err, context.Canceled):
-		return nil
-	case errors.Is(err, fsutil.ErrLocked):
-		return cliutil.WithExitCode(cliutil.ExitConflict, err)
-	}
-	return err
-}
-
-func startDebugServer(address string, logger *slog.Logger) (stop func(), err error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("--debug-address: %w", err)
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: debugHeaderTimeout}
-	var serving sync.WaitGroup
-	serving.Go(func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			logger.Warn("debug server stopped", "error", err)
-		}
-	})
-	logger.Info("debug server listening", "address", listener.Addr().String())
-	return func() { _ = server.Close(); serving.Wait() }, nil
-}
-
 // serverFlags are the flags that gateways and coordinators share.
 type serverFlags struct {
-	roleFlags
+	rolecli.Flags
 	clusterFilePath  string
 	linkAddress      string
 	advertiseAddress string
 }
 
 func (f *serverFlags) addFlags(command *cobra.Command) {
-	f.roleFlags.addFlags(command)
+	f.AddFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote")
 	flags.StringVar(&f.linkAddress, "link-address", "", "host:port to listen on for other nodes")
@@ -103,22 +37,10 @@ func (f *serverFlags) addFlags(command *cobra.Command) {
 // loadClusterFile also resolves and checks the advertised address.
 func (f *serverFlags) loadClusterFile() (*identity.ClusterFile, error) {
 	f.advertiseAddress = cmp.Or(f.advertiseAddress, f.linkAddress)
-	if err := checkDialAddresses("--advertise-address (default: --link-address)", f.advertiseAddress); err != nil {
+	if err := rolecli.CheckDialAddresses("--advertise-address (default: --link-address)", f.advertiseAddress); err != nil {
 		return nil, err
 	}
 	return identity.LoadClusterFile(f.clusterFilePath)
-}
-
-// checkDialAddresses returns a usage error unless each address names one host and one port.
-func checkDialAddresses(flagName string, addresses ...string) error {
-	for _, address := range addresses {
-		host, portText, splitErr := net.SplitHostPort(address)
-		port, portErr := strconv.ParseUint(portText, 10, 16)
-		if splitErr != nil || portErr != nil || port == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
-			return cliutil.UsageErrorf("%s has %q; expected a host:port that other nodes can dial", flagName, address)
-		}
-	}
-	return nil
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -132,11 +54,11 @@ func newCoordinatorCommand() *cobra.Command {
 			if config.Cluster, err = server.loadClusterFile(); err != nil {
 				return err
 			}
-			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
 			if !command.Flags().Changed("indexed-files") {
 				config.IndexedFiles = coordinator.ChooseIndexedFiles()
 			}
-			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger = logger
 				err := coordinator.Run(ctx, config)
 				if link.GetCode(err) == link.CodeConflict {
@@ -168,7 +90,7 @@ func newGatewayCommand() *cobra.Command {
 			if config.Cluster, err = server.loadClusterFile(); err != nil {
 				return err
 			}
-			config.DataDirectory, config.LinkAddress, config.AdvertiseAddress = server.dataDirectory, server.linkAddress, server.advertiseAddress
+			config.DataDirectory, config.LinkAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
 			for index, text := range config.S3Domains {
 				if config.S3Domains[index], err = s3api.ParseDomain(text); err != nil {
 					return cliutil.UsageErrorf("--s3-domain: %w", err)
@@ -182,7 +104,7 @@ func newGatewayCommand() *cobra.Command {
 			if config.CacheBytes == 0 && !command.Flags().Changed("disk-cache-bytes") {
 				config.DiskCacheBytes = 0
 			}
-			return server.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger, config.OpenSession = logger, openOperatorSession
 				return gatewayd.Run(ctx, config)
 			})

@@ -27,6 +27,7 @@ func TestPackageBoundaries(t *testing.T) {
 	for name, forbiddenDirectories := range map[string][]string{
 		"client":                     {"internal"},
 		"cmd/holdfast":               {"internal/lab", "internal/base/testutil", "internal/e2e/clustertest", "internal/cluster/liveness/livenesstest"},
+		"cmd/holdfast-peer":          {"internal/cluster", "internal/coordinator", "internal/gateway", "internal/logstore", "internal/lab"},
 		"internal/peer":              {"internal/coordinator/catalog", "internal/coordinator/consensus", "internal/gateway", "internal/policy"},
 		"internal/gateway/gatewayd":  {"internal/coordinator/catalog", "internal/coordinator/consensus", "internal/peer/pack", "internal/policy"},
 		"internal/gateway/api/s3api": {"internal/gateway/api/httpapi"},

@@ -14,8 +14,14 @@ const (
 	// maxProcessors saturates any home uplink. With a second processor, every request would wake another thread.
 	maxProcessors = 1
 	gcPercent     = 50
-	// memoryReleaseDelay is the time without reads or appends after which free heap returns to the operating system.
-	memoryReleaseDelay = 5 * time.Second
+	// idleDelay is the time without reads, appends, dials or control requests after which the process is idle.
+	idleDelay = 5 * time.Second
+	// An idle process collects once it has allocated maxIdleGarbageBytes. Between two checks, it may grow by maxIdleGrowthBytes.
+	maxIdleGarbageBytes = 256 << 10
+	maxIdleGrowthBytes  = 16 << 20
+	// The first heartbeats grow the stacks that a collection has shrunk, which reads the stack tables. The program is therefore
+	// unmapped unmapCount times after a collection.
+	unmapCount = 3
 )
 
 // tuneRuntime favours a small process. GOMAXPROCS and GOGC override it.
@@ -28,15 +34,45 @@ func tuneRuntime() {
 	}
 }
 
-// releaseIdleMemory frees memory once after the start and after each period of activity.
+// releaseIdleMemory returns free heap and the program's pages to the operating system, after the start and after each
+// period of activity. See journal/idle-memory.md.
 func releaseIdleMemory(ctx context.Context, activity <-chan struct{}) {
-	for syncutil.Sleep(ctx, memoryReleaseDelay) {
-		if len(activity) == 0 {
-			debug.FreeOSMemory()
-		}
+	for syncutil.Sleep(ctx, idleDelay) {
 		select {
 		case <-activity:
-		case <-ctx.Done():
+		default:
+			for debug.FreeOSMemory(); waitForGarbage(ctx, activity); {
+				debug.FreeOSMemory()
+			}
 		}
 	}
+}
+
+// waitForGarbage returns true when there is enough garbage for a collection, and false at the next activity. Meanwhile the
+// runtime does not collect every two minutes, which reads the type and stack tables all over the program's file.
+func waitForGarbage(ctx context.Context, activity <-chan struct{}) bool {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	previousLimit := debug.SetMemoryLimit(-1)
+	debug.SetMemoryLimit(min(previousLimit, int64(stats.Sys-stats.HeapReleased)+maxIdleGrowthBytes))
+	defer debug.SetMemoryLimit(previousLimit)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	ticker := time.NewTicker(idleDelay)
+	defer ticker.Stop()
+	startBytes := stats.TotalAlloc
+	for tickCount := 0; stats.TotalAlloc-startBytes < maxIdleGarbageBytes; tickCount++ {
+		if tickCount < unmapCount {
+			unmapProgram()
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-activity:
+			return false
+		case <-ticker.C:
+			runtime.ReadMemStats(&stats)
+		}
+	}
+	// A scrub or a compaction allocates that much between two checks, and needs the runtime's own collections.
+	return stats.TotalAlloc-startBytes < 2*maxIdleGarbageBytes
 }

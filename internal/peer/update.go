@@ -47,7 +47,9 @@ var (
 // Updates lets a peer replace its program by a later, signed one.
 type Updates struct {
 	Executable, Version string
-	PublicKeys          []string
+	// ProgramName selects the program of an archive that replaces Executable.
+	ProgramName string
+	PublicKeys  []string
 	// Flags are those of 'holdfast peer' that the data directory does not store.
 	Flags []string
 	// trialEndTime is when a trial last ended without a verdict. Only one goroutine at a time runs trials or stages programs.
@@ -55,12 +57,12 @@ type Updates struct {
 }
 
 // NewUpdates describes the running program. It returns nil for a build without a version or a key, and in a read-only directory.
-func NewUpdates(flags ...string) *Updates {
+func NewUpdates(programName string, flags ...string) *Updates {
 	executable, err := selfupdate.GetExecutable()
 	if err != nil || !semver.IsValid(buildinfo.GetVersion()) || len(buildinfo.ListUpdateKeys()) == 0 || !selfupdate.MayReplace(executable) {
 		return nil
 	}
-	return &Updates{Executable: executable, Version: buildinfo.GetVersion(), PublicKeys: buildinfo.ListUpdateKeys(), Flags: flags}
+	return &Updates{Executable: executable, Version: buildinfo.GetVersion(), ProgramName: programName, PublicKeys: buildinfo.ListUpdateKeys(), Flags: flags}
 }
 
 // BuildArguments returns the arguments with which a new program continues the peer in directory.
@@ -221,7 +223,7 @@ func (d *daemon) stageUpdate(ctx context.Context, u *update) (err error) {
 	}
 	if u.attempt.FailureCount >= maxFailureCount {
 		err = errors.New(u.attempt.Error)
-	} else if err = u.program.Stage(ctx, u.archive, func(file io.Writer) error {
+	} else if err = u.program.Stage(ctx, u.archive, d.updater.ProgramName, func(file io.Writer) error {
 		return release.DownloadArchive(ctx, wire.ReadArchive, u.gateway, u.archive.SHA256, file)
 	}); errors.Is(err, selfupdate.ErrBadProgram) {
 		u.attempt.FailureCount, u.attempt.Error = maxFailureCount, err.Error()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/buildinfo"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/release"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -30,7 +31,7 @@ func TestPeerDeclinesEveryOfferButALaterSignedRelease(t *testing.T) {
 	running.Go(func() {
 		if err := Run(ctx, Config{
 			DataDirectory: directory, Invitation: invitation, Logger: slog.New(slog.DiscardHandler), SharedProcess: true,
-			Updates: &Updates{Executable: filepath.Join(programDirectory, "holdfast"), Version: "v1.9.0", PublicKeys: []string{publicKey.String()}},
+			Updates: &Updates{Executable: filepath.Join(programDirectory, "holdfast"), Version: "v1.9.0", ProgramName: release.MainProgramName, PublicKeys: []string{publicKey.String()}},
 		}); err != nil {
 			t.Error(err)
 		}

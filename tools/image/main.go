@@ -1,6 +1,7 @@
 // Image packs the programs that deploy/release.sh has built into container images, without a container engine.
 //
-// For each platform it reads STAGING/holdfast-VERSION-PLATFORM/holdfast. It writes one OCI archive of all platforms to
+// For each platform it reads STAGING/holdfast-VERSION-PLATFORM/holdfast-peer, which the image has as holdfast.
+// It writes one OCI archive of all platforms to
 // STAGING/release, and for each platform the format of "docker save", which is the only one that some NAS devices import.
 package main
 
@@ -53,7 +54,7 @@ func writeImages(platforms []string) error {
 		if platform.Architecture == "arm" {
 			platform.Variant = "v6"
 		}
-		image, err := buildImage(filepath.Join(*stagingDirectory, "holdfast-"+*version+"-"+platformName, "holdfast"), platform)
+		image, err := buildImage(filepath.Join(*stagingDirectory, "holdfast-"+*version+"-"+platformName, "holdfast-peer"), platform)
 		if err == nil {
 			err = tarball.WriteToFile(prefix+"-docker-"+platform.Architecture+".tar", tag, image)
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // The Makefile and deploy/release.sh set these with the linker's -X flag.
-var version, updateKeys string
+var version, updateKeys, peerProgramSHA256 string
 
 // GetVersion returns the tag of the program's source, or else a pseudo-version with its commit. It is "(devel)" if the build
 // had no such information.
@@ -30,3 +30,6 @@ func GetPlatform() string { return runtime.GOOS + "-" + runtime.GOARCH }
 func ListUpdateKeys() []string {
 	return strings.FieldsFunc(updateKeys, func(r rune) bool { return r == ',' })
 }
+
+// GetPeerProgramSHA256 returns the hexadecimal digest of the holdfast-peer in this program's release archive, or "".
+func GetPeerProgramSHA256() string { return peerProgramSHA256 }

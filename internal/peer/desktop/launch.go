@@ -2,12 +2,15 @@ package desktop
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/mod/semver"
@@ -16,6 +19,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/peer/selfupdate"
+	"github.com/selwyn-commons/holdfast/internal/protocol/release"
 )
 
 const (
@@ -53,22 +57,38 @@ func (p Profile) removeLink() error {
 	return nil
 }
 
-// installProgram keeps an installed program that works and is not older than this one.
+// installProgram keeps an installed program that works and is not older than this one. It prefers the smaller program of
+// this one's archive.
 func (p Profile) installProgram(ctx context.Context) error {
 	executable, err := selfupdate.GetExecutable()
 	if err != nil {
 		return err
 	}
-	installed, err := selfupdate.ReadVersion(ctx, p.getProgramPath())
-	if own := buildinfo.GetVersion(); err == nil && semver.IsValid(own) && semver.Compare(installed, own) >= 0 {
+	own := buildinfo.GetVersion()
+	if installed, err := selfupdate.ReadVersion(ctx, p.getProgramPath()); err == nil && semver.IsValid(own) && semver.Compare(installed, own) >= 0 {
 		return nil
 	}
+	// The digest keeps a file that someone else has put beside this program from being installed.
+	if digest, err := hex.DecodeString(buildinfo.GetPeerProgramSHA256()); err == nil && len(digest) == sha256.Size {
+		peerProgram := filepath.Join(filepath.Dir(executable), release.PeerProgramName+filepath.Ext(p.getProgramPath()))
+		if p.copyProgram(peerProgram, (*release.Digest)(digest)) == nil {
+			return nil
+		}
+	}
+	return p.copyProgram(executable, nil)
+}
+
+// copyProgram installs the file at path, unless digest is set and differs from the file's.
+func (p Profile) copyProgram(path string, digest *release.Digest) error {
 	return fsutil.WriteStreamAtomic(p.getProgramPath(), 0o700, func(destination io.Writer) error {
-		program, err := os.Open(executable)
+		program, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer program.Close()
+		if digest != nil {
+			return release.CheckDigest(io.TeeReader(program, destination), *digest)
+		}
 		_, err = io.Copy(destination, program)
 		return err
 	})

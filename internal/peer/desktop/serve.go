@@ -16,6 +16,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 	"github.com/selwyn-commons/holdfast/internal/peer/selfupdate"
+	"github.com/selwyn-commons/holdfast/internal/protocol/release"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 
 // Serve runs the peer and its page until ctx ends, the volunteer quits, or an updated program has taken over.
 func (p Profile) Serve(ctx context.Context, logger *slog.Logger) error {
-	updates := peer.NewUpdates()
+	updates := peer.NewUpdates(release.PeerProgramName)
 	for {
 		dataDirectory, err := p.serveWithLock(ctx, updates, logger)
 		if errors.Is(err, fsutil.ErrLocked) {

@@ -62,9 +62,9 @@ func NewProgram(executable, owner, version string) *Program {
 	return &Program{version, executable, filepath.Join(filepath.Dir(executable), ".holdfast-update-"+owner+filepath.Ext(executable))}
 }
 
-// Stage extracts the program from an archive, which download writes and verifies, and checks that it has its version.
-func (p *Program) Stage(ctx context.Context, archive release.Archive, download func(io.Writer) error) error {
-	if err := p.extractProgram(archive, download); err != nil {
+// Stage extracts the program programName from an archive, which download writes and verifies, and checks that it has its version.
+func (p *Program) Stage(ctx context.Context, archive release.Archive, programName string, download func(io.Writer) error) error {
+	if err := p.extractProgram(archive, programName, download); err != nil {
 		return err
 	}
 	return p.CheckVersion(ctx)
@@ -82,7 +82,7 @@ func (p *Program) CheckVersion(ctx context.Context) error {
 	return err
 }
 
-func (p *Program) extractProgram(archive release.Archive, download func(io.Writer) error) error {
+func (p *Program) extractProgram(archive release.Archive, programName string, download func(io.Writer) error) error {
 	// The names are fixed, so that the next update replaces what a crash left behind.
 	archiveFile, err := createFile(p.path+".archive", 0o600)
 	if err != nil {
@@ -97,7 +97,7 @@ func (p *Program) extractProgram(archive release.Archive, download func(io.Write
 		return err
 	}
 	// A service's umask would otherwise take the program from the computer's other users.
-	return errors.Join(archive.ExtractProgram(archiveFile, programFile), programFile.Chmod(programMode), programFile.Sync(), programFile.Close())
+	return errors.Join(archive.ExtractProgram(archiveFile, programName, programFile), programFile.Chmod(programMode), programFile.Sync(), programFile.Close())
 }
 
 func createFile(path string, mode os.FileMode) (*os.File, error) {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -24,6 +25,12 @@ const (
 	// MaxArchiveBytes is about ten times a release's.
 	MaxArchiveBytes = 128 << 20
 	partTimeout     = 2 * time.Minute
+)
+
+// The programs in an archive. The second has only the commands of 'holdfast peer', and takes less memory.
+const (
+	MainProgramName = "holdfast"
+	PeerProgramName = "holdfast-peer"
 )
 
 // Digest is a SHA-256.
@@ -75,13 +82,17 @@ func (r *partReader) Read(buffer []byte) (byteCount int, err error) {
 	return byteCount, nil
 }
 
-// ExtractProgram writes the program in file, which has the verified archive, to destination.
-func (a Archive) ExtractProgram(file *os.File, destination io.Writer) error {
+// ExtractProgram writes the program of that name in file, which has the verified archive, to destination. If the archive lacks
+// it, that is the program of MainProgramName, which accepts the same arguments.
+func (a Archive) ExtractProgram(file *os.File, programName string, destination io.Writer) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	program, err := a.openProgram(io.NewSectionReader(file, 0, info.Size()))
+	program, err := a.openProgram(io.NewSectionReader(file, 0, info.Size()), programName)
+	if errors.Is(err, fs.ErrNotExist) {
+		program, err = a.openProgram(io.NewSectionReader(file, 0, info.Size()), MainProgramName)
+	}
 	if err == nil {
 		_, err = io.Copy(destination, program)
 	}
@@ -91,20 +102,22 @@ func (a Archive) ExtractProgram(file *os.File, destination io.Writer) error {
 	return nil
 }
 
-func (a Archive) openProgram(content *io.SectionReader) (io.Reader, error) {
+func (a Archive) openProgram(content *io.SectionReader, programName string) (io.Reader, error) {
 	if directory, isZip := strings.CutSuffix(a.Name, ".zip"); isZip {
 		files, err := zip.NewReader(content, content.Size())
 		if err != nil {
 			return nil, err
 		}
-		return files.Open(directory + "/holdfast.exe")
+		return files.Open(directory + "/" + programName + ".exe")
 	}
 	decompressed, err := gzip.NewReader(content)
 	if err != nil {
 		return nil, err
 	}
 	for files := tar.NewReader(decompressed); ; {
-		if header, err := files.Next(); err != nil || header.Name == strings.TrimSuffix(a.Name, ".tar.gz")+"/holdfast" {
+		if header, err := files.Next(); errors.Is(err, io.EOF) {
+			return nil, fs.ErrNotExist
+		} else if err != nil || header.Name == strings.TrimSuffix(a.Name, ".tar.gz")+"/"+programName {
 			return files, err
 		}
 	}

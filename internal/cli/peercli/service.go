@@ -1,4 +1,4 @@
-package cli
+package peercli
 
 import (
 	"context"
@@ -48,12 +48,12 @@ type serviceFlags struct {
 	isSystem bool
 }
 
-func newPeerServiceCommand() *cobra.Command {
+func newPeerServiceCommand(programName string) *cobra.Command {
 	f := &serviceFlags{}
 	command := &cobra.Command{Use: "service", Short: "Run the peer in the background, under systemd, launchd or the Windows service manager"}
 	command.PersistentFlags().StringVar(&f.name, "service-name", "holdfast-peer", "name of the service")
 	command.PersistentFlags().BoolVar(&f.isSystem, "system", runtime.GOOS == "windows", "use a system service, which needs an administrator, not one of this user's")
-	command.AddCommand(f.newInstallCommand(), f.newRunCommand(),
+	command.AddCommand(f.newInstallCommand(), f.newRunCommand(programName),
 		f.newActionCommand("start", "Start the service", service.Service.Start),
 		f.newActionCommand("stop", "Stop the service until the next start or login", service.Service.Stop),
 		f.newActionCommand("uninstall", "Stop and remove the service, keeping the peer's data", func(installed service.Service) error {
@@ -141,7 +141,7 @@ func (f *serviceFlags) installService(command *cobra.Command, settings *peerFlag
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), enrollTimeout)
 	defer cancel()
-	config.EnrollOnly, config.Logger = true, cliutil.NewLogger(command, settings.logLevel)
+	config.EnrollOnly, config.Logger = true, cliutil.NewLogger(command, settings.LogLevel)
 	if err := peer.Run(ctx, config); err != nil {
 		return fmt.Errorf("prepare the peer: %w", settings.explainEmptyInvitation(err))
 	}
@@ -191,10 +191,10 @@ func (p *peerProgram) Stop(service.Service) error {
 	return nil
 }
 
-func (f *serviceFlags) newRunCommand() *cobra.Command {
+func (f *serviceFlags) newRunCommand(programName string) *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run the peer for the Windows service manager", Hidden: true}
 	return addPeerDirectory(command, func(directory string) error {
-		program := &peerProgram{config: peer.Config{DataDirectory: directory, Logger: cliutil.NewLogger(command, slog.LevelInfo), Updates: peer.NewUpdates()}}
+		program := &peerProgram{config: peer.Config{DataDirectory: directory, Logger: cliutil.NewLogger(command, slog.LevelInfo), Updates: peer.NewUpdates(programName)}}
 		running, err := f.newService(program, directory)
 		if err != nil {
 			return err

@@ -1,4 +1,5 @@
-package cli
+// Package peercli defines a volunteer's commands: 'holdfast peer', and the program holdfast-peer, which has only those.
+package peercli
 
 import (
 	"context"
@@ -16,8 +17,10 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/peer"
 	"github.com/selwyn-commons/holdfast/internal/peer/selfupdate"
+	"github.com/selwyn-commons/holdfast/internal/protocol/release"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -81,7 +84,7 @@ func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err 
 		change.PausedUntilMs = new(time.Now().Add(time.Duration(f.pause)).UnixMilli())
 	}
 	if f.fallbackGateway != "" {
-		if err := checkDialAddresses("--fallback-gateway", f.fallbackGateway); err != nil {
+		if err := rolecli.CheckDialAddresses("--fallback-gateway", f.fallbackGateway); err != nil {
 			return change, err
 		}
 	}
@@ -91,7 +94,7 @@ func (f *limitFlags) getChange(command *cobra.Command) (change peer.Change, err 
 }
 
 type peerFlags struct {
-	roleFlags
+	rolecli.Flags
 	limits          limitFlags
 	invitation      string
 	invitationFile  string
@@ -105,7 +108,7 @@ type peerFlags struct {
 }
 
 func (f *peerFlags) addFlags(command *cobra.Command) {
-	f.roleFlags.addFlags(command)
+	f.AddFlags(command)
 	f.limits.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&f.invitation, "invitation", "", "the text that 'holdfast invite' printed (default: $HOLDFAST_INVITATION)")
@@ -123,7 +126,11 @@ func (f *peerFlags) addFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 }
 
-func newPeerCommand() *cobra.Command {
+// NewCommand returns the command 'holdfast peer'.
+func NewCommand() *cobra.Command { return newCommand(release.MainProgramName) }
+
+// newCommand returns that command for the program programName.
+func newCommand(programName string) *cobra.Command {
 	f := &peerFlags{}
 	command := &cobra.Command{
 		Use:   "peer",
@@ -132,16 +139,16 @@ func newPeerCommand() *cobra.Command {
 directory, so later starts need only --data-directory.`,
 		Example: "  holdfast peer --data-directory ~/holdfast --invitation-file invitation.txt --quota 200GB --uplink 10Mbit/s",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return f.runPeer(command) },
+		RunE:    func(command *cobra.Command, _ []string) error { return f.runPeer(command, programName) },
 	}
 	f.addFlags(command)
 	command.Flags().BoolVar(&f.isOnTrial, peer.TrialFlag, false, "run as the trial of an update, until the standard input ends")
 	cobra.CheckErr(command.Flags().MarkHidden(peer.TrialFlag))
-	command.AddCommand(newPeerPageCommand(), newPeerStatusCommand(), newPeerSetCommand(), newPeerLeaveCommand(), newPeerServiceCommand(), newInspectCommand())
+	command.AddCommand(newPeerPageCommand(), newPeerStatusCommand(), newPeerSetCommand(), newPeerLeaveCommand(), newPeerServiceCommand(programName), newInspectCommand())
 	return command
 }
 
-func (f *peerFlags) runPeer(command *cobra.Command) error {
+func (f *peerFlags) runPeer(command *cobra.Command, programName string) error {
 	config, err := f.getConfig(command)
 	if err != nil {
 		return err
@@ -149,8 +156,8 @@ func (f *peerFlags) runPeer(command *cobra.Command) error {
 	if config.IsOnTrial = f.isOnTrial; f.isOnTrial {
 		command.SetContext(selfupdate.FollowTrial(command.Context()))
 	}
-	config.Updates = peer.NewUpdates(listFlags(command, "log-level", "send-delay", "computer-name", "ignore-disk-size")...)
-	err = f.runRole(command, func(ctx context.Context, logger *slog.Logger) error {
+	config.Updates = peer.NewUpdates(programName, listFlags(command, "log-level", "send-delay", "computer-name", "ignore-disk-size")...)
+	err = f.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.ComputerName = f.computerName
 		config.Logger, config.SendDelay, config.IgnoresDiskSize = logger, f.sendDelay, f.ignoresDiskSize
 		return f.explainEmptyInvitation(peer.Run(ctx, config))
@@ -212,7 +219,7 @@ func (f *peerFlags) getConfig(command *cobra.Command) (peer.Config, error) {
 			settings.TimeZoneMinutes, settings.FollowsLocalTimeZone = timeZoneMinutes, strings.EqualFold(f.timeZone, localTimeZone)
 		}
 	}
-	return peer.Config{DataDirectory: f.dataDirectory, Invitation: strings.TrimSpace(f.invitation), UpdateSettings: updateSettings}, nil
+	return peer.Config{DataDirectory: f.DataDirectory, Invitation: strings.TrimSpace(f.invitation), UpdateSettings: updateSettings}, nil
 }
 
 // clockOffsetPattern matches hours and minutes. No time zone is 0.30 or 0.45 hours past a whole hour, so those decimals

@@ -1,0 +1,3 @@
+package rolecli
+
+var ApplyConfig, ApplyConfigFile = applyConfig, applyConfigFile
