@@ -17,4 +17,3 @@ func WriteUTF16File(t *testing.T, text string) string {
 	RequireNoError(t, os.WriteFile(path, data, 0o600))
 	return path
 }
-

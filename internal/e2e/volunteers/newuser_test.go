@@ -3,6 +3,7 @@
 package volunteers
 
 import (
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
@@ -41,7 +43,18 @@ func startWithRelease(t *testing.T) (*desktop, *publisher) {
 	d.Require(d.runCommand(program))
 	d.Require(os.RemoveAll(filepath.Dir(program)))
 	d.openPage("Join the archive")
+	requireProgramPackage(t, d.getProfilePath(filepath.Base(program)), "cmd/holdfast-peer")
 	return d, p
+}
+
+// requireProgramPackage requires that the program at path was built from the package expected.
+func requireProgramPackage(t *testing.T, path, expected string) {
+	t.Helper()
+	info, err := buildinfo.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	if !strings.HasSuffix(info.Path, "/"+expected) {
+		t.Fatalf("%s is a build of %s; expected %s", path, info.Path, expected)
+	}
 }
 
 func (d *desktop) joinArchive(directory string) {
@@ -112,6 +125,11 @@ func TestNewUserJoinsUpdatesAndLeaves(t *testing.T) {
 	waitForRollout(d.Cluster, `"state":"complete"`, `"healthy":1`)
 	d.waitForText("This page is not connected")
 	d.openPage("Version v1.1.0.")
+	programName := "holdfast"
+	if *usesWine {
+		programName += ".exe"
+	}
+	requireProgramPackage(t, d.getProfilePath(programName), "cmd/holdfast-peer")
 	// The first release fails as a peer, and the second as the page, after it has passed its trial.
 	for index, fatalArgument := range []string{"--" + peer.TrialFlag, "serve"} {
 		setFatalArgument(t, d.getProfilePath(""), fatalArgument)

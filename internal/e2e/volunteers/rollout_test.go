@@ -199,3 +199,25 @@ func TestShardsKeepAndAuditHoldersForUpdate(t *testing.T) {
 		t.Errorf("the damaged peer has the result %v, and the others %v; expected a failure, and one pass", damagedResult, response.Results)
 	}
 }
+
+// A server may share the file of holdfast with a peer, and a volunteer's holdfast-peer must stay small.
+func TestUpdateKeepsEachKindOfProgram(t *testing.T) {
+	c, p := startReleasedPeers(t, 3)
+	names := c.ListNodes(localcluster.RolePeer)
+	mainProgram, peerProgram := c.GetNode(names[0]).Command[0], c.GetNode(names[1]).Command[0]
+	c.Require(c.StopNode(names[1]))
+	c.Require(os.Rename(p.unpackRelease(p.copyRelease("v1.0.0"), "v1.0.0")+"-peer", peerProgram))
+	c.Require(c.StartNode(names[1]))
+	p.publishRelease(c, cliutil.ExitSuccess, p.copyRelease("v1.1.0"), shortSoakTime)
+	for _, name := range names[:2] {
+		c.WaitUntil(func() error {
+			status, err := peer.Control(t.Context(), c.GetNode(name).DataDirectory, peer.Change{})
+			if err == nil && (status.Version != "v1.1.0" || status.IsOnTrial) {
+				return fmt.Errorf("the status is %+v; expected an installed v1.1.0", status)
+			}
+			return err
+		})
+	}
+	requireProgramPackage(t, mainProgram, "cmd/holdfast")
+	requireProgramPackage(t, peerProgram, "cmd/holdfast-peer")
+}
