@@ -106,6 +106,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 ## Volunteers
 
 - [The volunteer's page](local-page.md)
+- [An idle peer's memory](idle-memory.md)
 - [Updating 30,000 peers](peer-updates.md)
 - [Traffic caps, quiet hours and Windows](volunteer-limits.md)
 

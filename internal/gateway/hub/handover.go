@@ -38,10 +38,10 @@ func (h *Hub) WaitForSegmentReads(ctx context.Context) {
 	pollWhile(ctx, time.Now().Add(segmentTimeout), func() bool { return h.segmentReadCount.Load() > 0 })
 }
 
-// getRedialTime returns a peer's longest backoff, plus the time for its dial.
+// getRedialTime returns a peer's longest backoff or reconnect spread, plus the time for its dial.
 func (h *Hub) getRedialTime() time.Duration {
 	if current := h.settings.Load(); current != nil {
-		return current.heartbeatInterval + h.timeouts.reconnect
+		return max(current.heartbeatInterval, computeReconnectSpread(int(h.CountReachablePeers()), current.heartbeatInterval)) + h.timeouts.reconnect
 	}
 	return 0
 }
