@@ -32,6 +32,7 @@ func deleteNamesWithoutStores(r *scriptedRun) {
 	r.readNamesAfterOldDisks(func() error {
 		r.runDuring(faultWriteErrors, r.gateways, func() {
 			r.sendNameRequests(MethodDelete, 0)
+			r.waitForRecovery() // The leaders store their positions on peers.
 			r.freezeNodes(r.coordinators)
 		})
 		return nil

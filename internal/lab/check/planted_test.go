@@ -81,6 +81,8 @@ func formatReport(t *testing.T, report *Report) string {
 var (
 	defaultCluster = configurations[1]
 	smallCluster   = configuration{Settings{Target: 3, Spare: 1, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
+	// In lowFloorCluster, the spare slots alone can hold floor copies.
+	lowFloorCluster = configuration{Settings{Target: 8, Spare: 4, Floor: 3, DepartureTimeout: 72 * time.Hour}, 18, 3, 3, shortHeartbeatInterval, nil}
 	// In spareSlotsCluster, a repair with two reachable copies does not need the last spare slot.
 	spareSlotsCluster = configuration{Settings{Target: 3, Spare: 3, Floor: 3, DepartureTimeout: 72 * time.Hour}, 6, 2, 3, shortHeartbeatInterval, nil}
 	// In noSpareCluster, every file is at its limit, and has one copy more than the floor.
@@ -199,7 +201,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/locate/lease.go", "range answer.Files {", "range answer.Files[:0] {"},
 	}},
 	{"UnconfirmedDeleteIsFinal", RuleDeleteVisible, smallCluster, readAfterDeleteAtCutOffGateway, []SourceEdit{
-		{"internal/gateway/delete.go", "return describeUnconfirmed(failures, gatewayCount)", "return nil"},
+		{"internal/gateway/delete.go", "return describeUnconfirmed(failures, gatewayCount)", "_ = gatewayCount\nreturn nil"},
 	}},
 	{"UnconfirmedGatewayAcceptsTokens", RuleCredential, smallCluster, restoreGatewayDisk, trustedGatewayDiskEdits},
 	{"UnconfirmedGatewayServesFiles", RuleDeleteVisible, smallCluster, readDeletedFileAtOldGateway, trustedGatewayDiskEdits},
@@ -284,7 +286,11 @@ var plantedBugs = []struct {
 	{"CallsStayOnStalledRoute", RuleReadability, slowHeartbeatCluster, readOverStalledLinks, []SourceEdit{
 		{"internal/cluster/presence/stall.go", "checkRoute() {", "checkRoute() {\nreturn"},
 	}},
-	{"ReadErrorIsDamage", RuleNoDeletion, noSpareCluster, stopHolderAfterReadErrors, []SourceEdit{readErrorAsDamageEdit}},
+	{"ReadErrorIsDamage", RuleNoDeletion, noSpareCluster, stopHolderAfterReadErrors, []SourceEdit{
+		readErrorAsDamageEdit,
+		// The script does not wait for the time after which a repair evicts a marked copy.
+		{"internal/coordinator/shardleader/obstruction.go", "minObstructionTime = 10 * time.Minute", "minObstructionTime = 0"},
+	}},
 	{"MarkedHolderIsDropped", RuleNoDeletion, spareSlotsCluster, failReadsOfFullHolder, []SourceEdit{
 		readErrorAsDamageEdit,
 		{"internal/coordinator/shardleader/cleanup.go", "volume.Live && holder.Corrupt.IsEmpty() &&", "volume.Live &&"},
@@ -319,7 +325,7 @@ var plantedBugs = []struct {
 	{"InventoryIgnoresLosses", RulePhantomCopy, defaultCluster, emptyDiskOfManyFiles, []SourceEdit{
 		{"internal/coordinator/shardleader/inventory.go", "volume.ListCopies(holder).Subtract(listed), listed", `"", listed`},
 	}},
-	{"EmptySlotsBlockRepair", RuleRepairProgress, defaultCluster, stopHolderBesideFullPeers, []SourceEdit{
+	{"EmptySlotsBlockRepair", RuleRepairProgress, lowFloorCluster, stopHolderBesideFullPeers, []SourceEdit{
 		{"internal/coordinator/shardleader/unusedslots.go", "return unused.Intersect(empty)", `return unused.Intersect("")`},
 	}},
 	{"RepairStopsBelowFloor", RuleRepairProgress, smallCluster, emptyHolderDisk, []SourceEdit{

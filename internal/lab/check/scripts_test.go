@@ -421,7 +421,9 @@ func stopHolderBesideFullPeers(r *scriptedRun) {
 		r.waitForRecovery()
 		r.requireState("an acknowledged upload", func() bool { return r.sendRequests(MethodPut, 0, large) })
 		r.waitForRecovery()
-		r.runDuring(faultKill, r.requireCopies(large, r.Floor)[r.Floor-1:], func() { syncutil.Sleep(r.ctx, r.getLongAbsence()) })
+		if holders := r.requireCopies(large, r.Floor); len(holders) >= r.Floor {
+			r.runDuring(faultKill, holders[r.Floor-1:], func() { syncutil.Sleep(r.ctx, r.getLongAbsence()) })
+		}
 	})
 }
 
