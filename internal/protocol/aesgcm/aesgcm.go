@@ -29,6 +29,16 @@ func New(key []byte) cipher.AEAD {
 	return newStandardAEAD(key)
 }
 
+// SealWithInsert is aead.Seal(message[:0], nonce, message, additionalData) after copy(message[offset:], insert). With an
+// AEAD of this package it may save that copy. message must have the capacity for the tag, and must not overlap insert.
+func SealWithInsert(aead cipher.AEAD, nonce, message []byte, offset int, insert, additionalData []byte) {
+	output, destination := message[:len(message)+TagSize], message[offset:len(message):len(message)][:len(insert)]
+	if !trySealWithInsert(aead, output, nonce, offset, insert, additionalData) {
+		copy(destination, insert)
+		aead.Seal(message[:0], nonce, message, additionalData)
+	}
+}
+
 func newStandardAEAD(key []byte) cipher.AEAD {
 	block, err := aes.NewCipher(key)
 	if err != nil {

@@ -56,6 +56,25 @@ func TestOutputEqualsStandardLibrary(t *testing.T) {
 	}
 }
 
+func TestSealWithInsertEqualsSeal(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{3})
+	key, nonce, plaintext := generateBytes(random, 16), generateBytes(random, NonceSize), generateBytes(random, 1100)
+	bounds := []int{0, 1, 255, 256, 257, 511, 512, 513, 768, 1023, 1024, 1100}
+	for name, newAEAD := range implementations {
+		for index, size := range bounds {
+			expected := newStandardAEAD(key).Seal(nil, nonce, plaintext[:size], key)
+			for endIndex, end := range bounds[:index+1] {
+				for _, offset := range bounds[:endIndex+1] {
+					buffer := slices.Concat(plaintext[:offset], make([]byte, end-offset), plaintext[end:size], make([]byte, TagSize))
+					if SealWithInsert(newAEAD(key), nonce, buffer[:size], offset, plaintext[offset:end], key); !bytes.Equal(buffer, expected) {
+						t.Fatalf("%s implementation: the result differs for %d bytes with an insert from %d to %d", name, size, offset, end)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestOpenRejectsEveryChangedBit(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{2})
 	aead, nonce, additionalData := New(generateBytes(random, 32)), generateBytes(random, NonceSize), generateBytes(random, 70)

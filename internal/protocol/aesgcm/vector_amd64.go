@@ -121,19 +121,45 @@ func getCounterBlock(nonce []byte, offset int) *element {
 }
 
 func (a *vectorAEAD) Seal(dst, nonce, plaintext, additionalData []byte) []byte {
-	size := len(plaintext)
-	extended, output := extendOutput(dst, size+TagSize, nonce, plaintext, additionalData)
+	extended, output := extendOutput(dst, len(plaintext)+TagSize, nonce, plaintext, additionalData)
+	a.sealParts(output, nonce, additionalData, plaintext)
+	return extended
+}
+
+// trySealWithInsert reads the whole groups of insert where they are. It does nothing if there are none.
+func trySealWithInsert(aead cipher.AEAD, output, nonce []byte, offset int, insert, additionalData []byte) bool {
+	a, ok := aead.(*vectorAEAD)
+	start, end := (offset+groupSize-1)/groupSize*groupSize, (offset+len(insert))/groupSize*groupSize
+	if !ok || start >= end {
+		return false
+	}
+	message := output[:len(output)-TagSize]
+	checkArguments(output, nonce, message, additionalData)
+	copy(message[offset:start], insert)
+	copy(message[end:], insert[end-offset:])
+	a.sealParts(output, nonce, additionalData, message[:start], insert[start-offset:end-offset], message[end:])
+	return true
+}
+
+// sealParts fills output from the concatenation of parts. All but the last part are whole groups.
+func (a *vectorAEAD) sealParts(output, nonce, additionalData []byte, parts ...[]byte) {
 	var sum element
 	hashBytes(a, &sum, additionalData)
-	// The hash is one group behind the encryption.
-	firstEnd := min(size, groupSize)
-	groupsEnd := max(size-size%groupSize, firstEnd)
-	xorKeyStream(a, getCounterBlock(nonce, 0), output, plaintext[:firstEnd])
-	cryptGroups(a, getCounterBlock(nonce, firstEnd), &sum, output[firstEnd:], plaintext[firstEnd:groupsEnd], output)
-	xorKeyStream(a, getCounterBlock(nonce, groupsEnd), output[groupsEnd:], plaintext[groupsEnd:])
-	hashBytes(a, &sum, output[groupsEnd-firstEnd:size])
-	a.computeTag((*[TagSize]byte)(output[size:]), &sum, nonce, len(additionalData), size)
-	return extended
+	offset, hashedSize := 0, 0
+	for _, part := range parts {
+		// The hash is one group behind the encryption.
+		if offset == 0 {
+			offset = min(len(part), groupSize)
+			xorKeyStream(a, getCounterBlock(nonce, 0), output, part[:offset])
+			part = part[offset:]
+		}
+		groupsSize := len(part) - len(part)%groupSize
+		cryptGroups(a, getCounterBlock(nonce, offset), &sum, output[offset:], part[:groupsSize], output[hashedSize:])
+		xorKeyStream(a, getCounterBlock(nonce, offset+groupsSize), output[offset+groupsSize:], part[groupsSize:])
+		offset, hashedSize = offset+len(part), hashedSize+groupsSize
+	}
+	hashBytes(a, &sum, output[hashedSize:offset])
+	a.computeTag((*[TagSize]byte)(output[offset:]), &sum, nonce, len(additionalData), offset)
 }
 
 func (a *vectorAEAD) Open(dst, nonce, ciphertext, additionalData []byte) ([]byte, error) {
@@ -167,10 +193,15 @@ func (a *vectorAEAD) computeTag(tag *[TagSize]byte, sum *element, nonce []byte, 
 	xorKeyStream(a, getCounterBlock(nonce, -blockSize), tag[:], tag[:])
 }
 
-// extendOutput appends size bytes to dst. It panics for the arguments that cipher.AEAD forbids.
+// extendOutput appends size bytes to dst.
 func extendOutput(dst []byte, size int, nonce, input, additionalData []byte) (extended, output []byte) {
 	extended = slices.Grow(dst, size)[:len(dst)+size]
-	output = extended[len(dst):]
+	checkArguments(extended[len(dst):], nonce, input, additionalData)
+	return extended, extended[len(dst):]
+}
+
+// checkArguments panics for what cipher.AEAD forbids.
+func checkArguments(output, nonce, input, additionalData []byte) {
 	switch {
 	case len(nonce) != NonceSize:
 		panic(fmt.Sprintf("GCM nonce has %d bytes; expected %d", len(nonce), NonceSize))
@@ -179,7 +210,6 @@ func extendOutput(dst []byte, size int, nonce, input, additionalData []byte) (ex
 	case hasOverlap(output, input) && &output[0] != &input[0] || hasOverlap(output, additionalData):
 		panic("GCM output overlaps the additional data, or overlaps the input at another offset")
 	}
-	return extended, output
 }
 
 func hasOverlap(left, right []byte) bool {

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// MaxWriteSize is the most data in one write to the socket: half of a cache's segment, with its frames. A blocked connection holds as much.
-	MaxWriteSize    = 136 << 10
-	writeBufferSize = 144 << 10
+	// MaxWriteSize is the most data in one write to the socket. A blocked connection holds as much. A cache's segment
+	// with its frames takes two writes.
+	MaxWriteSize    = 9 * MaxContentSize
+	writeBufferSize = MaxWriteSize + 1<<10
 	// The first records start at one packet and double, so that a client can use what TCP's initial window carries.
 	firstContentSize = 1200
 	// closeTimeout bounds the wait to send the alert close_notify.
@@ -46,7 +47,7 @@ func (h *Handshake) TakeConn() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recordConn{Conn: socket, state: state, reader: reader, writer: batchWriter{socket: socket, sealer: sealer, shortContentSize: firstContentSize}}, nil
+	return &recordConn{Conn: socket, state: state, reader: reader, writer: batchWriter{socket: socket, sealer: sealer, contentLimit: firstContentSize}}, nil
 }
 
 type standardConn struct{ *tls.Conn }
@@ -130,24 +131,21 @@ type batchWriter struct {
 	socket  io.Writer
 	sealer  *Sealer
 	records []byte
-	// contentSize is the data in records. shortContentSize limits the next record while it is below MaxContentSize.
-	contentSize, shortContentSize int
+	// contentLimit is the most data in the next record.
+	contentLimit int
 	// err is permanent, because a record may be partly sent.
 	err error
 }
 
 func (w *batchWriter) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0 && w.err == nil; {
-		count := min(len(rest), MaxWriteSize-w.contentSize)
-		isShort := w.shortContentSize < MaxContentSize && w.sealer.openSize+count >= w.shortContentSize
-		if isShort {
-			count = w.shortContentSize - w.sealer.openSize
-		}
-		if w.records, rest = w.sealer.Append(w.records, rest[:count]), rest[count:]; isShort {
-			w.records, w.shortContentSize = w.sealer.Finish(w.records), 2*w.shortContentSize
-		}
-		if w.contentSize += count; w.contentSize == MaxWriteSize {
-			w.flushRecords()
+		room := w.contentLimit - w.sealer.openSize
+		count := min(len(rest), room)
+		if w.records, rest = w.sealer.Append(w.records, rest[:count]), rest[count:]; count == room {
+			w.records, w.contentLimit = w.sealer.Finish(w.records), min(2*w.contentLimit, MaxContentSize)
+			if len(w.records)+MaxContentSize+Overhead+KeyUpdateSize > writeBufferSize {
+				w.flushRecords()
+			}
 		}
 	}
 	if w.err != nil {
@@ -160,5 +158,5 @@ func (w *batchWriter) flushRecords() {
 	if w.records = w.sealer.Finish(w.records); len(w.records) > 0 {
 		_, w.err = w.socket.Write(w.records)
 	}
-	w.records, w.contentSize = w.records[:0], 0
+	w.records = w.records[:0]
 }

@@ -2,8 +2,8 @@
 // has performed. The remote side sees no difference.
 //
 // crypto/tls accepts no other cipher implementation, copies each byte twice, makes a system call for each record and
-// keeps a buffer for each connection. Here a byte is copied once and encrypted in place with package aesgcm, and an idle
-// connection holds no buffer. journal/record-layer.md has the gain.
+// keeps a buffer for each connection. Here package aesgcm encrypts a byte from its source and decrypts it in place, and
+// an idle connection holds no buffer. journal/record-layer.md has the gain.
 //
 // A record that is invalid ends the connection without an alert. Of the messages after the handshake, only KeyUpdate is
 // accepted: a client of this package asks for no session ticket, and offers no later authentication.
@@ -116,10 +116,11 @@ func (k *trafficKey) computeNonce() []byte {
 	return k.nonce[:]
 }
 
-// sealRecord encrypts the body in place. record has its header, and ends with the space for the tag.
-func (k *trafficKey) sealRecord(record []byte) {
+// sealRecord encrypts the body in place. record has its header, and ends with the content type and the space for the
+// tag. The bytes before the content type are taken from contentEnd.
+func (k *trafficKey) sealRecord(record, contentEnd []byte) {
 	body := record[headerSize : len(record)-aesgcm.TagSize]
-	k.aead.Seal(body[:0], k.computeNonce(), body, record[:headerSize])
+	aesgcm.SealWithInsert(k.aead, k.computeNonce(), body, len(body)-1-len(contentEnd), contentEnd, record[:headerSize])
 	k.sequenceNumber++
 }
 

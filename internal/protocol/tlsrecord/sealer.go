@@ -2,6 +2,7 @@ package tlsrecord
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/aesgcm"
@@ -31,37 +32,40 @@ func (s *Sealer) Append(dst, data []byte) []byte {
 			dst = appendHeader(s.appendKeyUpdateIfDue(dst))
 		}
 		count := min(len(data), MaxContentSize-s.openSize)
-		dst, data = append(dst, data[:count]...), data[count:]
-		if s.openSize += count; s.openSize == MaxContentSize {
-			dst = s.Finish(dst)
+		if s.openSize+count == MaxContentSize {
+			dst = s.sealRecord(dst, data[:count], typeApplicationData)
+		} else {
+			dst, s.openSize = append(dst, data...), s.openSize+count
 		}
+		data = data[count:]
 	}
 	return dst
 }
 
 // Finish encrypts the unfinished record at the end of dst, if there is one.
 func (s *Sealer) Finish(dst []byte) []byte {
-	if s.openSize > 0 {
-		dst, s.openSize = s.sealContent(dst, s.openSize, typeApplicationData), 0
+	if s.openSize == 0 {
+		return dst
 	}
-	return dst
+	return s.sealRecord(dst, nil, typeApplicationData)
 }
 
 func appendHeader(dst []byte) []byte { return append(append(dst, headerPrefix...), 0, 0) }
 
-// sealContent completes the record whose header and contentSize bytes end dst.
-func (s *Sealer) sealContent(dst []byte, contentSize int, contentType byte) []byte {
-	var tag [aesgcm.TagSize]byte
-	dst = append(append(dst, contentType), tag[:]...)
-	record := dst[len(dst)-contentSize-Overhead:]
+// sealRecord completes the record whose header and openSize bytes end dst, with contentEnd as the rest of its content.
+func (s *Sealer) sealRecord(dst, contentEnd []byte, contentType byte) []byte {
+	start, addedSize := len(dst)-s.openSize-headerSize, len(contentEnd)+1+aesgcm.TagSize
+	dst, s.openSize = slices.Grow(dst, addedSize)[:len(dst)+addedSize], 0
+	record := dst[start:]
 	binary.BigEndian.PutUint16(record[len(headerPrefix):], uint16(len(record)-headerSize))
-	s.key.sealRecord(record)
+	record[len(record)-aesgcm.TagSize-1] = contentType
+	s.key.sealRecord(record, contentEnd)
 	return dst
 }
 
 // appendControlRecord requires that no record is unfinished.
 func (s *Sealer) appendControlRecord(dst []byte, contentType byte, content ...byte) []byte {
-	return s.sealContent(append(appendHeader(dst), content...), len(content), contentType)
+	return s.sealRecord(appendHeader(dst), content, contentType)
 }
 
 // appendKeyUpdateIfDue answers any number of requests with one update.
