@@ -109,9 +109,9 @@ func startPipeConn(t testing.TB, options Options) (*Conn, net.Conn) {
 // plainRecords replaces both directions of TLS.
 type plainRecords struct{ *transport }
 
-func (plainRecords) GetPartialSize() int            { return 0 }
-func (plainRecords) Append(dst, data []byte) []byte { return append(dst, data...) }
-func (plainRecords) Finish(dst []byte) []byte       { return dst }
+func (plainRecords) GetPartialRecord() (receivedSize, missingSize int) { return 0, 0 }
+func (plainRecords) Append(dst, data []byte) []byte                    { return append(dst, data...) }
+func (plainRecords) Finish(dst []byte) []byte                          { return dst }
 
 func newPlainSession(transport *transport) session {
 	return session{reader: plainRecords{transport}, sealer: plainRecords{}}

@@ -53,6 +53,8 @@ type frameReader struct {
 	// The next marker was announced for markerOffset or later, unless markerExpiresAt has passed.
 	markerOffset    int64
 	markerExpiresAt time.Time
+	// hasSpacing is set once a marker has announced another, which a sender on the local network never does.
+	hasSpacing bool
 }
 
 func (r *frameReader) Read(p []byte) (int, error) {
@@ -113,9 +115,7 @@ func (r *frameReader) prepareReceive() {
 	if r.isReadingData {
 		r.reportProgress()
 	}
-	threshold := r.computeWakeThreshold()
-	threshold.byteCount -= r.conn.session.reader.GetPartialSize() // That plaintext has arrived, but cannot be read yet.
-	r.conn.transport.reader.setWakeThreshold(threshold)
+	r.conn.transport.reader.setWakeThreshold(r.computeWakeThreshold())
 }
 
 func (r *frameReader) reportProgress() {

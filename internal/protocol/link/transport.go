@@ -26,7 +26,7 @@ func readClock() int64 { return int64(time.Since(clockOrigin)) }
 type session struct {
 	reader interface {
 		io.Reader
-		GetPartialSize() int
+		GetPartialRecord() (receivedSize, missingSize int)
 	}
 	sealer sealer
 	state  tls.ConnectionState

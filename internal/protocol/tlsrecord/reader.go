@@ -60,8 +60,11 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// GetPartialSize returns the received bytes of an incomplete record, when called by the Source.
-func (r *Reader) GetPartialSize() int { return len(r.assembly) }
+// GetPartialRecord returns how many bytes of an incomplete record have arrived, and how many at least are missing. Only
+// the Source may call it.
+func (r *Reader) GetPartialRecord() (receivedSize, missingSize int) {
+	return len(r.assembly), getRecordSize(r.assembly) - len(r.assembly)
+}
 
 func (r *Reader) takeRecord() (record []byte, err error) {
 	if r.data = nil; len(r.assembly) == 0 && r.assembly != nil {
