@@ -231,15 +231,11 @@ TEXT ·cryptGroups(SB), NOSPLIT, $0-96
 	VBROADCASTI32X4 (R9), Z30
 
 nextGroup:
-	// The hardware's prefetcher stops at the end of each page. A prefetch beyond src or dst does not fault.
-	PREFETCHT0 2048(SI)
-	PREFETCHT0 2112(SI)
-	PREFETCHT0 2176(SI)
-	PREFETCHT0 2240(SI)
-	PREFETCHT0 2048(DI)
-	PREFETCHT0 2112(DI)
-	PREFETCHT0 2176(DI)
-	PREFETCHT0 2240(DI)
+	// The hardware's prefetcher stops at the end of each page. A prefetch beyond src does not fault.
+	PREFETCHT1 2048(SI)
+	PREFETCHT1 2112(SI)
+	PREFETCHT1 2176(SI)
+	PREFETCHT1 2240(SI)
 	START_AES(Z0)
 	START_AES(Z1)
 	START_AES(Z2)
