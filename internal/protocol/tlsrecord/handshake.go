@@ -56,7 +56,7 @@ func (h *Handshake) TakeRecords(source Source) (*Reader, *Sealer, error) {
 	sealer := &Sealer{key: suite.deriveKey(writeSecret)}
 	// A server's handshake may end with session tickets under this key. Opening them skips their sequence numbers.
 	for sent := socket.sent; len(sent) > 0; sent = sent[getRecordSize(sent):] {
-		_, _ = sealer.key.openRecord(sent[:getRecordSize(sent)])
+		_, _ = sealer.key.openRecord(nil, sent[:getRecordSize(sent)])
 	}
 	reader := &Reader{source: source, key: suite.deriveKey(readSecret), chunk: socket.unread, isUpdateRequested: &sealer.isUpdateRequested}
 	// A second call would reuse nonces, and so would a write by crypto/tls.

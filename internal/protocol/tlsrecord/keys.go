@@ -2,8 +2,8 @@
 // has performed. The remote side sees no difference.
 //
 // crypto/tls accepts no other cipher implementation, copies each byte twice, makes a system call for each record and
-// keeps a buffer for each connection. Here package aesgcm encrypts a byte from its source and decrypts it in place, and
-// an idle connection holds no buffer. journal/record-layer.md has the gain.
+// keeps a buffer for each connection. Here package aesgcm encrypts from the caller's buffer and decrypts into it where
+// it can, and an idle connection holds no buffer. journal/record-layer.md has the gain.
 //
 // A record that is invalid ends the connection without an alert. Of the messages after the handshake, only KeyUpdate is
 // accepted: a client of this package asks for no session ticket, and offers no later authentication.
@@ -124,10 +124,10 @@ func (k *trafficKey) sealRecord(record, contentEnd []byte) {
 	k.sequenceNumber++
 }
 
-// openRecord decrypts the body in place. A failure overwrites the body, and uses no sequence number.
-func (k *trafficKey) openRecord(record []byte) (plaintext []byte, err error) {
-	body := record[headerSize:]
-	if plaintext, err = k.aead.Open(body[:0], k.computeNonce(), body, record[:headerSize]); err == nil {
+// openRecord decrypts the body into the start of dst, which may be the body. A failure overwrites those bytes, and uses
+// no sequence number.
+func (k *trafficKey) openRecord(dst, record []byte) (plaintext []byte, err error) {
+	if plaintext, err = k.aead.Open(dst[:0], k.computeNonce(), record[headerSize:], record[:headerSize]); err == nil {
 		k.sequenceNumber++
 	}
 	return plaintext, err

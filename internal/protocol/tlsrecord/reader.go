@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/protocol/aesgcm"
 )
 
 // maxIgnoredRecords bounds the consecutive records without data, which would keep a reader busy.
@@ -53,7 +54,14 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		r.data, r.err = r.openRecord(record)
+		if body := record[headerSize:]; len(body)-aesgcm.TagSize > len(buffer) {
+			r.data, r.err = r.openRecord(body, record)
+			continue
+		}
+		var data []byte
+		if data, r.err = r.openRecord(buffer, record); len(data) > 0 {
+			return len(data), nil
+		}
 	}
 	count := copy(buffer, r.data)
 	r.data = r.data[count:]
@@ -99,12 +107,12 @@ func (r *Reader) takeRecord() (record []byte, err error) {
 	}
 }
 
-// openRecord returns no data for a record of another type.
-func (r *Reader) openRecord(record []byte) (data []byte, err error) {
+// openRecord returns a prefix of dst, which is empty for a record of another type.
+func (r *Reader) openRecord(dst, record []byte) (data []byte, err error) {
 	if string(record[:len(headerPrefix)]) != headerPrefix || getRecordSize(record) > maxRecordSize {
 		return nil, fmt.Errorf("%w: its header is %x; expected type 23, version 0303 and at most %d bytes", ErrInvalidRecord, record[:headerSize], maxRecordSize)
 	}
-	plaintext, err := r.key.openRecord(record)
+	plaintext, err := r.key.openRecord(dst, record)
 	if err != nil {
 		return nil, fmt.Errorf("%w: record %d has an incorrect authentication tag", ErrInvalidRecord, r.key.sequenceNumber)
 	}

@@ -46,10 +46,17 @@ func (s *chunkSource) ReadChunk() ([]byte, error) {
 func readStream(suiteID uint16, stream []byte, getSize func() int) (data []byte, isUpdateRequested bool, err error) {
 	sealer := newTestSealer(suiteID)
 	reader := &Reader{source: &chunkSource{stream: stream, getSize: getSize}, key: sealer.key, isUpdateRequested: &sealer.isUpdateRequested}
+	buffer := make([]byte, 2*MaxContentSize)
 	for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
-		var part []byte
-		part, err = io.ReadAll(reader)
-		data = append(data, part...)
+		for err = nil; err == nil; {
+			// Records are decrypted into a buffer that has space for them, and otherwise in place.
+			var count int
+			count, err = reader.Read(buffer[:min(getSize()+1, len(buffer))])
+			data = append(data, buffer[:count]...)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
 	}
 	if count, _ := reader.Read(make([]byte, 1)); count > 0 {
 		return nil, false, errors.New("the Reader returned data after its error")
