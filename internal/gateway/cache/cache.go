@@ -29,11 +29,13 @@ func GetKey(id crypt.FileID, chunks crypt.ChunkRange) Key {
 	return Key{id, chunks.First / SegmentChunks}
 }
 
-// Buffer is the authenticated plaintext of consecutive chunks. It is immutable once shared, and is recycled when its
+// Buffer is the authenticated plaintext of consecutive chunks. Data is immutable once shared, and is recycled when the
 // last reference is released. A reference that is never released is left to the garbage collector.
 type Buffer struct {
-	Chunks         crypt.ChunkRange
-	Data           []byte
+	Chunks crypt.ChunkRange
+	Data   []byte
+	// IsHashed is set once Data was part of a whole read that had the expected SHA-256.
+	IsHashed       atomic.Bool
 	referenceCount atomic.Int32
 }
 

@@ -82,18 +82,26 @@ func (c *Content) build(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	isFetched := false
+	// Reads that share a fetch share its buffers, so the first one hashes them for all.
+	isFetched, areBuffersHashed := false, true
 	for _, p := range c.pieces {
 		c.CacheHit, isFetched = c.CacheHit && p.source == sourceCache, isFetched || p.source == sourceHolders
+		areBuffersHashed = areBuffersHashed && p.buffer.IsHashed.Load()
 	}
-	if c.Length < c.FileSize || !isFetched && (c.file.IsHashed.Load() || c.CacheHit && c.reader.Disk.IsHashed(c.file.ID, chunks)) {
+	if c.Length < c.FileSize || areBuffersHashed || !isFetched && (c.file.IsHashed.Load() || c.CacheHit && c.reader.Disk.IsHashed(c.file.ID, chunks)) {
 		return nil
 	}
 	digest := sha256.New()
 	for _, p := range c.pieces {
 		digest.Write(p.buffer.Data)
 	}
-	return c.checkHash(digest)
+	if err := c.checkHash(digest); err != nil {
+		return err
+	}
+	for _, p := range c.pieces {
+		p.buffer.IsHashed.Store(true)
+	}
+	return nil
 }
 
 func (c *Content) checkHash(digest hash.Hash) error {
