@@ -27,3 +27,17 @@ func transferBytes(trap, fd uintptr, buffer []byte) (int, error) {
 	}
 	return int(count), nil
 }
+
+// writeVector is writev(2) of the first two buffers.
+func writeVector(fd uintptr, buffers [][]byte) (int, error) {
+	var vector [2]syscall.Iovec
+	for index, buffer := range buffers[:min(len(buffers), len(vector))] {
+		vector[index].Base = unsafe.SliceData(buffer)
+		vector[index].SetLen(len(buffer))
+	}
+	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}

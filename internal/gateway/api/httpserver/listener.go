@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
+	"github.com/selwyn-commons/holdfast/internal/base/rawsocket"
 	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
@@ -107,7 +108,7 @@ func (l limitingListener) Accept() (net.Conn, error) {
 		case entry == nil:
 			_ = socket.Close()
 		case s.tlsConfig == nil:
-			return s.newReplayConn(socket, entry), nil
+			return s.newReplayConn(rawsocket.Wrap(socket), entry), nil
 		default:
 			// net/http's Shutdown waits for this call, so Go precedes Wait.
 			s.loops.Go(func() { s.acceptSecureConn(entry) })
@@ -119,7 +120,7 @@ func (s *Server) acceptSecureConn(entry *connectionEntry) {
 	goroutine.GrowStack()
 	ctx, cancel := context.WithTimeout(s.draining, s.standard.ReadHeaderTimeout)
 	defer cancel()
-	socket := &meteredConn{Conn: entry.socket, entry: entry}
+	socket := &meteredConn{Conn: rawsocket.Wrap(entry.socket), entry: entry}
 	handshake := tlsrecord.NewServerHandshake(socket, s.tlsConfig)
 	// net/http also gets a failed connection, to log the error and to answer a client that sent plain HTTP.
 	conn := net.Conn(handshake.Conn)

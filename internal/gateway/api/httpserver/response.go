@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/selwyn-commons/holdfast/internal/base/rawsocket"
 	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
@@ -163,7 +164,7 @@ func (r *response) send(data []byte) error {
 		if secure, ok := r.conn.(tlsrecord.Conn); ok {
 			r.err = secure.WriteBatch(func(output io.Writer) error { _, err := r.vector.WriteTo(output); return err })
 		} else {
-			_, r.err = r.vector.WriteTo(r.conn)
+			r.err = rawsocket.WriteBuffers(r.conn, &r.vector)
 		}
 		clear(r.vectorStorage[:])
 	}
