@@ -15,6 +15,8 @@ type RandomFile struct {
 	*os.File
 	// raw is nil if a read of cached bytes could wait for the file system.
 	raw syscall.RawConn
+	// readFlags are those of preadv2.
+	readFlags uintptr
 }
 
 // OpenRandomFile is os.OpenFile for a private file, without readahead or access times.
@@ -34,7 +36,15 @@ func OpenRandomFile(path string, flags int) (RandomFile, error) {
 	if err != nil || raw.Control(func(fd uintptr) { err = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) }) != nil || err != nil {
 		raw = nil
 	}
-	return RandomFile{file, raw}, nil
+	return RandomFile{file, raw, selectReadFlags(path)}, nil
+}
+
+// selectReadFlags omits RWF_NOWAIT for tmpfs, which refuses it. There only a page that is swapped out would wait.
+func selectReadFlags(path string) uintptr {
+	if status := new(unix.Statfs_t); unix.Statfs(path, status) == nil && status.Type == unix.TMPFS_MAGIC {
+		return 0
+	}
+	return unix.RWF_NOWAIT
 }
 
 // ReadCached fills buffer if that needs no wait for the disk or the file system, and reports whether it did.
@@ -53,7 +63,7 @@ func (f RandomFile) ReadCached(buffer []byte, offset int64) (isFilled bool) {
 		vector := unix.Iovec{Base: &buffer[0]}
 		vector.SetLen(len(buffer))
 		offsetHigh := uintptr(uint64(offset) >> (bits.UintSize - 1) >> 1)
-		count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), offsetHigh, unix.RWF_NOWAIT)
+		count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), offsetHigh, f.readFlags)
 		isFilled = errno == 0 && int(count) == len(buffer)
 	})
 	return isFilled

@@ -113,7 +113,10 @@ func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
 	first, fileSize := p.firstChunk, cipher.GetFileSize()
 	chunks := crypt.ChunkRange{First: first, End: first + 1}.ExtendTo(SegmentChunks, fileSize)
 	sealed := bufferpool.Get(int(chunks.GetSealedLength(fileSize)))
-	err := p.disk.guard.Run(func() error { return p.index.files.readSlot(p.slot, sealed) })
+	var err error
+	if !p.index.files.readCachedSlot(p.slot, sealed) {
+		err = p.disk.guard.Run(func() error { return p.index.files.readSlot(p.slot, sealed) })
+	}
 	if errors.Is(err, fsutil.ErrStalled) {
 		return nil
 	}

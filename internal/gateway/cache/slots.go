@@ -78,6 +78,7 @@ type openFile interface {
 	syscall.Conn
 	Stat() (fs.FileInfo, error)
 	Truncate(size int64) error
+	ReadCached(buffer []byte, offset int64) bool
 }
 
 // slotFiles stay open, so they outlast the removal of their directory. The last one is the index file.
@@ -141,6 +142,12 @@ func (f *slotFiles) readSlot(slot int32, sealed []byte) error {
 	file, offset := f.locateSlot(slot)
 	_, err := file.ReadAt(sealed, offset)
 	return err
+}
+
+// readCachedSlot reports whether it has filled sealed from the page cache. It never waits for the disk.
+func (f *slotFiles) readCachedSlot(slot int32, sealed []byte) bool {
+	file, offset := f.locateSlot(slot)
+	return file.ReadCached(sealed, offset)
 }
 
 // eraseSlot frees a slot's space. If the file system cannot, it overwrites diskBytes of it.
