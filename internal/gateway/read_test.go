@@ -193,6 +193,13 @@ func TestWholeReadChecksContentHash(t *testing.T) {
 		c.peers[0].setCopy(file.id, c.key.NewFileCipher(file.id, 100).Seal(nil, make([]byte, 100), 0))
 		expectRead(t, g, file, ErrUnavailable)
 		expectRead(t, g, file, ErrUnavailable)
+		// These reads share one fetch and its buffer.
+		c.peers[0].readDelay.Store(int64(100 * time.Millisecond))
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() { expectRead(t, g, file, ErrUnavailable) })
+		}
+		readers.Wait()
 	})
 }
 
