@@ -82,6 +82,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 ## A gateway's CPU time
 
+- [The TLS record layer, AES-GCM and the runtime](record-layer.md)
 - [Receiving from home links](receive-path.md)
 - [The cost of HTTP/2](http2.md)
 - [HTTP server](http-server.md)

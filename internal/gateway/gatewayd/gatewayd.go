@@ -25,6 +25,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/ballast"
 	"github.com/selwyn-commons/holdfast/internal/base/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/hugepages"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpapi"
@@ -144,6 +145,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	fdtable.Reserve()
 	defer ballast.Reserve()()
+	hugepages.AdviseHeap()
 	return runForEachShardCount(ctx, config, func(ctx context.Context, config Config) error { return listenAndRun(ctx, config, tlsConfig) })
 }
 

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package hugepages
+
+// AdviseHeap does nothing.
+func AdviseHeap() {}
