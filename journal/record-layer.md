@@ -1,6 +1,6 @@
 # The TLS record layer, AES-GCM and the runtime
 
-Code: `internal/protocol/aesgcm`, `internal/protocol/tlsrecord`, `internal/base/rawsocket` and `internal/base/hugepages`.
+Code: `internal/base/rawsocket` and `internal/base/hugepages`. The AES-GCM and the record layer were removed again: the project keeps cryptography in well-kept libraries.
 
 ## Problem
 

@@ -1,13 +1,12 @@
 package crypt
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/selwyn-commons/holdfast/internal/protocol/aesgcm"
 )
 
 const (
@@ -16,8 +15,8 @@ const (
 	// SealedChunkSize is the encrypted length of a full chunk.
 	SealedChunkSize = ChunkSize + tagSize
 
-	tagSize   = aesgcm.TagSize
-	nonceSize = aesgcm.NonceSize
+	tagSize   = 16
+	nonceSize = 12
 )
 
 // ErrCorrupt is wrapped by every error of FileCipher.Open.
@@ -50,7 +49,15 @@ type FileCipher struct {
 // other content under the same ID would reuse nonces.
 func (k Key) NewFileCipher(id FileID, size int64) *FileCipher {
 	fileKey := k.Derive("file key v1", binary.BigEndian.AppendUint64(id[:], uint64(size)))
-	return &FileCipher{aead: aesgcm.New(fileKey[:]), size: size}
+	block, err := aes.NewCipher(fileKey[:])
+	if err != nil {
+		panic(fmt.Sprintf("create AES-256 cipher: %v", err))
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(fmt.Sprintf("create GCM cipher: %v", err))
+	}
+	return &FileCipher{aead: aead, size: size}
 }
 
 // Seal encrypts one or more whole chunks, starting with firstChunk, and appends them to dst.

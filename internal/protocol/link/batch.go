@@ -1,9 +1,12 @@
 package link
 
-import "sync"
+import (
+	"io"
+	"sync"
+)
 
-// minSpanSize is the length from which it costs less to refer to bytes than to copy them.
-const minSpanSize = 1 << 10
+// minSpanSize is the length from which it costs less to give a span its own TLS records than to copy it.
+const minSpanSize = 24 << 10
 
 // batch is the frames of one write to the socket. It refers to large parts of responses instead of copying them.
 type batch struct {
@@ -46,7 +49,7 @@ func (b *batch) appendFrame(m *message, dataSize int) {
 	}
 }
 
-// listParts yields the batch's bytes in order.
+// listParts yields the batch's bytes in order. Each part starts a TLS record.
 func (b *batch) listParts(yield func([]byte) bool) {
 	offset := 0
 	for _, next := range b.spans {
@@ -60,9 +63,22 @@ func (b *batch) listParts(yield func([]byte) bool) {
 	}
 }
 
+func (b *batch) writeParts(stream io.Writer) error {
+	for part := range b.listParts {
+		if _, err := stream.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // computeWireSize returns the length of the TLS 1.3 records that carry the batch.
 func (b *batch) computeWireSize() int {
-	return b.size + (b.size+recordSize-1)/recordSize*recordOverhead
+	size := b.size
+	for part := range b.listParts {
+		size += (len(part) + recordSize - 1) / recordSize * recordOverhead
+	}
+	return size
 }
 
 // release recycles a written batch and the payloads that only it still used.

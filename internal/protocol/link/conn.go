@@ -55,7 +55,7 @@ type Options struct {
 
 // Conn is a connection on which both sides make calls.
 type Conn struct {
-	session   session
+	stream    net.Conn // The plaintext side of transport.
 	transport *transport
 	options   Options
 	// handlerContext carries the connection for GetConn. Handlers are cancelled through incoming.
@@ -101,12 +101,12 @@ func GetConn(ctx context.Context) *Conn {
 }
 
 // newConn returns a connection whose owner must call run.
-func newConn(session session, transport *transport, options Options) *Conn {
+func newConn(stream net.Conn, transport *transport, options Options) *Conn {
 	options.MaxMessageSize = min(cmp.Or(options.MaxMessageSize, MaxMessageSize), MaxMessageSize)
 	options.MaxConcurrentRequests = cmp.Or(options.MaxConcurrentRequests, defaultMaxConcurrentRequests)
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, defaultMaxRequestBytes)
 	c := &Conn{
-		session:   session,
+		stream:    stream,
 		transport: transport,
 		options:   options,
 		done:      make(chan struct{}),
@@ -117,6 +117,7 @@ func newConn(session session, transport *transport, options Options) *Conn {
 		batchSize: initialBatchSize,
 	}
 	c.handlerContext = context.WithValue(context.Background(), connKey{}, c)
+	transport.isBatching = true
 	if options.IdleTimeout > 0 {
 		c.mu.Lock()
 		c.keepalive = time.AfterFunc(options.IdleTimeout/silentTicksBeforeClose, c.checkKeepalive)
@@ -337,7 +338,7 @@ func (c *Conn) Err() error {
 func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }
 
 // GetTLSState returns the result of the handshake.
-func (c *Conn) GetTLSState() tls.ConnectionState { return c.session.state }
+func (c *Conn) GetTLSState() tls.ConnectionState { return c.stream.(*tls.Conn).ConnectionState() }
 
 // Ping returns nil once any further byte is received, so it needs no round trip while the remote side is sending.
 // The calls between two receipts share one ping frame.

@@ -31,7 +31,7 @@ func (inputSocket) SetWriteDeadline(time.Time) error { return nil }
 // decodeFrames runs a connection until input ends or is malformed.
 func decodeFrames(input []byte, options Options) *Conn {
 	transport := newTransport(inputSocket{input: bytes.NewReader(input)})
-	conn := newConn(newPlainSession(transport), transport, options)
+	conn := newConn(transport, transport, options)
 	conn.run()
 	return conn
 }

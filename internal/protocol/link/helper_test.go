@@ -106,20 +106,9 @@ func startPipeConn(t testing.TB, options Options) (*Conn, net.Conn) {
 	return startPlainConn(t, local, options), remote
 }
 
-// plainRecords replaces both directions of TLS.
-type plainRecords struct{ *transport }
-
-func (plainRecords) GetPartialRecord() (receivedSize, missingSize int) { return 0, 0 }
-func (plainRecords) Append(dst, data []byte) []byte                    { return append(dst, data...) }
-func (plainRecords) Finish(dst []byte) []byte                          { return dst }
-
-func newPlainSession(transport *transport) session {
-	return session{reader: plainRecords{transport}, sealer: plainRecords{}}
-}
-
 func startPlainConn(t testing.TB, socket net.Conn, options Options) *Conn {
 	transport := newTransport(socket)
-	conn := newConn(newPlainSession(transport), transport, options)
+	conn := newConn(transport, transport, options)
 	var reader sync.WaitGroup
 	reader.Go(conn.run)
 	t.Cleanup(func() {

@@ -138,3 +138,19 @@ func TestFullSocketDoesNotBlockReader(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	waitUntil(t, "every response is dropped", func() bool { return countAdmitted(conn) == 0 })
 }
+
+func TestRecordsBetweenBatchesAreBoundedAndKeepTheirOrder(t *testing.T) {
+	transport := newTransport(newSilentSocket(t))
+	transport.isBatching = true
+	_, err := transport.Write([]byte("update,"))
+	testutil.RequireNoError(t, err)
+	if _, err := transport.Write(make([]byte, maxPendingRecordBytes)); !errors.Is(err, errTooManyRecords) {
+		t.Errorf("write past the limit returned %v", err)
+	}
+	next := new(batch)
+	next.appendBytes([]byte("batch"))
+	testutil.RequireNoError(t, transport.startBatch(transport, next))
+	if actual := string(transport.unsent); actual != "update,batch" {
+		t.Errorf("unsent bytes are %q", actual)
+	}
+}

@@ -53,12 +53,10 @@ type frameReader struct {
 	// The next marker was announced for markerOffset or later, unless markerExpiresAt has passed.
 	markerOffset    int64
 	markerExpiresAt time.Time
-	// hasSpacing is set once a marker has announced another, which a sender on the local network never does.
-	hasSpacing bool
 }
 
 func (r *frameReader) Read(p []byte) (int, error) {
-	count, err := r.conn.session.reader.Read(p)
+	count, err := r.conn.stream.Read(p)
 	r.offset += int64(count)
 	return count, err
 }

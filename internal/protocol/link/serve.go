@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 const (
@@ -30,14 +29,15 @@ func prepareConfig(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.NextProtos = []string{ProtocolName}
+	config.DynamicRecordSizingDisabled = true
 	return config
 }
 
-func performHandshake(ctx context.Context, handshake *tlsrecord.Handshake) error {
-	if err := handshake.HandshakeContext(ctx); err != nil {
+func performHandshake(ctx context.Context, stream *tls.Conn) error {
+	if err := stream.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	if protocol := handshake.ConnectionState().NegotiatedProtocol; protocol != ProtocolName {
+	if protocol := stream.ConnectionState().NegotiatedProtocol; protocol != ProtocolName {
 		return fmt.Errorf("negotiated protocol is %q; expected %q", protocol, ProtocolName)
 	}
 	return nil
@@ -76,25 +76,12 @@ func connect(ctx context.Context, address string, config *tls.Config, options Op
 	}
 	transport := newTransport(socket)
 	transport.traffic = options.Traffic
-	handshake := tlsrecord.NewClientHandshake(transport, config)
-	var conn *Conn
-	if err = performHandshake(ctx, handshake); err == nil {
-		conn, err = openConn(handshake, transport, options)
-	}
-	if err != nil {
+	stream := tls.Client(transport, config)
+	if err := performHandshake(ctx, stream); err != nil {
 		_ = socket.Close()
 		return nil, newTransportError("connect to %s: %w", address, err)
 	}
-	return conn, nil
-}
-
-// openConn continues a finished handshake.
-func openConn(handshake *tlsrecord.Handshake, transport *transport, options Options) (*Conn, error) {
-	reader, sealer, err := handshake.TakeRecords(transport)
-	if err != nil {
-		return nil, err
-	}
-	return newConn(session{reader, sealer, handshake.ConnectionState()}, transport, options), nil
+	return newConn(stream, transport, options), nil
 }
 
 // Serve accepts connections until ctx ends, and then returns nil, or until the listener is closed. It first closes
@@ -161,28 +148,24 @@ func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, accept
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	transport := newTransport(socket)
-	handshake := tlsrecord.NewServerHandshake(transport, config)
-	if err := performHandshake(ctx, handshake); err != nil {
+	stream := tls.Server(transport, config)
+	if err := performHandshake(ctx, stream); err != nil {
 		return nil, err
 	}
-	options, refusal := accept(handshake.ConnectionState())
-	if refusal == nil && options.TakeOver == nil {
-		return openConn(handshake, transport, options)
-	}
-	stream, err := handshake.TakeConn()
+	options, err := accept(stream.ConnectionState())
 	if err != nil {
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		sendRefusal(stream, err)
 		return nil, err
 	}
-	if refusal != nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() })
-		sendRefusal(stream, refusal)
-		return nil, refusal
+	if options.TakeOver != nil {
+		options.TakeOver(stream)
+		return nil, nil
 	}
-	options.TakeOver(stream)
-	return nil, nil
+	return newConn(stream, transport, options), nil
 }
 
-func sendRefusal(stream net.Conn, reason error) {
+func sendRefusal(stream *tls.Conn, reason error) {
 	code, text := GetCode(reason), truncateErrorText(reason.Error())
 	if code == CodeInternal {
 		code = CodeDenied

@@ -4,7 +4,7 @@ package link
 
 import "net"
 
-// configureSocket uses only the methods of socket.
-func configureSocket(socket net.Conn) (chunkReader, nonblockingWriter) {
-	return configurePlainSocket(socket)
+// configureSocket returns the socket itself, so TLS reads about one record per system call.
+func configureSocket(socket net.Conn) (bufferedReader, nonblockingWriter) {
+	return plainSocket{socket}, plainSocket{socket}
 }

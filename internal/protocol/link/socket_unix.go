@@ -4,6 +4,7 @@ package link
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -25,14 +26,14 @@ const (
 )
 
 // configureSocket sets socket options and returns the most efficient reader and writer of the socket.
-func configureSocket(socket net.Conn) (chunkReader, nonblockingWriter) {
+func configureSocket(socket net.Conn) (bufferedReader, nonblockingWriter) {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
-		return configurePlainSocket(socket)
+		return plainSocket{socket}, plainSocket{socket}
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return configurePlainSocket(socket)
+		return plainSocket{socket}, plainSocket{socket}
 	}
 	// The option only improves latency, so a kernel that lacks it is acceptable.
 	_ = raw.Control(func(fd uintptr) {
@@ -82,15 +83,16 @@ func (w *socketWriter) writeAvailable(fd uintptr) bool {
 	return true
 }
 
-// socketReader implements chunkReader. It holds no buffer while it waits.
+// socketReader is a buffered reader that holds a buffer only while it has unread bytes.
 type socketReader struct {
 	socket *net.TCPConn
 	raw    syscall.RawConn
 	// tryRead is readAvailable, stored to avoid an allocation for each read.
 	tryRead func(fd uintptr) bool
 	buffer  *[bufferSize]byte
-	chunk   []byte
+	unread  []byte
 	err     error
+	records recordScanner
 	// readCount is the number of reads since the last wait.
 	readCount int
 	// lowWatermark is the value of SO_RCVLOWAT for the next read, and appliedWatermark the socket's. 0 stands for 1.
@@ -100,7 +102,8 @@ type socketReader struct {
 }
 
 func (r *socketReader) setWakeThreshold(threshold wakeThreshold) {
-	r.lowWatermark = threshold.byteCount
+	// The reader cannot know of the plaintext in an incomplete record.
+	r.lowWatermark = threshold.byteCount - r.records.getPartialSize()
 	if r.lowWatermark < minThresholdBytes || !rawsocket.HasLowWatermark {
 		r.lowWatermark, threshold.expiresAt = 0, time.Time{}
 	}
@@ -110,17 +113,59 @@ func (r *socketReader) setWakeThreshold(threshold wakeThreshold) {
 	}
 }
 
-func (r *socketReader) ReadChunk() ([]byte, error) {
-	if r.buffer != nil {
+func (r *socketReader) hasUnread() bool { return len(r.unread) > 0 }
+
+func (r *socketReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		err := r.raw.Read(r.tryRead)
+		if r.lowWatermark > 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+			r.setWakeThreshold(wakeThreshold{})
+			err = r.raw.Read(r.tryRead)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if r.err != nil {
+			return 0, r.err
+		}
+	}
+	n := copy(p, r.unread[:r.records.advance(r.unread[:min(len(p), len(r.unread))])])
+	if r.unread = r.unread[n:]; len(r.unread) == 0 {
 		socketBuffers.Put(r.buffer)
-		r.buffer, r.chunk = nil, nil
+		r.buffer, r.unread = nil, nil
 	}
-	err := r.raw.Read(r.tryRead)
-	if r.lowWatermark > 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-		r.setWakeThreshold(wakeThreshold{})
-		err = r.raw.Read(r.tryRead)
+	return n, nil
+}
+
+// recordScanner finds the ends of TLS records. crypto/tls never shrinks its input buffer, and doubles it when a read
+// continues into the next record, so socketReader ends each read at a record boundary.
+type recordScanner struct {
+	header                    [5]byte // The last two bytes are the length of the body.
+	headerSize, bodyRemaining int
+}
+
+// getPartialSize returns the consumed bytes of the current record.
+func (s *recordScanner) getPartialSize() int {
+	if s.headerSize < len(s.header) {
+		return s.headerSize
 	}
-	return r.chunk, cmp.Or(err, r.err)
+	return s.headerSize + int(binary.BigEndian.Uint16(s.header[3:])) - s.bodyRemaining
+}
+
+// advance consumes the bytes of data that belong to the current record, and returns their count.
+func (s *recordScanner) advance(data []byte) int {
+	count := copy(s.header[s.headerSize:], data)
+	if s.headerSize += count; s.headerSize < len(s.header) {
+		return count
+	}
+	if count > 0 {
+		s.bodyRemaining = int(binary.BigEndian.Uint16(s.header[3:]))
+	}
+	bodyCount := min(len(data)-count, s.bodyRemaining)
+	if s.bodyRemaining -= bodyCount; s.bodyRemaining == 0 {
+		s.headerSize = 0
+	}
+	return count + bodyCount
 }
 
 // readAvailable returns false when the read would block.
@@ -134,7 +179,7 @@ func (r *socketReader) readAvailable(fd uintptr) bool {
 		n, err = r.readOnce(fd, buffer[:])
 	}
 	if n > 0 {
-		r.buffer, r.chunk = buffer, buffer[:n]
+		r.buffer, r.unread = buffer, buffer[:n]
 		return true
 	}
 	socketBuffers.Put(buffer)

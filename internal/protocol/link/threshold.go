@@ -13,7 +13,7 @@ const (
 	minThresholdBytes = 2 * segmentSize
 )
 
-// wakeThreshold is the number of further bytes that a reader waits for, until expiresAt. Zero means any byte.
+// wakeThreshold is the number of further plaintext bytes that a reader waits for, until expiresAt. Zero means any byte.
 type wakeThreshold struct {
 	byteCount int
 	expiresAt time.Time
@@ -22,28 +22,15 @@ type wakeThreshold struct {
 // announceMarker records that the next marker follows spacing bytes.
 func (r *frameReader) announceMarker(spacing uint64) {
 	r.markerOffset, r.markerExpiresAt = r.offset+int64(min(spacing, bufferSize)), time.Now().Add(thresholdLifetime)
-	r.hasSpacing = r.hasSpacing || spacing > 0
 }
 
 // computeWakeThreshold returns the least bytes after which the next marker or the end of a partial message can arrive.
-// Without an announcement, as in TCP's slow start, that is the rest of the current frame and TLS record.
 func (r *frameReader) computeWakeThreshold() wakeThreshold {
-	if !r.hasSpacing {
+	if r.markerOffset-r.offset < minThresholdBytes || time.Until(r.markerExpiresAt) < time.Millisecond {
 		return wakeThreshold{}
 	}
-	now, frameBytes := time.Now(), max(r.frameEnd-r.offset, 0)
-	receivedSize, missingSize := r.conn.session.reader.GetPartialRecord()
-	certainBytes := max(int(frameBytes)-receivedSize, missingSize)
-	if announcedBytes := r.countAnnouncedBytes(frameBytes) - receivedSize; announcedBytes > certainBytes && r.markerExpiresAt.Sub(now) >= time.Millisecond {
-		return wakeThreshold{announcedBytes, r.markerExpiresAt}
-	}
-	// The expiry only shows that a slow sender is alive.
-	return wakeThreshold{certainBytes, now.Add(thresholdLifetime)}
-}
-
-// countAnnouncedBytes returns the plaintext before the announced marker or the end of a partial message.
-func (r *frameReader) countAnnouncedBytes(frameBytes int64) int {
 	byteCount, hasPartial := r.markerOffset-r.offset, false
+	frameBytes := max(r.frameEnd-r.offset, 0)
 	for _, partial := range r.lanes {
 		if partial != nil {
 			byteCount, hasPartial = min(byteCount, frameBytes+int64(partial.getSize()-partial.receivedSize)), true
@@ -52,5 +39,5 @@ func (r *frameReader) countAnnouncedBytes(frameBytes int64) int {
 	if !hasPartial || frameBytes > 0 && r.isLastFrame {
 		byteCount = frameBytes
 	}
-	return int(byteCount)
+	return wakeThreshold{int(byteCount), r.markerExpiresAt}
 }

@@ -24,8 +24,8 @@ func TestSocketReturnsFewerBytesThanThresholdAfterExpiry(t *testing.T) {
 	for _, threshold := range []wakeThreshold{{byteCount: 1 << 16, expiresAt: time.Now().Add(20 * time.Millisecond)}, {}} {
 		time.AfterFunc(5*time.Millisecond, func() { _, _ = sender.Write(record) })
 		reader.setWakeThreshold(threshold)
-		if chunk, err := reader.ReadChunk(); len(chunk) != len(record) || err != nil {
-			t.Fatalf("ReadChunk with %+v returned %d bytes, %v; expected %d bytes", threshold, len(chunk), err, len(record))
+		if count, err := reader.Read(make([]byte, 100)); count != len(record) || err != nil {
+			t.Fatalf("Read with %+v returned %d, %v; expected %d bytes", threshold, count, err, len(record))
 		}
 	}
 }

@@ -20,8 +20,11 @@ type thresholdReader struct {
 	isEnabled bool
 	threshold wakeThreshold
 	buffer    [bufferSize]byte
+	unread    []byte
 	wakeCount int
 }
+
+func (r *thresholdReader) hasUnread() bool { return len(r.unread) > 0 }
 
 func (r *thresholdReader) setWakeThreshold(threshold wakeThreshold) {
 	if r.isEnabled {
@@ -29,17 +32,19 @@ func (r *thresholdReader) setWakeThreshold(threshold wakeThreshold) {
 	}
 }
 
-func (r *thresholdReader) ReadChunk() (chunk []byte, err error) {
-	for len(chunk) == 0 {
+func (r *thresholdReader) Read(p []byte) (int, error) {
+	for len(r.unread) == 0 {
 		_ = r.socket.SetReadDeadline(r.threshold.expiresAt)
 		count, err := io.ReadAtLeast(r.socket, r.buffer[:], max(r.threshold.byteCount, 1))
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, err
+			return 0, err
 		}
-		chunk, r.threshold = r.buffer[:count], wakeThreshold{}
+		r.unread, r.threshold = r.buffer[:count], wakeThreshold{}
 		r.wakeCount++
 	}
-	return chunk, nil
+	count := copy(p, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
 }
 
 type receiveResult struct {
@@ -64,7 +69,7 @@ func measureReceiving(t *testing.T, bytesPerSecond int, usesThreshold bool) (res
 		transport := newTransport(socket)
 		reader = &thresholdReader{socket: socket, isEnabled: usesThreshold}
 		transport.reader = reader
-		gateway := newConn(newPlainSession(transport), transport, Options{})
+		gateway := newConn(transport, transport, Options{})
 		t.Cleanup(func() { _ = gateway.Close() })
 		tasks.Go(gateway.run)
 		tasks.Go(func() { forwardThroughModem(peerSide, gatewaySide, bytesPerSecond) })

@@ -1,47 +1,38 @@
 package link
 
 import (
-	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 const (
 	// A TLS 1.3 record carries up to recordSize bytes, and is recordOverhead bytes longer.
-	recordSize, recordOverhead = tlsrecord.MaxContentSize, tlsrecord.Overhead
+	recordSize, recordOverhead = 16 << 10, 22
 	// writeTimeout closes a connection whose remote side does not read, which releases its queued responses.
 	writeTimeout = time.Minute
+	// maxPendingRecordBytes bounds the records that TLS writes between two batches.
+	maxPendingRecordBytes = 1 << 10
 )
 
-var clockOrigin = time.Now()
+var (
+	clockOrigin = time.Now()
+
+	errTooManyRecords = errors.New("remote side requests too many TLS key updates")
+)
 
 // readClock returns monotonic nanoseconds.
 func readClock() int64 { return int64(time.Since(clockOrigin)) }
 
-// session is the plaintext side of a transport.
-type session struct {
-	reader interface {
-		io.Reader
-		GetPartialRecord() (receivedSize, missingSize int)
-	}
-	sealer sealer
-	state  tls.ConnectionState
-}
-
-// sealer is a *tlsrecord.Sealer.
-type sealer interface {
-	Append(dst, data []byte) []byte
-	Finish(dst []byte) []byte
-}
-
-// chunkReader is the receiving side of a socket.
-type chunkReader interface {
-	tlsrecord.Source
-	// setWakeThreshold lets the next ReadChunk that waits ignore fewer bytes. It is only a hint.
+// bufferedReader is the receiving side of a socket.
+type bufferedReader interface {
+	io.Reader
+	// hasUnread reports whether Read can return bytes without a system call.
+	hasUnread() bool
+	// setWakeThreshold lets the next Read that waits ignore fewer bytes. It is only a hint.
 	setWakeThreshold(wakeThreshold)
 }
 
@@ -53,35 +44,32 @@ type nonblockingWriter interface {
 }
 
 // plainSocket adapts a socket that offers no system calls.
-type plainSocket struct {
-	tlsrecord.Source
-	io.Writer
-}
+type plainSocket struct{ net.Conn }
 
-func configurePlainSocket(socket net.Conn) (chunkReader, nonblockingWriter) {
-	plain := plainSocket{tlsrecord.NewSource(socket), socket}
-	return plain, plain
-}
-
+func (plainSocket) hasUnread() bool                { return false }
 func (plainSocket) setWakeThreshold(wakeThreshold) {}
 func (plainSocket) tryWrite([]byte) (int, error)   { return 0, nil }
 
-// transport is the socket below TLS. A Conn uses ReadChunk and batches; Read and Write serve the handshake, a refusal
-// and Options.TakeOver.
+// transport is the socket below TLS. crypto/tls makes a system call for each 16 KiB record; transport merges them.
 type transport struct {
 	net.Conn
 	// lastReceive and lastSend are values of readClock.
 	lastReceive, lastSend atomic.Int64
 	receivedBytes         atomic.Int64
-	reader                chunkReader
+	reader                bufferedReader
 	writer                nonblockingWriter
 	traffic               *TrafficCounter // may be nil
 	// nextReceive, if set, is closed and cleared when bytes are received.
 	nextReceive atomic.Pointer[chan struct{}]
 	// beforeReceive, if set, is called before each read that may wait.
 	beforeReceive func()
-	// unread is the part of the latest chunk that Read has not returned.
-	unread []byte
+	// isBatching is set after the handshake. Write then never blocks, so nothing waits while it holds a lock of TLS.
+	isBatching bool
+
+	// recordsMu orders the writer's batches and the alerts and key updates that TLS writes from the reader.
+	recordsMu sync.Mutex
+	// records collects writes up to its capacity. Those between two batches are sent with the next one.
+	records []byte
 
 	// unsent is the rest of the last batch, and lies in unsentBuffer. Both belong to the connection's writer.
 	unsent       []byte
@@ -104,49 +92,67 @@ func (t *transport) discardUnsent() {
 	}
 }
 
-// ReadChunk implements tlsrecord.Source.
-func (t *transport) ReadChunk() (chunk []byte, err error) {
-	if chunk, t.unread = t.unread, nil; len(chunk) > 0 {
-		return chunk, nil
+func (t *transport) Read(p []byte) (int, error) {
+	if t.reader.hasUnread() {
+		n, err := t.reader.Read(p)
+		t.countReceived(n)
+		return n, err
 	}
 	if t.beforeReceive != nil {
 		t.beforeReceive()
 	}
-	if chunk, err = t.reader.ReadChunk(); err == nil {
-		t.receivedBytes.Add(int64(len(chunk)))
-		t.traffic.countReceived(len(chunk))
+	n, err := t.reader.Read(p)
+	if n > 0 {
+		t.countReceived(n)
 		t.lastReceive.Store(readClock())
 		if t.nextReceive.Load() != nil {
 			close(*t.nextReceive.Swap(nil))
 		}
 	}
-	return chunk, err
+	return n, err
 }
 
-func (t *transport) Read(p []byte) (int, error) {
-	chunk, err := t.ReadChunk()
-	count := copy(p, chunk)
-	t.unread = chunk[count:]
-	return count, err
+func (t *transport) countReceived(size int) {
+	t.receivedBytes.Add(int64(size))
+	t.traffic.countReceived(size)
 }
 
 func (t *transport) Write(p []byte) (int, error) {
 	t.traffic.countSent(len(p))
-	return t.writer.Write(p)
+	if !t.isBatching {
+		return t.writer.Write(p)
+	}
+	t.recordsMu.Lock()
+	defer t.recordsMu.Unlock()
+	if t.records == nil {
+		t.records = make([]byte, 0, maxPendingRecordBytes)
+	}
+	if len(p) > cap(t.records)-len(t.records) {
+		return 0, errTooManyRecords
+	}
+	t.records = append(t.records, p...)
+	return len(p), nil
 }
 
-// startBatch encrypts next, and sends as much of the result as needs no wait. If unsent is not empty afterwards,
-// finishBatch must be called next.
-func (t *transport) startBatch(sealer sealer, next *batch) error {
+// startBatch writes next to stream, which writes to t, and sends as much of the result as needs no wait.
+// If unsent is not empty afterwards, finishBatch must be called next.
+func (t *transport) startBatch(stream io.Writer, next *batch) error {
 	t.unsentBuffer = socketBuffers.Get().(*[bufferSize]byte)
-	records := t.unsentBuffer[:0]
-	for part := range next.listParts {
-		records = sealer.Append(records, part)
+	t.recordsMu.Lock()
+	t.records = append(t.unsentBuffer[:0], t.records...)
+	t.recordsMu.Unlock()
+
+	err := next.writeParts(stream)
+
+	t.recordsMu.Lock()
+	t.unsent, t.records = t.records, nil
+	t.recordsMu.Unlock()
+	if err == nil {
+		var count int
+		count, err = t.writer.tryWrite(t.unsent)
+		t.unsent = t.unsent[count:]
 	}
-	records = sealer.Finish(records)
-	t.traffic.countSent(len(records))
-	count, err := t.writer.tryWrite(records)
-	if t.unsent = records[count:]; err != nil || len(t.unsent) == 0 {
+	if err != nil || len(t.unsent) == 0 {
 		t.releaseBatch()
 	}
 	return err

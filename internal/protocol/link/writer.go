@@ -134,7 +134,7 @@ func (c *Conn) startBatch() (size int, delay time.Duration) {
 	}
 	defer next.release()
 	c.isBatchFull = next.size >= c.batchSize
-	if err := c.transport.startBatch(c.session.sealer, next); err != nil {
+	if err := c.transport.startBatch(c.stream, next); err != nil {
 		c.fail(err)
 	} else if len(c.transport.unsent) == 0 {
 		c.adaptBatchSize(0)

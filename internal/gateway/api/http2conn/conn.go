@@ -34,8 +34,6 @@ const (
 	initialWindowBytes = 1<<16 - 1
 	headerTableBytes   = 4 << 10
 
-	frameHeaderBytes = 9
-
 	maxStreamCount = 250
 	// maxHandlerCount includes the handlers of streams that have been reset, so resets cannot multiply a client's work.
 	maxHandlerCount = 2 * maxStreamCount
@@ -47,8 +45,7 @@ const (
 // Transport is a connection after its handshake. One goroutine reads it, and one at a time writes.
 type Transport interface {
 	io.Reader
-	// WriteBatch sends what write has written to its argument, with few system calls. It fails if any of those writes does, or if the
-	// client stalls.
+	// WriteBatch sends what write has written to its argument, with few system calls. It fails if the client stalls.
 	WriteBatch(write func(io.Writer) error) error
 	// GetDeadlines returns the times before which no stream's deadline passes, because the connection has kept moving.
 	GetDeadlines() (read, write time.Time)
@@ -85,11 +82,10 @@ type conn struct {
 	// closeTimer starts the drain of an idle connection, and closes a draining one.
 	closeTimer *time.Timer
 
-	// The holder of writeLock uses the transport's writes, encoder and the two buffers. It is never acquired under mutex.
+	// The holder of writeLock uses the transport's writes, encoder and headerBlock. It is never acquired under mutex.
 	writeLock   chan struct{}
 	encoder     *hpack.Encoder
 	headerBlock bytes.Buffer
-	frameHeader [frameHeaderBytes]byte
 	// waitingCount counts the streams that wait for writeLock.
 	waitingCount atomic.Int64
 

@@ -1,11 +1,9 @@
 package http2conn
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -35,10 +33,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // pipeTransport has no buffer, so a write lasts until the client has read it.
 type pipeTransport struct{ net.Conn }
 
-func (t pipeTransport) WriteBatch(write func(io.Writer) error) error {
-	output := bufio.NewWriterSize(t.Conn, maxFrameBytes)
-	return errors.Join(write(output), output.Flush())
-}
+func (t pipeTransport) WriteBatch(write func(io.Writer) error) error { return write(t.Conn) }
 
 func (pipeTransport) GetDeadlines() (read, write time.Time) { return }
 

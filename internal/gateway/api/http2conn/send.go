@@ -1,6 +1,7 @@
 package http2conn
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -10,6 +11,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -23,6 +25,9 @@ const (
 	// maxControlBytes bounds the answers that wait for a client that does not read them.
 	maxControlBytes = 64 << 10
 )
+
+// recordWriters join frames into whole TLS records.
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
 // sender is the part of a connection that decides what may be sent.
 type sender struct {
@@ -179,19 +184,22 @@ func (c *conn) writeBatch(b batch) error {
 	}
 	c.mutex.Unlock()
 	defer c.runLocked(func() { c.writingStream = nil })
-	// WriteBatch reports every failure of a write.
-	err := c.transport.WriteBatch(func(output io.Writer) error {
-		_, _ = output.Write(control)
+	err := c.transport.WriteBatch(func(transport io.Writer) error {
+		output := recordWriters.Get().(*bufio.Writer)
+		defer recordWriters.Put(output)
+		defer output.Reset(nil)
+		output.Reset(transport)
+		_, _ = output.Write(control) // Flush reports every failure of a write.
 		if b.fields != nil {
 			c.writeHeader(output, b, tableBytes)
 		} else if b.endsStream && len(b.data) == 0 {
-			c.writeFrame(output, http2.FrameData, http2.FlagDataEndStream, b.stream.id, nil)
+			writeFrame(output, http2.FrameData, http2.FlagDataEndStream, b.stream.id, nil)
 		}
 		for chunk := range slices.Chunk(b.data, maxFrameBytes) {
 			b.data = b.data[len(chunk):]
-			c.writeFrame(output, http2.FrameData, selectFlag(b.endsStream && len(b.data) == 0, http2.FlagDataEndStream), b.stream.id, chunk)
+			writeFrame(output, http2.FrameData, selectFlag(b.endsStream && len(b.data) == 0, http2.FlagDataEndStream), b.stream.id, chunk)
 		}
-		return nil
+		return output.Flush()
 	})
 	if err != nil {
 		_ = c.transport.Close()
@@ -206,7 +214,7 @@ func selectFlag(isSet bool, flag http2.Flags) http2.Flags {
 	return 0
 }
 
-func (c *conn) writeHeader(output io.Writer, b batch, tableBytes uint32) {
+func (c *conn) writeHeader(output *bufio.Writer, b batch, tableBytes uint32) {
 	c.encoder.SetMaxDynamicTableSizeLimit(tableBytes)
 	c.headerBlock.Reset()
 	for _, field := range b.fields {
@@ -215,13 +223,13 @@ func (c *conn) writeHeader(output io.Writer, b batch, tableBytes uint32) {
 	frameType, flags := http2.FrameHeaders, selectFlag(b.endsStream && len(b.data) == 0, http2.FlagHeadersEndStream)
 	for ; c.headerBlock.Len() > 0; frameType, flags = http2.FrameContinuation, 0 {
 		fragment := c.headerBlock.Next(maxFrameBytes)
-		c.writeFrame(output, frameType, flags|selectFlag(c.headerBlock.Len() == 0, http2.FlagHeadersEndHeaders), b.stream.id, fragment)
+		writeFrame(output, frameType, flags|selectFlag(c.headerBlock.Len() == 0, http2.FlagHeadersEndHeaders), b.stream.id, fragment)
 	}
 }
 
 // writeFrame differs from an http2.Framer in that it keeps no buffer for each connection, and copies nothing into one.
-func (c *conn) writeFrame(output io.Writer, frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
-	header := binary.BigEndian.AppendUint32(c.frameHeader[:0], uint32(len(payload))<<8|uint32(frameType))
+func writeFrame(output *bufio.Writer, frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
+	header := binary.BigEndian.AppendUint32(output.AvailableBuffer(), uint32(len(payload))<<8|uint32(frameType))
 	_, _ = output.Write(binary.BigEndian.AppendUint32(append(header, byte(flags)), streamID))
 	_, _ = output.Write(payload)
 }

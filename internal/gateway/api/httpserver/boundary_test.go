@@ -6,14 +6,12 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
-
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 // Each range of sizes also covers the bodies that reach a limit only with their header, chunk framing or TLS overhead.
 func TestBodiesAtBufferBoundariesAreIntact(t *testing.T) {
 	const maxOverheadBytes, tlsRecordBytes = 400, 16 << 10
-	content := makeContent(2*tlsrecord.MaxWriteSize + 1)
+	content := makeContent(2*heldBufferBytes + 1)
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()
 		size, _ := strconv.Atoi(query.Get("size"))
@@ -25,7 +23,7 @@ func TestBodiesAtBufferBoundariesAreIntact(t *testing.T) {
 	})
 	runWithAndWithoutTLS(t, func(t *testing.T, isSecure bool) {
 		conn := startServer(t, Config{Handler: handler}, isSecure).dialReadLoop()
-		for _, limit := range []int{maxBufferedBytes, tlsRecordBytes, tlsrecord.MaxWriteSize, 2 * tlsrecord.MaxWriteSize} {
+		for _, limit := range []int{maxBufferedBytes, tlsRecordBytes, heldBufferBytes, 2 * heldBufferBytes} {
 			for size := limit - maxOverheadBytes; size <= limit+1; size++ {
 				for _, isChunked := range []bool{false, true} {
 					conn.sendRead(fmt.Sprintf("/?size=%d&chunked=%t", size, isChunked))

@@ -7,8 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 // replayConn is an HTTP/1 connection, which passes between net/http and a readLoop.
@@ -24,7 +22,7 @@ type replayConn struct {
 type secureReplayConn struct{ *replayConn }
 
 func (c secureReplayConn) ConnectionState() tls.ConnectionState {
-	return c.Conn.(tlsrecord.Conn).ConnectionState()
+	return c.Conn.(*tls.Conn).ConnectionState()
 }
 
 func (s *Server) newReplayConn(conn net.Conn, entry *connectionEntry) *replayConn {
@@ -94,7 +92,7 @@ func newReturnListener() *returnListener {
 
 // returnConn reports whether the listener took conn.
 func (l *returnListener) returnConn(conn *replayConn) bool {
-	if _, isSecure := conn.Conn.(tlsrecord.Conn); isSecure {
+	if _, isSecure := conn.Conn.(*tls.Conn); isSecure {
 		return l.deliverConn(secureReplayConn{conn})
 	}
 	return l.deliverConn(conn)

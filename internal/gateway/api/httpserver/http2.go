@@ -2,8 +2,8 @@ package httpserver
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
@@ -11,7 +11,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/http2conn"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 const (
@@ -24,27 +23,27 @@ const (
 
 // http2Transport implements http2conn.Transport.
 type http2Transport struct {
-	tlsrecord.Conn
+	*tls.Conn
 	*httpbody.SharedConnection
-	socket net.Conn
 }
 
 func (t http2Transport) WriteBatch(write func(io.Writer) error) error {
 	_ = t.SetWriteDeadline(time.Now().Add(httpbody.MaxWriteTimeout)) // It fails only on a closed connection, which the write reports.
-	return t.Conn.WriteBatch(write)
+	return writeRecords(t.Conn, write)
 }
 
 // Close sends no alert, which could block. A stream has its own end, so a client can tell a truncated one.
-func (t http2Transport) Close() error { return t.socket.Close() }
+func (t http2Transport) Close() error { return t.NetConn().Close() }
 
 // serveHTTP2 returns when the connection and its handlers have ended.
-func (s *Server) serveHTTP2(secure tlsrecord.Conn, socket *meteredConn) {
+func (s *Server) serveHTTP2(secure *tls.Conn) {
+	socket := secure.NetConn().(*coalescingConn)
 	defer socket.entry.removeEntry()
 	ctx := admission.WithClient(s.closed, secure.RemoteAddr(), true)
 	ctx = changeguard.WithConnection(ctx, changeguard.Connection{Socket: socket.entry.socket, ProcessedBytes: &socket.processedBytes})
 	// With this value, a reverse proxy aborts a response whose source fails.
 	ctx = context.WithValue(ctx, http.ServerContextKey, s.standard)
-	http2conn.Serve(ctx, http2Transport{secure, &socket.progress, socket}, http2conn.Config{
+	http2conn.Serve(ctx, http2Transport{secure, &socket.progress}, http2conn.Config{
 		Handler:        http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.serveOnEntry(socket.entry, writer, request) }),
 		PrefaceTimeout: s.standard.ReadHeaderTimeout, IdleTimeout: s.standard.IdleTimeout, MaxHeaderBytes: maxHeaderBytes + 10*http2FieldBytes,
 		Workers: &s.workers, Budget: s.http2Budget, Draining: s.draining, Logger: s.logger,

@@ -11,7 +11,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/base/rawsocket"
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 // evictionSampleSize is the number of waiting connections among which the oldest is closed.
@@ -86,7 +85,7 @@ func (e *connectionEntry) removeEntry() {
 // getEntry takes a connection of a limitingListener.
 func getEntry(conn net.Conn) *connectionEntry {
 	if secure, ok := conn.(*tls.Conn); ok {
-		return tlsrecord.GetSocket(secure).(*meteredConn).entry
+		return secure.NetConn().(*coalescingConn).entry
 	}
 	return getReplayConn(conn).entry
 }
@@ -120,24 +119,17 @@ func (s *Server) acceptSecureConn(entry *connectionEntry) {
 	goroutine.GrowStack()
 	ctx, cancel := context.WithTimeout(s.draining, s.standard.ReadHeaderTimeout)
 	defer cancel()
-	socket := &meteredConn{Conn: rawsocket.Wrap(entry.socket), entry: entry}
-	handshake := tlsrecord.NewServerHandshake(socket, s.tlsConfig)
+	secure := tls.Server(&coalescingConn{Conn: rawsocket.Wrap(entry.socket), entry: entry}, s.tlsConfig)
 	// net/http also gets a failed connection, to log the error and to answer a client that sent plain HTTP.
-	conn := net.Conn(handshake.Conn)
-	if handshake.HandshakeContext(ctx) == nil {
+	conn := net.Conn(secure)
+	switch {
+	case secure.HandshakeContext(ctx) != nil:
+	case secure.ConnectionState().NegotiatedProtocol == "h2":
 		cancel()
-		switch secure, err := handshake.TakeConn(); {
-		case err != nil:
-			s.logger.Error("continue a TLS connection after its handshake", "client", socket.RemoteAddr(), "error", err)
-			entry.removeEntry()
-			_ = socket.Close()
-			return
-		case secure.ConnectionState().NegotiatedProtocol == "h2":
-			s.serveHTTP2(secure, socket)
-			return
-		default:
-			conn = secureReplayConn{s.newReplayConn(secure, entry)}
-		}
+		s.serveHTTP2(secure)
+		return
+	default:
+		conn = secureReplayConn{s.newReplayConn(secure, entry)}
 	}
 	if !s.returned.deliverConn(conn) {
 		entry.removeEntry()

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/selwyn-commons/holdfast/internal/base/rawsocket"
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 // maxBufferedBytes is the most that a response copies. A longer write is sent together with what is buffered.
@@ -161,8 +161,8 @@ func (r *response) send(data []byte) error {
 	if r.err == nil && len(r.output)+len(data) > 0 {
 		_ = r.conn.SetWriteDeadline(r.deadline) // It fails only on a closed connection, which the write reports.
 		r.vector = append(r.vectorStorage[:0], r.output, data)
-		if secure, ok := r.conn.(tlsrecord.Conn); ok {
-			r.err = secure.WriteBatch(func(output io.Writer) error { _, err := r.vector.WriteTo(output); return err })
+		if secure, ok := r.conn.(*tls.Conn); ok {
+			r.err = writeRecords(secure, func(output io.Writer) error { _, err := r.vector.WriteTo(output); return err })
 		} else {
 			r.err = rawsocket.WriteBuffers(r.conn, &r.vector)
 		}

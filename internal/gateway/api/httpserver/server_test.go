@@ -22,7 +22,6 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/protocol/tlsrecord"
 )
 
 // testTimeout only bounds a failing test.
@@ -151,7 +150,7 @@ func TestMixedRequestsOnOneConnection(t *testing.T) {
 		var stream bytes.Buffer
 		var expectations []expectation
 		for index := range 400 {
-			sizes := []int{0, 100, maxBufferedBytes, 3 * maxBufferedBytes, 16 << 10, 3 * tlsrecord.MaxWriteSize / 2}
+			sizes := []int{0, 100, maxBufferedBytes, 3 * maxBufferedBytes, 16 << 10, 3 * heldBufferBytes / 2}
 			expected := expectation{
 				method: []string{"GET", "GET", "GET", "HEAD", "PUT"}[random.IntN(5)], marker: fmt.Sprintf(`"/%d//a%%2Fb/.."`, index),
 				status: []int{200, 200, 404, 204, 304}[random.IntN(5)], size: max(0, sizes[random.IntN(len(sizes))]-random.IntN(400)),
