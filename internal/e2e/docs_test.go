@@ -22,6 +22,8 @@ var (
 	relativeLinkPattern = regexp.MustCompile(`\]\(([^):\s]+)\)`)
 	testCitationPattern = regexp.MustCompile("`((?:Test|Fuzz|Benchmark)[A-Z]\\w+)`")
 	functionPattern     = regexp.MustCompile(`\nfunc (\w+)\(`)
+	// It matches a page's path from the repository's root, or a README's path from the citing Go file's directory.
+	pageCitationPattern = regexp.MustCompile(`\s((?:(?:docs|journal|internal)/[\w/-]+|(?:\.\./)*README)\.md)\b`)
 )
 
 // listFiles returns the paths of the repository's files that have one of the suffixes, apart from build output.
@@ -95,6 +97,20 @@ func TestDocumentsCiteExistingTests(t *testing.T) {
 		for _, testName := range findMatches(t, document, testCitationPattern) {
 			if !slices.Contains(testNames, testName) {
 				t.Errorf("%s cites %s, which does not exist", document, testName)
+			}
+		}
+	}
+}
+
+func TestSourceFilesCiteExistingDocuments(t *testing.T) {
+	for _, filePath := range listFiles(t, ".go", ".proto", ".sh", ".py", ".cfg", ".conf", ".toml", ".yml", ".service") {
+		for _, citation := range findMatches(t, filePath, pageCitationPattern) {
+			target := citation
+			if path.Ext(filePath) == ".go" && strings.TrimLeft(citation, "./") == "README.md" {
+				target = path.Join(path.Dir(filePath), citation)
+			}
+			if _, err := fs.Stat(repository, target); err != nil {
+				t.Errorf("%s cites %s, which does not exist", filePath, citation)
 			}
 		}
 	}
