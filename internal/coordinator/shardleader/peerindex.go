@@ -13,6 +13,9 @@ const (
 	peerScanSweeps = 300
 )
 
+// maxPromptPeers is the most peers with which a leader starts routine inventories at once.
+const maxPromptPeers = 2048
+
 // peerState is what maintenance knows about a peer. A coordinator has one for each peer and each shard that it leads,
 // so it is small.
 type peerState struct {
@@ -27,7 +30,7 @@ type peerState struct {
 	isInventoried bool
 	// wasOnline reports that the peer's last state other than unknown was online.
 	wasOnline bool
-	// needsInventory is set from queueInventory until the inventory starts. isQueued is set while inventoryQueue has the peer.
+	// needsInventory is set from queueInventory or deferInventory until the inventory starts. isQueued is set while inventoryQueue has the peer.
 	needsInventory, isQueued bool
 }
 
@@ -80,12 +83,22 @@ func (x *peerIndex) queueInventory(peer *peerState) {
 	}
 }
 
+// deferInventory is queueInventory, but in a large cluster it leaves the peer to the periodic scan. An election or the loss
+// of a gateway would otherwise add tens of thousands of calls a second to the servers' load; see journal/swarm.md.
+func (x *peerIndex) deferInventory(peer *peerState) {
+	if len(x.peerList) <= maxPromptPeers || peer.Releasing {
+		x.queueInventory(peer)
+	} else {
+		peer.isInventoried, peer.needsInventory = false, peer.IsOnline()
+	}
+}
+
 // queuePeriodicInventories continues the scan for due inventories. Each sweep calls it.
 func (x *peerIndex) queuePeriodicInventories() {
 	now, peerCount := x.getUptime(), len(x.peerList)
 	scanCount := min(peerCount, max(minPeerScan, peerCount/peerScanSweeps))
 	for _, peer := range x.listPeersFrom(x.scanIndex, scanCount) {
-		if peer.isInventoried && now > peer.nextInventory {
+		if peer.needsInventory || peer.isInventoried && now > peer.nextInventory {
 			x.queueInventory(peer)
 		}
 	}

@@ -47,3 +47,45 @@ func TestInventoryQueuePassesFailedAndDepartedPeers(t *testing.T) {
 		t.Fatalf("after the backoff, the queue returned %+v and %+v; expected only peer %d", first, second, failed.ID)
 	}
 }
+
+func TestLargeClusterSpreadsOnlyRoutineInventories(t *testing.T) {
+	const peerCount = 3 * maxPromptPeers
+	index := &stateIndex{peerIndex: newPeerIndex()}
+	putPeers := func(row roster.Peer) {
+		for id := range uint64(peerCount) {
+			row.ID = id + 1
+			index.putPeer(new(row))
+		}
+	}
+	takeInventories := func() (count int) {
+		for peer := index.takeInventoryPeer(); peer != nil; peer = index.takeInventoryPeer() {
+			peer.isInventoried, peer.nextInventory, count = true, time.Hour, count+1
+		}
+		return count
+	}
+	for _, step := range []struct {
+		event               string
+		rows                []roster.Peer
+		expectedPromptCount int
+	}{
+		{"an election", []roster.Peer{{State: policy.StateOnline}}, maxPromptPeers},
+		{"the loss of a gateway", []roster.Peer{{State: policy.StateOnline, ConnectionID: 1}}, 0},
+		{"a restart of all gateways", []roster.Peer{{State: policy.StateUnknown}, {State: policy.StateOnline, ConnectionID: 2}}, 0},
+		{"an absence", []roster.Peer{{State: policy.StateDeparted}, {State: policy.StateOnline, ConnectionID: 3}}, peerCount},
+		{"a restart of the peers", []roster.Peer{{State: policy.StateOnline, BootID: 1}}, peerCount},
+		{"a report of damage", []roster.Peer{{State: policy.StateOnline, BootID: 1, InventoryVersion: 1}}, peerCount},
+	} {
+		for _, row := range step.rows {
+			putPeers(row)
+		}
+		promptCount, laterCount := takeInventories(), 0
+		for range peerCount / minPeerScan {
+			index.queuePeriodicInventories()
+			laterCount += takeInventories()
+		}
+		if promptCount != step.expectedPromptCount || promptCount+laterCount != peerCount {
+			t.Errorf("after %s, %d inventories started at once and %d within one scan; expected %d at once and %d in all",
+				step.event, promptCount, laterCount, step.expectedPromptCount, peerCount)
+		}
+	}
+}

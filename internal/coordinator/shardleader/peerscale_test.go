@@ -68,6 +68,7 @@ func BenchmarkPeersOfALeader(b *testing.B) {
 			tasks.Go(func() { leader.Run(ctx) })
 		}
 		for _, leader := range leaders {
+			testutil.RequireNoError(b, leader.maintenance.requestInventories(ctx, network.ListOnlinePeers()))
 			for m, isDone := leader.maintenance, false; !isDone; time.Sleep(100 * time.Millisecond) {
 				testutil.RequireNoError(b, m.runner.inspectState(ctx, func() {
 					isDone = m.runner.taskCounts[taskInventory] == 0 && m.index.peerList[0].isInventoried

@@ -117,13 +117,19 @@ func (x *stateIndex) putPeer(peer *roster.Peer) {
 			delete(volume.failedDestinations, peer.ID)
 		}
 	}
+	// The first row of a term, and a change of gateways, are no sign that the peer's disk has changed.
+	isRoutine := previous.ID == 0 || state.wasOnline && previous.BootID == peer.BootID && previous.InventoryVersion == peer.InventoryVersion
 	x.recordDeparture(state)
 	if previous.ID == 0 || previous.State != peer.State || previous.BootID != peer.BootID ||
 		previous.ConnectionID != peer.ConnectionID || previous.InventoryVersion != peer.InventoryVersion {
 		if slot := state.inventory; slot != nil {
 			slot.retryTime, slot.failureCount = time.Time{}, 0
 		}
-		x.queueInventory(state)
+		if isRoutine {
+			x.deferInventory(state)
+		} else {
+			x.queueInventory(state)
+		}
 		x.markVolumesDirty(state)
 	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(previous) != isTooSlow(peer) || !peer.IsOnline() {
 		x.markVolumesDirty(state)
