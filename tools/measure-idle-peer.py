@@ -18,6 +18,8 @@ import urllib.request
 from pathlib import Path
 
 TARGET_MIB = 10
+# A peer probes its disk and saves positions for two minutes after a request.
+SETTLE_SECONDS = 125
 
 
 def wait_until(condition):
@@ -60,7 +62,7 @@ def read_counters(process):
 
 
 def report_idle_time(phase, peers, seconds):
-    time.sleep(30)
+    time.sleep(SETTLE_SECONDS)
     samples = {name: [] for name in peers}
     for _ in range(seconds):
         for name, process in peers.items():
@@ -77,7 +79,7 @@ def report_idle_time(phase, peers, seconds):
 def store_and_read_files(manifest, file_count):
     url, contents = manifest["gateways"][0] + "/v1/files", [os.urandom(1_500_000 if index % 100 == 0 else 10_000) for index in range(file_count)]
     for content in contents:
-        send_request(url, manifest["token"], content)
+        send_request(url, manifest["token"], content, "PUT")
     for content in contents:
         if send_request(f"{url}/{hashlib.sha256(content).hexdigest()}", manifest["token"]) != content:
             raise ValueError("a read returned other bytes than were uploaded")

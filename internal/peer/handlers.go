@@ -53,6 +53,7 @@ func (d *daemon) newMux() *link.Mux {
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
 	wire.ReadPosition.Handle(mux, d.handleReadPosition)
 	wire.StorePosition.Handle(mux, d.handleStorePosition)
+	wire.StorePosition.HandleInline(mux, d.handleIdleStorePosition)
 	wire.Inventory.Handle(mux, d.handleInventory)
 	wire.ListVolumes.Handle(mux, func(context.Context, *wire.Empty) (*wire.ListVolumesResponse, error) {
 		return &wire.ListVolumesResponse{VolumeIds: d.store.ListVolumeIDs()}, nil

@@ -64,19 +64,36 @@ func (d *daemon) handleReadPosition(_ context.Context, request *wire.PeerPositio
 }
 
 func (d *daemon) handleStorePosition(_ context.Context, request *wire.PeerPosition) (*wire.Empty, error) {
-	if err := checkPeerPosition(request); err != nil {
+	d.positions.mutex.Lock()
+	isDeferred, err := d.bufferPosition(request)
+	if d.positions.mutex.Unlock(); isDeferred || err != nil {
 		return nil, err
 	}
-	d.positions.mutex.Lock()
+	return nil, d.savePositions()
+}
+
+// handleIdleStorePosition spares an idle peer a new goroutine every few seconds.
+func (d *daemon) handleIdleStorePosition(request *wire.PeerPosition) (*wire.Empty, []byte, error) {
+	if !d.positions.mutex.TryLock() {
+		return nil, nil, link.ErrWouldBlock
+	}
+	defer d.positions.mutex.Unlock()
+	if isDeferred, err := d.bufferPosition(request); isDeferred || err != nil {
+		return nil, nil, err
+	}
+	return nil, nil, link.ErrWouldBlock
+}
+
+// bufferPosition reports whether the position may stay only in memory. It requires d.positions.mutex.
+func (d *daemon) bufferPosition(request *wire.PeerPosition) (isDeferred bool, err error) {
+	if err := checkPeerPosition(request); err != nil {
+		return false, err
+	}
 	if d.positions.unsaved == nil {
 		d.positions.unsaved = map[uint32][]byte{}
 	}
 	d.positions.unsaved[request.RecordIndex] = request.Sealed
-	isDeferred := d.store.IsIdle() && time.Since(d.positions.saveTime) < maxUnsavedTime
-	if d.positions.mutex.Unlock(); isDeferred {
-		return nil, nil
-	}
-	return nil, d.savePositions()
+	return d.store.IsIdle() && time.Since(d.positions.saveTime) < maxUnsavedTime, nil
 }
 
 func (d *daemon) savePositions() error {

@@ -19,9 +19,6 @@ const (
 	// An idle process collects once it has allocated maxIdleGarbageBytes. Between two checks, it may grow by maxIdleGrowthBytes.
 	maxIdleGarbageBytes = 256 << 10
 	maxIdleGrowthBytes  = 16 << 20
-	// The first heartbeats grow the stacks that a collection has shrunk, which reads the stack tables. The program is therefore
-	// unmapped unmapCount times after a collection.
-	unmapCount = 3
 )
 
 // tuneRuntime favours a small process. GOMAXPROCS and GOGC override it.
@@ -41,6 +38,7 @@ func releaseIdleMemory(ctx context.Context, activity <-chan struct{}) {
 		select {
 		case <-activity:
 		default:
+			runtime.GC() // A sync.Pool keeps its buffers through one collection.
 			for debug.FreeOSMemory(); waitForGarbage(ctx, activity); {
 				debug.FreeOSMemory()
 			}
@@ -61,7 +59,8 @@ func waitForGarbage(ctx context.Context, activity <-chan struct{}) bool {
 	defer ticker.Stop()
 	startBytes := stats.TotalAlloc
 	for tickCount := 0; stats.TotalAlloc-startBytes < maxIdleGarbageBytes; tickCount++ {
-		if tickCount < unmapCount {
+		// Work that runs once follows the activity for minutes: stacks grow again, and files are saved and scrubbed.
+		if isPowerOfTwo := tickCount&(tickCount-1) == 0; isPowerOfTwo {
 			unmapProgram()
 		}
 		select {
