@@ -16,7 +16,7 @@ const (
 	minScrubReadBytes = 16 << 10
 	// The first pass starts at a random time between minScrubDelay and maxScrubDelay.
 	minScrubDelay = 5 * time.Second
-	maxScrubDelay = time.Minute
+	maxScrubDelay = 30 * time.Second
 	// The pause between passes is scrubPauseFactor times a pass's duration, and at least minScrubPause.
 	minScrubPause    = 5 * time.Minute
 	scrubPauseFactor = 10
