@@ -16,6 +16,8 @@ type contact struct {
 	address string
 	// acknowledged is the last append that this replica acknowledged to the contact since the contact's last heartbeat.
 	acknowledged entryID
+	// appended is the end of the last append that this replica sent since the contact's last rejection or answer to a heartbeat.
+	appended entryID
 	// The other fields are from the contact's latest message.
 	heardAt         time.Time
 	incarnation     uint64
@@ -92,6 +94,9 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	case raftpb.MsgHeartbeat:
 		sender.acknowledged = entryID{}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
+		if message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject() {
+			sender.appended = entryID{}
+		}
 		if r.gate == nil || message.GetTerm() != r.gate.term {
 			break
 		}
@@ -116,6 +121,13 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(receiver.address, message.GetTerm())
 		return
+	case raftpb.MsgApp:
+		// An append that only announces a commit is of no use before the stores have the entry. The next heartbeat announces both.
+		appended := entryID{Term: message.GetTerm(), Index: message.GetIndex() + uint64(len(message.Entries))}
+		if len(message.Entries) == 0 && appended == receiver.appended {
+			return
+		}
+		receiver.appended = appended
 	case raftpb.MsgAppResp:
 		// An append that only announces a commit would repeat the last acknowledgement. If that one was lost, the
 		// leader asks again after its next heartbeat.
