@@ -96,10 +96,16 @@ type Group struct {
 	isConfirmed   atomic.Bool
 	storageStatus atomic.Pointer[storageStatus]
 
-	queueMutex                 sync.Mutex
-	queuedProposals            []*request
-	queuedReads                []*request
-	pendingCount, pendingBytes int
+	queueMutex                   sync.Mutex
+	queuedProposals, queuedReads requestQueue
+	pendingCount, pendingBytes   int
+}
+
+// requestQueue has the requests that the Raft loop has yet to take.
+type requestQueue struct {
+	requests []*request
+	// isDue is false while all of them are background requests.
+	isDue bool
 }
 
 // request is a call of Propose or ConfirmLeadership.
@@ -186,17 +192,25 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, link.Errorf(link.CodeInvalid, "command has %d bytes; the maximum is %d", len(command), MaxCommandBytes)
 	}
-	return g.submitRequest(ctx, &g.queuedProposals, command)
+	return g.submitRequest(ctx, &g.queuedProposals, command, ctx.Value(backgroundKey{}) == nil)
+}
+
+type backgroundKey struct{}
+
+// WithBackground lets a command that is proposed with the result wait for the next other command or heartbeat, so that several
+// share one entry, which costs much more than a small command does. The order of the commands stays that of the calls.
+func WithBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
 }
 
 // ConfirmLeadership returns nil once quorums of voters and stores have confirmed, after the call began, that this replica
 // leads, and the state machine has published every command committed before the call. Concurrent calls share one round of heartbeats.
 func (g *Group) ConfirmLeadership(ctx context.Context) error {
-	_, err := g.submitRequest(ctx, &g.queuedReads, nil)
+	_, err := g.submitRequest(ctx, &g.queuedReads, nil, true)
 	return err
 }
 
-func (g *Group) submitRequest(ctx context.Context, queue *[]*request, command []byte) (any, error) {
+func (g *Group) submitRequest(ctx context.Context, queue *requestQueue, command []byte, isDue bool) (any, error) {
 	request := &request{ctx: ctx, command: command, size: len(command), done: make(chan struct{})}
 	g.queueMutex.Lock()
 	if count, size := g.pendingCount, g.pendingBytes; count >= maxPendingRequests || size+request.size > maxPendingBytes {
@@ -205,10 +219,10 @@ func (g *Group) submitRequest(ctx context.Context, queue *[]*request, command []
 	}
 	g.pendingCount++
 	g.pendingBytes += request.size
-	*queue = append(*queue, request)
-	isFirst := len(*queue) == 1
+	wasDue := queue.isDue
+	queue.requests, queue.isDue = append(queue.requests, request), wasDue || isDue
 	g.queueMutex.Unlock()
-	if isFirst {
+	if isDue && !wasDue {
 		syncutil.Notify(g.wakeup)
 	}
 	if g.ctx.Err() != nil { // the loop may have drained the queue for the last time
@@ -222,12 +236,21 @@ func (g *Group) submitRequest(ctx context.Context, queue *[]*request, command []
 	}
 }
 
-func (g *Group) takeRequests(queue *[]*request) []*request {
+// takeRequests returns nil unless the queue is due.
+func (g *Group) takeRequests(queue *requestQueue) (requests []*request) {
 	g.queueMutex.Lock()
 	defer g.queueMutex.Unlock()
-	requests := *queue
-	*queue = nil
+	if queue.isDue {
+		requests, *queue = queue.requests, requestQueue{}
+	}
 	return requests
+}
+
+// markProposalsDue ends the wait of the background commands.
+func (g *Group) markProposalsDue() {
+	g.queueMutex.Lock()
+	defer g.queueMutex.Unlock()
+	g.queuedProposals.isDue = len(g.queuedProposals.requests) > 0
 }
 
 func (g *Group) finishRequests(requests []*request, err error) {

@@ -91,6 +91,7 @@ func (g *Group) newNotLeaderError(leader string) error {
 // while a new leader applies its first entry.
 func (r *replica) submitRequests() {
 	if r.softState.RaftState != raft.StateLeader {
+		r.markProposalsDue()
 		if requests := append(r.takeRequests(&r.queuedProposals), r.takeRequests(&r.queuedReads)...); len(requests) > 0 {
 			r.finishRequests(requests, cmp.Or(r.getHaltError(), r.newNotLeaderError(r.getLeaderAddress())))
 		}

@@ -44,6 +44,7 @@ func (r *replica) handleTick(isTimed bool) {
 		r.checkStoreAccess()
 		r.campaignAtStart()
 		r.requestReadIndex()
+		r.markProposalsDue()
 		r.reconcileMembership()
 		r.compactLog()
 		r.expireStagedSnapshot()

@@ -83,7 +83,7 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 			plan.requests = append(plan.requests, cleanupStep{c.remover.finishDrop, holder})
 		case peer.IsOutdated() && holder.Unremoved.Subtract(volume.ListFiles()).IsEmpty():
 		case !holder.Unremoved.IsEmpty():
-			plan.requests = append(plan.requests, cleanupStep{c.remover.removeFiles, holder})
+			plan.requests = append(plan.requests, cleanupStep{c.remover.removeFilesInBackground, holder})
 		}
 		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || peer.IsOutdated() || isTransferring {
 			continue

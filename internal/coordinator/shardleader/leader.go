@@ -20,6 +20,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -118,7 +119,7 @@ func (l *Leader) Run(ctx context.Context) {
 
 // ReportCopies records copies that gateways wrote after a commit, or failed to read.
 func (l *Leader) ReportCopies(ctx context.Context, request *wire.ReportCopiesRequest) (*wire.Empty, error) {
-	command := &catalogpb.UpdateCopies{}
+	command, commandContext := &catalogpb.UpdateCopies{}, consensus.WithBackground(ctx)
 	for _, report := range request.Reports {
 		update := &catalogpb.CopyUpdate{VolumeId: report.VolumeId, PeerId: report.PeerId, Placement: report.Placement}
 		generations := []byte(seqset.Of(report.Generation))
@@ -134,8 +135,9 @@ func (l *Leader) ReportCopies(ctx context.Context, request *wire.ReportCopiesReq
 		}
 		if report.Kind != wire.CopyReport_KIND_STORED {
 			l.maintenance.suspects.Put(holderKey{report.VolumeId, report.PeerId}, report.Kind)
+			commandContext = ctx
 		}
 		command.Updates = append(command.Updates, update)
 	}
-	return &wire.Empty{}, l.updateCopies(ctx, command)
+	return &wire.Empty{}, l.updateCopies(commandContext, command)
 }

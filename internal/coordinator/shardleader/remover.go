@@ -7,6 +7,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -41,6 +42,15 @@ func (r *remover) removeFiles(ctx context.Context, volume *catalog.Volume, holde
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
 	deadErr := r.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
 	return errors.Join(deadErr, r.removeEvictedCopies(ctx, volume, holder, evicted))
+}
+
+// removeFilesInBackground is removeFiles for maintenance. The holders of a deleted file then confirm their removals in one entry.
+func (r *remover) removeFilesInBackground(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	// A repair may be waiting for the slot of an evicted copy, and a long list takes one commit for each request.
+	if holder.Unremoved.Intersect(volume.ListFiles()).IsEmpty() && holder.Unremoved.Count() <= maxRemovalFiles {
+		ctx = consensus.WithBackground(ctx)
+	}
+	return r.removeFiles(ctx, volume, holder)
 }
 
 // removeEvictedCopies sends the request for those of the evicted files that pass the guard. The others keep their slots,
