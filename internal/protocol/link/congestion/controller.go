@@ -73,6 +73,8 @@ type Controller struct {
 // episode is a period in which the modem has a queue.
 type episode struct {
 	rate float64
+	// isThrottled is set if the rate was lowered before the sender had a backlog. initialDelivery then only repeats that rate.
+	isThrottled bool
 	// initialDelivery and recentDelivery are the delivery rates in the first and the last smoothingTime.
 	initialDelivery, recentDelivery float64
 	// byteCount and duration sum the intervals in which the link was full and the sender had a backlog.
@@ -135,6 +137,11 @@ func (c *Controller) AddSample(sample Sample, now time.Time) {
 	case c.current.delay < mildDelay:
 		c.raiseRate()
 	case !c.isDelayReliable(&c.current):
+	case c.episode == nil && c.capacity == 0 && c.current.hasIdleTime:
+		// Without a capacity, the minimum rate is a share of an episode's first delivery rate. Light traffic must not set that.
+		c.hasSeenEmptyQueue = c.hasSeenEmptyQueue && c.current.delay < severeDelay
+	case c.episode == nil && c.capacity == 0 && !c.hasSeenEmptyQueue && !c.current.hasSteadySample:
+		// Nor must slow start behind another flow's queue.
 	case c.episode != nil || c.isCongestionEvident():
 		c.lowerRate()
 	}
@@ -208,8 +215,14 @@ func (c *Controller) lowerRate() {
 	if !c.current.hasIdleTime {
 		e.addInterval(&c.current)
 		rate = min(e.recentDelivery, c.current.getDeliveryRate())
-		// The minimum is a share of a capacity that may be out of date.
-		capacity = min(capacity, 2*e.initialDelivery)
+		// The minimum is a share of a capacity that may be unknown or out of date.
+		if c.capacity == 0 {
+			capacity = 2 * e.initialDelivery
+		} else if !e.isThrottled {
+			capacity = min(capacity, 2*e.initialDelivery)
+		}
+	} else if e.duration == 0 {
+		e.isThrottled = true
 	}
 	if c.capacity > 0 {
 		rate = min(rate, c.capacity*c.gain)

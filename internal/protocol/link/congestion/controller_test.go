@@ -12,26 +12,33 @@ import (
 
 const modelStep = 10 * time.Millisecond
 
-// modem is a fluid model of a link whose sender has a backlog, and sends a marker in each step.
+// modem is a fluid model of a link whose sender sends a marker in each step.
 type modem struct {
 	controller Controller
 	now        time.Time
 	roundTrip  time.Duration
 	// otherShare is the household's traffic, which does not adapt.
 	capacity, otherShare, queuedBytes float64
+	// offeredRate, if not 0, is all that the sender has to send. Otherwise it has a backlog.
+	offeredRate float64
 	// drawExtraDelay, if set, returns a delay that does not depend on the sender.
 	drawExtraDelay func() time.Duration
 	pending        []Sample
 }
 
+// drawModem returns a link whose capacity the controller has measured.
 func drawModem(t *rapid.T) *modem {
-	m := &modem{
+	m := drawUnusedModem(t)
+	m.simulateSending(10 * time.Second)
+	return m
+}
+
+func drawUnusedModem(t *rapid.T) *modem {
+	return &modem{
 		now:       time.Unix(1, 0),
 		capacity:  125e3 * rapid.Float64Range(1, 500).Draw(t, "mbits"),
 		roundTrip: time.Duration(rapid.IntRange(20, 120).Draw(t, "roundTripMs")) * time.Millisecond,
 	}
-	m.simulateSending(10 * time.Second)
-	return m
 }
 
 func (m *modem) simulateSending(duration time.Duration) (utilization float64, delayP95 time.Duration) {
@@ -45,13 +52,17 @@ func (m *modem) simulateSending(duration time.Duration) (utilization float64, de
 		if paced := m.controller.GetRate(m.now); paced > 0 {
 			rate = min(rate, paced)
 		}
+		isIdle := m.offeredRate > 0 && m.offeredRate < rate
+		if isIdle {
+			rate = m.offeredRate
+		}
 		utilization += rate / m.capacity * float64(modelStep) / float64(duration)
 		m.queuedBytes = max(m.queuedBytes+(rate-(1-m.otherShare)*m.capacity)*modelStep.Seconds(), 0)
 		delay := time.Duration(m.queuedBytes / m.capacity * float64(time.Second))
 		if delays = append(delays, delay); m.drawExtraDelay != nil {
 			delay += m.drawExtraDelay()
 		}
-		m.pending = append(m.pending, Sample{SentAt: m.now, Delay: delay, BaseRoundTrip: m.roundTrip, ByteCount: int(rate * modelStep.Seconds())})
+		m.pending = append(m.pending, Sample{SentAt: m.now, Delay: delay, BaseRoundTrip: m.roundTrip, ByteCount: int(rate * modelStep.Seconds()), FollowsIdle: isIdle})
 	}
 	slices.Sort(delays)
 	return utilization, delays[len(delays)*95/100]
@@ -90,6 +101,25 @@ func TestControllerYieldsToStandingQueueAndRecovers(t *testing.T) {
 		m.simulateSending(time.Second)
 		m.requireSending(t, time.Second, 0.85, 40*time.Millisecond)
 	})
+}
+
+// Light traffic shows nothing about the capacity, so it must not become the basis of the minimum rate.
+func TestBacklogAfterLightTrafficGetsItsShareBehindStandingQueue(t *testing.T) {
+	for name, draw := range map[string]func(*rapid.T) *modem{"known capacity": drawModem, "unknown capacity": drawUnusedModem} {
+		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
+			m := draw(t)
+			m.offeredRate = 10e3
+			m.simulateSending(5 * time.Second)
+			delay := time.Duration(rapid.IntRange(30, 300).Draw(t, "delayMs")) * time.Millisecond
+			m.drawExtraDelay = func() time.Duration { return delay }
+			m.simulateSending(5 * time.Second)
+			m.offeredRate = 0
+			m.simulateSending(15 * time.Second)
+			if utilization, _ := m.simulateSending(time.Minute); utilization < 0.03 || utilization > 0.15 {
+				t.Fatalf("utilization behind a standing queue is %.4f; expected 0.03 to 0.15", utilization)
+			}
+		}))
+	}
 }
 
 func TestControllerLeavesRoomForCallAndRestoresCapacity(t *testing.T) {
