@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
 )
@@ -22,6 +24,9 @@ type gate struct {
 	replicator       *replicator.Replicator
 	cancel           context.CancelFunc
 	progress         map[string]replicator.Progress
+	// announcedIndex is the commit index that the replicator has. latestCommit, which any goroutine may read, led up to it.
+	announcedIndex uint64
+	latestCommit   atomic.Pointer[entryBatch]
 
 	// membership and intended gave the replicator its stores.
 	membership *logstorepb.Configuration
@@ -80,6 +85,7 @@ func (r *replica) followLeadership() {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	started := &gate{term: r.getTerm(), startIndex: r.log.termStarts[len(r.log.termStarts)-1].Index, cancel: cancel, advancedAt: time.Now()}
+	started.announcedIndex = r.log.committedIndex
 	started.replicator = replicator.New(replicator.Config{
 		GroupID: r.id, Authority: &logstorepb.Authority{Ballot: r.member.Ballot, LossBallot: r.log.membership.LossBallot},
 		Pool: r.host.config.Pool, Confirmer: r.host.confirmer, Logger: r.logger, Source: logSource{r.Group, started}, Notify: func() { syncutil.Notify(r.storeWakeup) },
@@ -101,6 +107,12 @@ func (r *replica) advanceGate() {
 	if membership != gate.membership || intended != gate.intended {
 		gate.membership, gate.intended = membership, intended
 		gate.replicator.SetStores(recovery.ListStores(membership, cmp.Or(intended, &intendedStores{}).addresses...))
+	}
+	if gate.announcedIndex != r.log.committedIndex {
+		// After an error the batch is nil, and the replicator's own read reports it.
+		batch, _ := r.readCommittedEntries(gate.announcedIndex, logstore.MaxBatchBytes)
+		gate.latestCommit.Store(batch)
+		gate.announcedIndex = r.log.committedIndex
 	}
 	gate.replicator.Advance(r.log.committedIndex, r.log.applied.Index)
 	index := recovery.ComputeDurableIndex(membership, gate.startIndex, r.log.hardState.GetCommit(), func(store string) uint64 { return gate.progress[store].SyncedIndex })

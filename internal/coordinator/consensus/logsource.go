@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
 )
@@ -19,38 +20,58 @@ type logSource struct {
 	gate  *gate
 }
 
-// ReadEntries implements replicator.Source.
-func (s logSource) ReadEntries(ctx context.Context, afterIndex, maxBytes uint64) (previous *logstorepb.Position, entries []*logstorepb.Entry, err error) {
-	var stored []*raftpb.Entry
+// entryBatch is a run of committed entries, and the position before them. It is never modified.
+type entryBatch struct {
+	previous *logstorepb.Position
+	entries  []*logstorepb.Entry
+}
+
+// ReadEntries implements replicator.Source. A store that keeps up needs the latest commit, which costs no turn of the Raft loop.
+func (s logSource) ReadEntries(ctx context.Context, afterIndex, maxBytes uint64) (*logstorepb.Position, []*logstorepb.Entry, error) {
+	batch := s.gate.latestCommit.Load()
+	if batch != nil && batch.previous.Index == afterIndex && maxBytes >= logstore.MaxBatchBytes {
+		return batch.previous, batch.entries, nil
+	}
 	var readErr error
-	err = s.group.callInLoop(ctx, func(r *replica) error {
-		switch {
-		case r.gate != s.gate:
+	err := s.group.callInLoop(ctx, func(r *replica) error {
+		if r.gate != s.gate {
 			readErr = r.newNotLeaderError("")
-		case afterIndex < r.log.compacted.Index:
-			readErr = replicator.ErrCompacted
-		case afterIndex > r.log.committedIndex:
-			readErr = replicator.ErrUncommitted
-		default:
-			if previous = r.log.getPosition(afterIndex); afterIndex < r.log.committedIndex {
-				stored, readErr = r.log.Entries(afterIndex+1, r.log.committedIndex+1, maxBytes)
-			}
+		} else {
+			batch, readErr = r.readCommittedEntries(afterIndex, maxBytes)
 		}
 		return nil
 	})
 	if err := cmp.Or(err, readErr); err != nil {
 		return nil, nil, err
 	}
+	return batch.previous, batch.entries, nil
+}
+
+// readCommittedEntries has the contract of replicator.Source.ReadEntries.
+func (r *replica) readCommittedEntries(afterIndex, maxBytes uint64) (*entryBatch, error) {
+	switch {
+	case afterIndex < r.log.compacted.Index:
+		return nil, replicator.ErrCompacted
+	case afterIndex > r.log.committedIndex:
+		return nil, replicator.ErrUncommitted
+	case afterIndex == r.log.committedIndex:
+		return &entryBatch{previous: r.log.getPosition(afterIndex)}, nil
+	}
+	stored, err := r.log.Entries(afterIndex+1, r.log.committedIndex+1, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	batch := &entryBatch{previous: r.log.getPosition(afterIndex)}
 	for _, entry := range stored {
 		converted := &logstorepb.Entry{Term: entry.GetTerm(), Index: entry.GetIndex(), Type: uint32(entry.GetType()), Data: entry.Data}
 		if entry.GetType() == raftpb.EntryConfChange {
 			if converted.Configuration, err = decodeMembershipChange(entry); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 		}
-		entries = append(entries, converted)
+		batch.entries = append(batch.entries, converted)
 	}
-	return previous, entries, nil
+	return batch, nil
 }
 
 // OpenSnapshot implements replicator.Source.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
@@ -38,6 +39,7 @@ func (c *Confirmer) addSender(s *sender) {
 	c.mutex.Unlock()
 	if !isRunning {
 		c.startGoroutine(func() {
+			goroutine.GrowStack()
 			for senders := c.takeSenders(s.address); len(senders) > 0; senders = c.takeSenders(s.address) {
 				c.confirmRounds(s.address, senders)
 			}
@@ -70,7 +72,8 @@ func (c *Confirmer) confirmRounds(address string, senders []*sender) {
 		err = fmt.Errorf("the store returned %d results for %d groups", len(response.Results), len(senders))
 	}
 	for index, s := range senders {
-		if err == nil && s.checkResult(response.Results[index], rounds[index]) == nil {
+		recordRound := func(progress *Progress) { progress.ConfirmedRound = max(progress.ConfirmedRound, rounds[index]) }
+		if err == nil && s.checkResult(response.Results[index], recordRound) == nil {
 			s.confirmedState.Store(response.Results[index].State)
 		} else if c.ctx.Err() == nil && !s.isQueued.Swap(true) {
 			time.AfterFunc(retryDelay, func() {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -76,7 +77,10 @@ func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
 				return err
 			}
 			sentIndex, sentBytes, inflightCount = getEndIndex(request), proto.Size(request), inflightCount+1
-			goroutines.Go(func() { results <- s.sendAppendRequest(ctx, request) })
+			goroutines.Go(func() {
+				goroutine.GrowStack()
+				results <- s.sendAppendRequest(ctx, request)
+			})
 		}
 	}
 }
@@ -100,17 +104,14 @@ func (s *sender) buildAppendRequest(ctx context.Context, afterIndex uint64) (*lo
 
 func (s *sender) sendAppendRequest(ctx context.Context, request *logstorepb.AppendRequest) appendResult {
 	result, err := callStore(ctx, s, logstore.AppendMethod, request)
-	if err == nil {
-		err = s.checkResult(result, 0)
-	}
 	if err != nil {
 		return appendResult{err: err}
 	}
 	endIndex := getEndIndex(request)
-	s.updateProgress(func(progress *Progress) {
+	err = s.checkResult(result, func(progress *Progress) {
 		if progress.SyncedIndex = max(progress.SyncedIndex, endIndex); endIndex >= request.AppliedIndex {
 			progress.Err = nil
 		}
 	})
-	return appendResult{endIndex: endIndex, state: result.State}
+	return appendResult{endIndex, result.State, err}
 }

@@ -73,13 +73,13 @@ func (s *sender) updateProgress(update func(*Progress)) {
 	}
 }
 
-// checkResult records what an answer shows about the store, and returns nil if the request was accepted. round is 0 unless it was a confirmation.
-func (s *sender) checkResult(result *logstorepb.Result, round uint64) (err error) {
+// checkResult records what an answer shows about the store, and returns nil if the request was accepted. It then also calls recordAcceptance.
+func (s *sender) checkResult(result *logstorepb.Result, recordAcceptance func(*Progress)) (err error) {
 	s.updateProgress(func(progress *Progress) {
 		progress.HeardAt = time.Now()
 		switch result.Outcome {
 		case logstore.Accepted:
-			progress.ConfirmedRound = max(progress.ConfirmedRound, round)
+			recordAcceptance(progress)
 		case logstore.Superseded:
 			progress.HigherBallot = max(progress.HigherBallot, result.State.GetBallot())
 			err = fmt.Errorf("the store has ballot %#x, which supersedes %#x", result.State.GetBallot(), s.config.Authority.GetBallot())

@@ -80,7 +80,7 @@ func (s *sender) sendSnapshot(ctx context.Context, prepare func(snapshotIndex ui
 		result, _, err := logstore.InstallMethod.CallWithPayload(callCtx, store, request, payload)
 		cancel()
 		if err == nil {
-			err = s.checkResult(result, 0)
+			err = s.checkResult(result, func(*Progress) {})
 		}
 		if err != nil {
 			return err
