@@ -43,13 +43,13 @@ type Server struct {
 	tables map[uint32]*Table
 	// wakeups has the channel of each gateway's waiting call.
 	wakeups map[uint64]chan struct{}
-	// roundCalls has the calls that the end of the next round of confirmations answers.
-	roundCalls map[*call]struct{}
+	// roundEnd is closed, and replaced, when the next round of confirmations has ended.
+	roundEnd chan struct{}
 }
 
 // StartServer serves kind on mux until Close.
 func StartServer(kind Kind, mux *link.Mux, logger *slog.Logger) *Server {
-	s := &Server{kind: kind, logger: logger, clockID: rand.Uint64() | 1, origin: time.Now(), wakeups: map[uint64]chan struct{}{}, roundCalls: map[*call]struct{}{}}
+	s := &Server{kind: kind, logger: logger, clockID: rand.Uint64() | 1, origin: time.Now(), wakeups: map[uint64]chan struct{}{}, roundEnd: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startGoroutine(s.runRounds)
 	kind.Method.Handle(mux, s.renewLeases)
@@ -146,18 +146,10 @@ func (s *Server) runRounds(ctx context.Context) {
 				remainingCount = 0
 			}
 		}
-		s.answerRoundCalls()
-	}
-}
-
-// answerRoundCalls builds the answers one after another. Each locks every table, so concurrent ones would mostly contend.
-func (s *Server) answerRoundCalls() {
-	s.mutex.Lock()
-	calls := s.roundCalls
-	s.roundCalls = make(map[*call]struct{}, len(calls))
-	s.mutex.Unlock()
-	for c := range calls {
-		c.roundAnswer <- s.buildAnswer(c)
+		s.mutex.Lock()
+		close(s.roundEnd)
+		s.roundEnd = make(chan struct{})
+		s.mutex.Unlock()
 	}
 }
 
@@ -165,41 +157,26 @@ func (s *Server) answerRoundCalls() {
 type call struct {
 	request                *wire.RenewLeasesRequest
 	arrival, earliestStart time.Time
-	// roundAnswer has room for the one answer of a round. A call that has ended without it discards it, like a lost response.
-	roundAnswer chan answer
 }
 
-type answer struct {
-	response *wire.RenewLeasesResponse
-	// hasFailed reports that the changes of a shard could not be listed.
-	hasFailed bool
-}
-
-func (c *call) getPoll(shard uint32, now time.Time) poll {
+func (c call) getPoll(shard uint32, now time.Time) poll {
 	return poll{c.request, Cursor{c.request.CursorIds[shard], c.request.CursorCounts[shard]}, c.earliestStart, now}
 }
 
-func (c *call) hasShard(shard uint32) bool { return int64(shard) < int64(len(c.request.CursorIds)) }
+func (c call) hasShard(shard uint32) bool { return int64(shard) < int64(len(c.request.CursorIds)) }
 
 func (s *Server) renewLeases(ctx context.Context, request *wire.RenewLeasesRequest) (*wire.RenewLeasesResponse, error) {
 	if len(request.CursorIds) != len(request.CursorCounts) {
 		return nil, link.Errorf(link.CodeInvalid, "cursor_ids has %d elements and cursor_counts %d; expected equal numbers", len(request.CursorIds), len(request.CursorCounts))
 	}
 	now := time.Now()
-	c := &call{request, now, now, make(chan answer, 1)}
+	c := call{request, now, now}
 	if request.ClockId == s.clockID {
 		c.earliestStart = s.origin.Add(time.Duration(request.EarliestNs))
 	}
-	result, err := s.waitForAnswer(ctx, c)
-	if result.hasFailed {
-		// The next call would be answered at once for the same changes.
-		syncutil.Sleep(ctx, retryInterval)
+	if err := s.waitForAnswer(ctx, c); err != nil {
+		return nil, err
 	}
-	return result.response, err
-}
-
-// buildAnswer grants the leases that it can, and lists their changes.
-func (s *Server) buildAnswer(c *call) answer {
 	response := &wire.RenewLeasesResponse{ClockId: s.clockID, ArrivalNs: int64(c.arrival.Sub(s.origin)), LeaseMs: s.kind.Duration.Milliseconds()}
 	hasFailed, updateBytes, answerTime := false, 0, time.Now()
 	for shard, table := range s.getTables() {
@@ -220,41 +197,45 @@ func (s *Server) buildAnswer(c *call) answer {
 			response.RenewedShards, response.StartOffsetsNs = append(response.RenewedShards, shard), append(response.StartOffsetsNs, int64(start.Sub(c.arrival)))
 		}
 	}
-	return answer{response, hasFailed}
+	if hasFailed {
+		// The next call would be answered at once for the same changes.
+		syncutil.Sleep(ctx, retryInterval)
+	}
+	return response, nil
 }
 
 // waitForAnswer returns when a shard has a change or a new lease for the gateway, or else at the end of the next round.
-func (s *Server) waitForAnswer(ctx context.Context, c *call) (answer, error) {
+func (s *Server) waitForAnswer(ctx context.Context, c call) error {
 	wakeup, gatewayID := make(chan struct{}, 1), c.request.GatewayId
 	s.mutex.Lock()
-	holdTime := min(time.Duration(len(s.wakeups))*s.kind.callSpacing, s.kind.RenewInterval/2)
-	s.wakeups[gatewayID], s.roundCalls[c] = wakeup, struct{}{}
+	holdTime, roundEnd := min(time.Duration(len(s.wakeups))*s.kind.callSpacing, s.kind.RenewInterval/2), s.roundEnd
+	s.wakeups[gatewayID] = wakeup
 	s.mutex.Unlock()
 	s.hasCalls.Store(true)
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if delete(s.roundCalls, c); s.wakeups[gatewayID] == wakeup {
+		if s.wakeups[gatewayID] == wakeup {
 			delete(s.wakeups, gatewayID)
 		}
 	}()
 	for !s.checkPolls(c) {
 		select {
 		case <-ctx.Done():
-			return answer{}, ctx.Err()
-		case result := <-c.roundAnswer:
-			return result, nil
+			return ctx.Err()
+		case <-roundEnd:
+			return nil
 		case <-wakeup:
 		}
 	}
 	if remaining := holdTime - time.Since(c.arrival); remaining >= minHoldTime && !syncutil.Sleep(ctx, remaining) {
-		return answer{}, ctx.Err()
+		return ctx.Err()
 	}
-	return s.buildAnswer(c), nil
+	return nil
 }
 
 // checkPolls visits every shard, because each records the gateway's progress.
-func (s *Server) checkPolls(c *call) (isReady bool) {
+func (s *Server) checkPolls(c call) (isReady bool) {
 	now := time.Now()
 	for shard, table := range s.getTables() {
 		isReady = c.hasShard(shard) && table.checkPoll(c.getPoll(shard, now)) || isReady
