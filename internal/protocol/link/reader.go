@@ -53,6 +53,8 @@ type frameReader struct {
 	// The next marker was announced for markerOffset or later, unless markerExpiresAt has passed.
 	markerOffset    int64
 	markerExpiresAt time.Time
+	// hasSpacing is set once a marker has announced another, which a sender on the local network never does.
+	hasSpacing bool
 }
 
 func (r *frameReader) Read(p []byte) (int, error) {

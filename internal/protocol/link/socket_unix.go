@@ -103,8 +103,8 @@ type socketReader struct {
 
 func (r *socketReader) setWakeThreshold(threshold wakeThreshold) {
 	// The reader cannot know of the plaintext in an incomplete record.
-	r.lowWatermark = threshold.byteCount - r.records.getPartialSize()
-	if r.lowWatermark < minThresholdBytes || !rawsocket.HasLowWatermark {
+	r.lowWatermark = max(threshold.byteCount-r.records.getPartialSize(), r.records.bodyRemaining)
+	if r.lowWatermark < minThresholdBytes || threshold.expiresAt.IsZero() || !rawsocket.HasLowWatermark {
 		r.lowWatermark, threshold.expiresAt = 0, time.Time{}
 	}
 	if !threshold.expiresAt.Equal(r.deadline) {

@@ -13,7 +13,8 @@ const (
 	minThresholdBytes = 2 * segmentSize
 )
 
-// wakeThreshold is the number of further plaintext bytes that a reader waits for, until expiresAt. Zero means any byte.
+// wakeThreshold is the number of further plaintext bytes that a reader waits for, until expiresAt. It also waits for
+// the end of a TLS record that has begun. The zero value means any byte.
 type wakeThreshold struct {
 	byteCount int
 	expiresAt time.Time
@@ -22,15 +23,26 @@ type wakeThreshold struct {
 // announceMarker records that the next marker follows spacing bytes.
 func (r *frameReader) announceMarker(spacing uint64) {
 	r.markerOffset, r.markerExpiresAt = r.offset+int64(min(spacing, bufferSize)), time.Now().Add(thresholdLifetime)
+	r.hasSpacing = r.hasSpacing || spacing > 0
 }
 
 // computeWakeThreshold returns the least bytes after which the next marker or the end of a partial message can arrive.
+// Without an announcement, as in TCP's slow start, that is the rest of the current frame.
 func (r *frameReader) computeWakeThreshold() wakeThreshold {
-	if r.markerOffset-r.offset < minThresholdBytes || time.Until(r.markerExpiresAt) < time.Millisecond {
+	if !r.hasSpacing {
 		return wakeThreshold{}
 	}
+	now, frameBytes := time.Now(), max(r.frameEnd-r.offset, 0)
+	if announcedBytes := r.countAnnouncedBytes(frameBytes); announcedBytes > frameBytes && r.markerExpiresAt.Sub(now) >= time.Millisecond {
+		return wakeThreshold{int(announcedBytes), r.markerExpiresAt}
+	}
+	// This expiry only shows that a slow sender is alive.
+	return wakeThreshold{int(frameBytes), now.Add(thresholdLifetime)}
+}
+
+// countAnnouncedBytes returns the plaintext before the announced marker or the end of a partial message.
+func (r *frameReader) countAnnouncedBytes(frameBytes int64) int64 {
 	byteCount, hasPartial := r.markerOffset-r.offset, false
-	frameBytes := max(r.frameEnd-r.offset, 0)
 	for _, partial := range r.lanes {
 		if partial != nil {
 			byteCount, hasPartial = min(byteCount, frameBytes+int64(partial.getSize()-partial.receivedSize)), true
@@ -39,5 +51,5 @@ func (r *frameReader) computeWakeThreshold() wakeThreshold {
 	if !hasPartial || frameBytes > 0 && r.isLastFrame {
 		byteCount = frameBytes
 	}
-	return wakeThreshold{int(byteCount), r.markerExpiresAt}
+	return byteCount
 }
