@@ -29,3 +29,15 @@ func TestSocketReturnsFewerBytesThanThresholdAfterExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestWatermarkCoversIncompleteRecord(t *testing.T) {
+	const receivedSize, missingSize = 1005, 7192
+	reader := &socketReader{socket: new(net.TCPConn)}
+	reader.records.advance(append([]byte{23, 3, 3, 0x20, 0}, make([]byte, 1000)...))
+	expiresAt := time.Now().Add(time.Hour)
+	for threshold, expected := range map[wakeThreshold]int{{}: 0, {0, expiresAt}: missingSize, {20_000, expiresAt}: 20_000 - receivedSize} {
+		if reader.setWakeThreshold(threshold); reader.lowWatermark != expected {
+			t.Errorf("the low watermark for %+v is %d; expected %d", threshold, reader.lowWatermark, expected)
+		}
+	}
+}

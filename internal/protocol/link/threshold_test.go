@@ -110,3 +110,23 @@ func TestWakeThresholdDelaysNoResponseOrMarker(t *testing.T) {
 		}
 	}
 }
+
+func TestWakeThresholdCoversFrameAfterAnnouncementExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes, spacing = 5000, 20_000
+		reader := frameReader{frameEnd: frameBytes}
+		reader.lanes[firstForegroundLane] = &partialMessage{envelope: envelope{payloadSize: 1 << 16}, receivedSize: frameBytes}
+		expectThreshold := func(state string, expected wakeThreshold) {
+			t.Helper()
+			if actual := reader.computeWakeThreshold(); actual.byteCount != expected.byteCount || !actual.expiresAt.Equal(expected.expiresAt) {
+				t.Errorf("%s: the threshold is %+v; expected %+v", state, actual, expected)
+			}
+		}
+		reader.announceMarker(0)
+		expectThreshold("after a probe", wakeThreshold{})
+		reader.announceMarker(spacing)
+		expectThreshold("after an announcement", wakeThreshold{spacing, time.Now().Add(thresholdLifetime)})
+		time.Sleep(thresholdLifetime)
+		expectThreshold("after its expiry", wakeThreshold{frameBytes, time.Now().Add(thresholdLifetime)})
+	})
+}
