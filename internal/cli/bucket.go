@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
 
 func newBucketCommand() *cobra.Command {
@@ -64,6 +65,34 @@ func (r bucketSetResult) formatText() (text string) {
 	return text
 }
 
+func (r *bucketSetResult) setPublicRead(ctx context.Context, archive *client.Client, settings client.BucketSettings) error {
+	stored, err := archive.SetBucketSettings(ctx, r.Bucket, settings)
+	r.BucketSettings = &stored
+	return err
+}
+
+// setPrivatePrefixes reports each directory that has no key, because a mistyped one leaves the intended keys public.
+func (r *bucketSetResult) setPrivatePrefixes(ctx context.Context, command *cobra.Command, archive *client.Client, directories []string) error {
+	for _, directory := range directories {
+		prefix, err := transfer.FindSpelling(ctx, archive, makePrefix(client.Name{Bucket: r.Bucket, Key: directory}))
+		if err != nil {
+			return err
+		}
+		switch first, err := findFirstObject(ctx, archive, prefix); {
+		case err != nil:
+			return err
+		case first != nil || directory == "":
+		case strings.HasPrefix(strings.TrimPrefix(directory, "s3://"), r.Bucket+"/"):
+			return cliutil.UsageErrorf("--private-prefix is %s, which starts with the bucket's name and has no key; expected a directory without its bucket", directory)
+		default:
+			command.PrintErrf("warning: no key starts with %s yet\n", cliutil.EscapeText(prefix.String()))
+		}
+	}
+	stored, err := archive.SetPrivatePrefixes(ctx, r.Bucket, directories)
+	r.PrivateSettings = &stored
+	return err
+}
+
 func newBucketSetCommand() *cobra.Command {
 	isPublic, maxAge := false, client.DefaultMaxAge
 	var origins, privatePrefixes []string
@@ -92,16 +121,19 @@ Every gateway applies the change before the command returns. Browsers and proxie
 				return err
 			}
 		}
-		// The prefixes precede the opening of the bucket, so that they are never readable.
-		if setsPrefixes {
-			stored, err := archive.SetPrivatePrefixes(ctx, result.Bucket, privatePrefixes)
-			if result.PrivateSettings = &stored; err != nil {
+		// Whatever restricts access goes first, so that nothing is readable between the two calls that was not before or after.
+		if setsPublicRead && !isPublic {
+			if err := result.setPublicRead(ctx, archive, client.BucketSettings{}); err != nil {
 				return err
 			}
 		}
-		if setsPublicRead {
-			stored, err := archive.SetBucketSettings(ctx, result.Bucket, client.BucketSettings{PublicRead: isPublic, MaxAgeSeconds: int(maxAge.Seconds())})
-			if result.BucketSettings = &stored; err != nil {
+		if setsPrefixes {
+			if err := result.setPrivatePrefixes(ctx, command, archive, privatePrefixes); err != nil {
+				return err
+			}
+		}
+		if isPublic {
+			if err := result.setPublicRead(ctx, archive, client.BucketSettings{PublicRead: true, MaxAgeSeconds: int(maxAge.Seconds())}); err != nil {
 				return err
 			}
 		}

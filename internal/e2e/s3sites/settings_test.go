@@ -6,7 +6,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -122,25 +126,38 @@ func testACLs(s site) {
 }
 
 func testPrivatePrefix(s site) {
-	s.setBucket("--public-read", "--private-prefix", "backups", "--private-prefix", "a,b/")
+	s.setBucket("--public-read", "--private-prefix", "backups", "--private-prefix", "a,\u00fc/")
 	s.setBucket("--public-read", "--max-age", "1s")
-	for key, isPublic := range map[string]bool{"backups/archive": false, "a,b/c": false, "backups": true, "backups-old/archive": true} {
+	for key, isPublic := range map[string]bool{"backups/archive": false, "a,\u00fc/c": false, "a,u\u0308/c": false, "backups": true, "backups-old/archive": true} {
 		for _, acl := range []types.ObjectCannedACL{"private", "public-read"} {
 			code := getErrorCode(s.s3.PutObject(s.T.Context(), &s3.PutObjectInput{Bucket: s.bucket, Key: &key, ACL: acl, Body: strings.NewReader(key)}))
 			s.expectEqual(fmt.Sprint("the acceptance of ", acl, " for ", key), code == "", isPublic == (acl == "public-read"))
 		}
 		gateway, hash := s.Manifest().Gateways[1], sha256.Sum256([]byte(key))
-		for _, url := range []string{
+		for _, address := range []string{
 			s.getURL("/" + key), s.getURL("/" + strings.ReplaceAll(key, "/", "%2F")), fmt.Sprintf("%s/v1/files/%x", gateway, hash),
 			gateway + "/v1/buckets/private-prefix/objects/" + key, gateway + "/v1/buckets/private-prefix/metadata/" + key,
 		} {
-			response := s.sendRequest(http.MethodGet, url, "", client.NameHeader+": private-prefix/"+key, "Origin: https://other.test")
-			s.expectEqual("the anonymous access to "+url, []bool{response.StatusCode == http.StatusOK, response.Header.Get("Access-Control-Allow-Origin") != ""}, []bool{isPublic, isPublic})
+			response := s.sendRequest(http.MethodGet, address, "", client.NameHeader+": private-prefix/"+url.PathEscape(key), "Origin: https://other.test")
+			s.expectEqual("the anonymous access to "+address, []bool{response.StatusCode == http.StatusOK, response.Header.Get("Access-Control-Allow-Origin") != ""}, []bool{isPublic, isPublic})
 		}
 		s.expectEqual("a signed read", s.readObject(key, nil), key)
 	}
-	s.RequireCommand(cliutil.ExitUsage, "bucket", "set", *s.bucket, "--private-prefix", "a", "--private-prefix", "")
-	s.setBucket("--private-prefix", "")
+	for _, mistyped := range []string{"", "/backups", "./backups", "backups/*", "private-prefix/backups"} {
+		s.RequireCommand(cliutil.ExitUsage, "bucket", "set", *s.bucket, "--private-prefix", "a", "--private-prefix", mistyped)
+	}
+	var closing sync.WaitGroup
+	var isClosed atomic.Bool
+	defer closing.Wait()
+	closing.Go(func() {
+		defer isClosed.Store(true)
+		s.setBucket("--public-read=false", "--private-prefix", "")
+	})
+	for !isClosed.Load() && !s.T.Failed() {
+		s.expectEqual("a read while the bucket is being closed", s.sendRequest(http.MethodGet, s.getURL("/backups/archive"), "").StatusCode, http.StatusForbidden)
+		time.Sleep(20 * time.Millisecond)
+	}
+	s.setBucket("--public-read")
 	s.expectEqual("a read without the prefix", s.sendRequest(http.MethodGet, s.getURL("/backups/archive"), "").StatusCode, http.StatusOK)
 }
 

@@ -3,12 +3,14 @@ package names
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -48,7 +50,12 @@ type publicSnapshot struct {
 
 func (p *publicSnapshot) findBucket(name Name) *PublicBucket {
 	bucket := p.buckets[name.Bucket]
-	if bucket != nil && slices.ContainsFunc(bucket.privatePrefixes, func(prefix string) bool { return strings.HasPrefix(name.Key, prefix) }) {
+	if bucket == nil || len(bucket.privatePrefixes) == 0 {
+		return bucket
+	}
+	// A prefix covers every spelling that looks equal, because its operator cannot see which one is stored.
+	key := norm.NFC.String(name.Key)
+	if slices.ContainsFunc(bucket.privatePrefixes, func(prefix string) bool { return strings.HasPrefix(key, norm.NFC.String(prefix)) }) {
 		return nil
 	}
 	return bucket
@@ -148,7 +155,12 @@ func (s *Store) SetPrivatePrefixes(ctx context.Context, bucket string, directori
 		if err := (Name{bucket, directory}).Validate(); err != nil {
 			return nil, fmt.Errorf("private prefix %d: %w", index+1, err)
 		}
-		prefixes[index] = strings.TrimSuffix(directory, "/") + "/"
+		// Such a prefix would protect none of the keys that its operator means.
+		if directory = strings.TrimSuffix(directory, "/"); !fs.ValidPath(directory) || directory == "." || strings.Contains(directory, "*") {
+			return nil, fmt.Errorf("%w: the private prefix is %q; expected a directory in the bucket, such as drafts/, without '*', '.', '..' or a leading slash",
+				ErrInvalidKey, directories[index])
+		}
+		prefixes[index] = directory + "/"
 	}
 	if err := s.editSettings(ctx, bucket, func(stored *wire.BucketSettings) { stored.PrivatePrefixes = prefixes }, "private_prefixes", prefixes); err != nil {
 		return nil, err
