@@ -27,12 +27,10 @@ type burst struct {
 	// The burst itself holds withheldBytes of its window.
 	window        *semaphore.Weighted
 	withheldBytes int64
-	// admittedCount excludes hits. hasBegun is set with the first, and hasRefusal if a refusal came before it.
+	// admittedCount excludes hits. hasBegun is set with the first, and hasRefusal with the first refusal.
 	admittedCount        int
 	hasBegun, hasRefusal bool
 }
-
-func (b *burst) isRefused() bool { return b != nil && b.hasRefusal && !b.hasBegun }
 
 func (b *burst) recordAdmission() {
 	if b != nil {
@@ -40,10 +38,17 @@ func (b *burst) recordAdmission() {
 	}
 }
 
-func (b *burst) recordRefusal() {
-	if b != nil {
-		b.hasRefusal = true
+// recordRefusal keeps the burst for the reads that have yet to arrive, even if the others leave it.
+func (b *burst) recordRefusal(c *Controller) {
+	if b == nil || b.hasRefusal {
+		return
 	}
+	b.hasRefusal = true
+	time.AfterFunc(burstTime, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.removeBurst(b)
+	})
 }
 
 // JoinBurst waits for room in the window of the visitor's burst, and fails only with the error of ctx. The wait ends when
@@ -84,8 +89,15 @@ func (p *Permit) leaveBurst() {
 		b.withheldBytes, p.windowBytes = b.withheldBytes-growth, p.windowBytes+growth
 	}
 	b.window.Release(p.windowBytes)
-	if b.memberCount--; b.memberCount == 0 && c.bursts[b.key] == b {
+	b.memberCount, p.burst = b.memberCount-1, nil
+	if b.memberCount == 0 && !b.hasRefusal {
+		c.removeBurst(b)
+	}
+}
+
+// removeBurst requires the mutex.
+func (c *Controller) removeBurst(b *burst) {
+	if c.bursts[b.key] == b {
 		delete(c.bursts, b.key)
 	}
-	p.burst = nil
 }

@@ -63,11 +63,9 @@ const (
 	// A request costs its length, up to maxCostBytes, plus requestCostBytes. A longer transfer has no more in flight.
 	maxCostBytes     = 8 << 20
 	requestCostBytes = 64 << 10
-	// A hit of up to maxFreeHitBytes starts at once, because a wait or a refusal would cost about as much as its response.
-	maxFreeHitBytes = 128 << 10
-	// Each arrival adds arrivalCredit to the next window. Arrivals delay the marker too, so with a fixed window a flood of
-	// small requests would leave CPU time only for refusals.
-	arrivalCredit = 32 << 10
+	// A read of up to maxSmallBytes costs little more than its refusal. So a memory hit of that length starts at once, and
+	// Config.SmallRefusalRate bounds the refusals of the others.
+	maxSmallBytes = 128 << 10
 	// An upload spends uploadCPUFactor times the credit of a read.
 	uploadCPUFactor = 4
 	// Each class can spend the window divided by reserveDivisor before the earlier ones, so that none starves.
@@ -92,8 +90,10 @@ const (
 	continuationGrace = 15 * time.Second
 	// A page's read is deferred while it has minDeferredSlack more time than it would have by itself.
 	minDeferredSlack = time.Second
-	// A backlog of deferred reads may take deferredDivisor times as long, so that a few coinciding pages are no overload.
-	deferredDivisor = 4
+	// A deferred read waits like one of deferredFactor times its cost.
+	deferredFactor = 4
+	// New pages are refused when the deferred reads need deferredBacklogFactor times maxBacklogTime.
+	deferredBacklogFactor = 8
 	// maxStartDelay bounds the wait of a long transfer in a class that is not overloaded.
 	maxStartDelay = 10 * time.Second
 	// maxBodyTime is how long an upload counts as in flight while its body arrives. A slow client so holds no part of the limit.
@@ -115,6 +115,9 @@ type Config struct {
 	// WindowBytes is the cost that starts for each call of AwaitMarker, which returns after one round trip.
 	WindowBytes int64
 	AwaitMarker func()
+	// SmallRefusalRate is the most small reads that are refused in a second. The others keep their connections
+	// waiting, because a flood would otherwise leave CPU time only for refusals.
+	SmallRefusalRate int64
 	// ComputeTimeout returns the time within which a request for length bytes should finish.
 	ComputeTimeout func(length int64) time.Duration
 	CountResult    func(class Class, result string)
@@ -128,8 +131,8 @@ type Controller struct {
 	// credit is what remains of the marker's window. It is positive only while no request waits in a class that has room.
 	credit           int64
 	isMarkerInFlight bool
-	// arrivalCount counts the requests since the marker was sent.
-	arrivalCount int64
+	// refusalsDueAt is when the small reads that were refused so far would all have been at Config.SmallRefusalRate.
+	refusalsDueAt time.Time
 	// storeBeganAt is the time of the latest BeginStore.
 	storeBeganAt time.Time
 	classes      [ClassCount]classState
@@ -157,7 +160,7 @@ func (c *Controller) GetStatus(class Class) Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := &c.classes[class]
-	return Status{WaitingCount: int64(state.waitingCount), InFlightBytes: state.limit.usedBytes, LimitBytes: state.limit.maxBytes}
+	return Status{WaitingCount: int64(len(state.queue)), InFlightBytes: state.limit.usedBytes, LimitBytes: state.limit.maxBytes}
 }
 
 // IsFull reports whether a class has reached its limit.
@@ -167,17 +170,24 @@ func (c *Controller) IsFull(class Class) bool {
 	return !c.classes[class].limit.hasRoom()
 }
 
+// IsOverloaded reports whether a class is refusing requests.
+func (c *Controller) IsOverloaded(class Class) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.classes[class].isOverloaded(time.Now())
+}
+
 // Admit returns nil when the request may start, or else an error that wraps ErrOverloaded or that of ctx.
 // isContinuation marks a later part of a transfer. It may be called once.
 func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) error {
 	c, state := p.controller, &p.controller.classes[class]
-	c.mutex.Lock()
-	p.class, p.isContinuation, p.priority = class, isContinuation, priorityOrdinary
-	switch c.arrivalCount++; {
-	case class.IsHit() && p.sampleLength <= maxFreeHitBytes:
-		c.mutex.Unlock()
+	p.class, p.isContinuation, p.position.priority = class, isContinuation, priorityOrdinary
+	if class == ClassMemoryHit && p.isSmallRead() {
 		return nil
-	case !class.IsHit() && p.burst.isRefused() || state.waitingCount+state.inFlightCount >= MaxRequestCount:
+	}
+	c.mutex.Lock()
+	if state.refusesPage(p) || len(state.queue)+state.inFlightCount >= MaxRequestCount {
+		p.burst.recordRefusal(c)
 		c.mutex.Unlock()
 		c.config.CountResult(class, ResultRefused)
 		return errTooMany
@@ -191,7 +201,7 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 		return nil
 	}
 	p.queuedAt, p.servedBytes, p.result = time.Now(), state.servedBytes, make(chan error, 1)
-	state.enqueue(p, state.selectPriority(p, p.queuedAt))
+	state.enqueue(p, p.queuedAt)
 	c.startWaiters()
 	state.trimQueue(p.queuedAt)
 	c.mutex.Unlock()
@@ -221,29 +231,28 @@ func (p *Permit) waitForResult(ctx context.Context) error {
 }
 
 // checkWaiter refuses a waiting request if its class is overloaded. Otherwise it starts one that could not wait for another
-// check, unless that would only add to a congestion. Requests that hang because of their own holders so make no other late.
+// check, unless many wait or that would add to a congestion. Requests that hang because of their own holders so make no other late.
 func (c *Controller) checkWaiter(p *Permit, cancellation error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if p.element == nil {
+	if !p.isWaiting {
 		return
 	}
 	state, now := &c.classes[p.class], time.Now()
-	if state.isBacklogged(p, now) {
-		state.overloadedUntil = now.Add(overloadTime)
-	}
+	state.checkBacklog(p, now)
 	isOverloaded, latestStart := state.isOverloaded(now), p.getLatestStart()
 	switch {
 	case cancellation != nil:
 		state.finishWait(p, cancellation)
-	case isOverloaded && (!p.continuesTransfer() || now.Sub(latestStart) > continuationGrace):
+	case state.refusesPage(p), isOverloaded && (p.isRefusable() || now.Sub(latestStart) > continuationGrace) && p.tryReserveRefusal(now):
 		state.refuseWaiter(p, now)
-	case !isOverloaded && now.Add(checkInterval).After(latestStart) && (!state.limit.isCongested() || now.Sub(latestStart) > continuationGrace):
+	case !isOverloaded && state.countUrgentWaiters() <= minOverloadCount && p.isDue(now) &&
+		(!state.limit.isCongested() || now.Sub(latestStart) > continuationGrace):
 		c.startRequest(p)
 		state.finishWait(p, nil)
-	case state.selectPriority(p, now) != p.priority:
+	case p.isDeferred != p.mayDefer(now) || state.selectPriority(p, now) != p.position.priority:
 		state.dequeue(p)
-		state.enqueue(p, state.selectPriority(p, now))
+		state.enqueue(p, now)
 		c.startWaiters()
 	}
 }
@@ -253,7 +262,7 @@ func (c *Controller) selectClass(now time.Time) (selected *classState) {
 	for class := range c.classes {
 		switch state := &c.classes[class]; {
 		case !state.canStartWaiter():
-		case selected == nil || state.reservedCredit > 0 || !selected.hasUrgentWaiter() && state.hasUrgentWaiter() && !state.isOverloaded(now):
+		case selected == nil || state.reservedCredit > 0 || selected.countUrgentWaiters() == 0 && state.countUrgentWaiters() > 0 && !state.isOverloaded(now):
 			selected = state
 		}
 	}
@@ -268,7 +277,11 @@ func (c *Controller) startWaiters() {
 		if state == nil {
 			return
 		}
-		p := state.selectWaiter(now)
+		p := state.queue.getNext()
+		if state.refusesPage(p) {
+			state.refuseWaiter(p, now)
+			continue
+		}
 		if p.class.IsHit() {
 			state.servedBytes += p.costBytes
 		}
@@ -307,7 +320,7 @@ func (p *Permit) getStartCredit() int64 {
 // spendCredit sends the marker when half of the window is used, so that an idle process never runs out of credit.
 func (c *Controller) spendCredit(credit int64) {
 	if c.credit -= credit; !c.isMarkerInFlight && c.credit <= c.config.WindowBytes/2 {
-		c.isMarkerInFlight, c.arrivalCount = true, 0
+		c.isMarkerInFlight = true
 		go c.renewWindow()
 	}
 }
@@ -316,7 +329,7 @@ func (c *Controller) renewWindow() {
 	c.config.AwaitMarker()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	window := c.config.WindowBytes + c.arrivalCount*arrivalCredit
+	window := c.config.WindowBytes
 	c.credit, c.isMarkerInFlight = min(c.credit, 0)+window, false
 	for class := range c.classes {
 		state := &c.classes[class]

@@ -21,7 +21,9 @@ func computeTimeout(length int64) time.Duration {
 }
 
 func newTestController(awaitMarker func()) *Controller {
-	return NewController(Config{WindowBytes: 2 << 20, AwaitMarker: awaitMarker, ComputeTimeout: computeTimeout, CountResult: func(Class, string) {}})
+	return NewController(Config{
+		WindowBytes: 2 << 20, SmallRefusalRate: 3000, AwaitMarker: awaitMarker, ComputeTimeout: computeTimeout, CountResult: func(Class, string) {},
+	})
 }
 
 // fifoServer is a resource that serves one call at a time, in arrival order.
@@ -316,14 +318,14 @@ func TestWindowOfABurstGrowsOnlyForAFastVisitor(t *testing.T) {
 	}
 }
 
-func TestSmallHitNeverWaits(t *testing.T) {
+func TestSmallMemoryHitNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		marker := make(chan struct{})
 		defer close(marker)
 		c, startedAt := newTestController(func() { <-marker }), time.Now()
-		for _, length := range []int64{maxCostBytes, maxFreeHitBytes} {
+		for _, length := range []int64{maxCostBytes, maxSmallBytes} {
 			permit := c.NewPermit(length)
-			if err := permit.Admit(t.Context(), ClassHit, false); err != nil || time.Since(startedAt) > 0 {
+			if err := permit.Admit(t.Context(), ClassMemoryHit, false); err != nil || time.Since(startedAt) > 0 {
 				t.Errorf("a hit of %d bytes returned %v after %v; expected no wait", length, err, time.Since(startedAt))
 			}
 		}

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"container/list"
 	"context"
 	"time"
 )
@@ -32,13 +31,13 @@ type Permit struct {
 	// isCounted means that the limit includes costBytes.
 	isCounted bool
 	timer     *time.Timer
-	// element is not nil while the request waits. servedBytes is that of its class at queuedAt.
-	element            *list.Element
-	priority           priority
-	isLight, isDropped bool
-	queuedAt           time.Time
-	servedBytes        int64
-	result             chan error
+	// isDeferred is the result of mayDefer when the request got its position. servedBytes is that of its class at queuedAt.
+	position              position
+	isWaiting, isDeferred bool
+	isLight, isDropped    bool
+	queuedAt              time.Time
+	servedBytes           int64
+	result                chan error
 }
 
 // NewPermit returns the state of a request for length bytes that has just arrived. The caller closes it.
@@ -49,8 +48,34 @@ func (c *Controller) NewPermit(length int64) Permit {
 	}
 }
 
+func (p *Permit) isSmallRead() bool { return p.class != ClassUpload && p.sampleLength <= maxSmallBytes }
+
+// isRefusable reports whether an overloaded class refuses the waiting request at its first check.
+func (p *Permit) isRefusable() bool { return !p.isDeferred && !p.continuesTransfer() }
+
+// tryReserveRefusal requires the controller's mutex. It permits the refusals of one checkInterval in advance.
+func (p *Permit) tryReserveRefusal(now time.Time) bool {
+	if !p.isSmallRead() {
+		return true
+	}
+	c := p.controller
+	if c.refusalsDueAt.Before(now) {
+		c.refusalsDueAt = now
+	}
+	if c.refusalsDueAt.Sub(now) > checkInterval {
+		return false
+	}
+	c.refusalsDueAt = c.refusalsDueAt.Add(time.Second / time.Duration(c.config.SmallRefusalRate))
+	return true
+}
+
 func (p *Permit) continuesTransfer() bool {
 	return p.isContinuation || p.burst != nil && p.burst.hasBegun
+}
+
+// mayDefer reports whether the request is a page's read that is not yet due.
+func (p *Permit) mayDefer(now time.Time) bool {
+	return p.Deadline.Sub(now) > p.timeout+minDeferredSlack
 }
 
 func (p *Permit) continuesPage() bool { return p.burst != nil && p.burst.admittedCount > 1 }
@@ -59,6 +84,9 @@ func (p *Permit) continuesPage() bool { return p.burst != nil && p.burst.admitte
 func (p *Permit) getLatestStart() time.Time {
 	return p.Deadline.Add(min(p.timeout/2, maxStartDelay) - p.timeout)
 }
+
+// isDue reports whether the request cannot wait for another check.
+func (p *Permit) isDue(now time.Time) bool { return now.Add(checkInterval).After(p.getLatestStart()) }
 
 // DropWhenLate returns a context that is cancelled, with a cause that wraps ErrOverloaded, if an admitted read is past
 // its deadline while its class is overloaded. The caller calls cancel.
@@ -157,7 +185,7 @@ func (p *Permit) setCounted(isCounted bool) {
 	if p.isCounted = isCounted; !isCounted {
 		delta = -delta
 	}
-	if state.limit.addBytes(delta); p.priority == priorityLight {
+	if state.limit.addBytes(delta); p.position.priority == priorityLight {
 		state.lightBytes += delta
 	}
 }
