@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -19,7 +20,8 @@ func (g *Gateway) newResolverConfig(cacheBytes, indexBytes int64) locate.Config 
 	return locate.Config{
 		Key: g.key, Peers: g.peers, Cluster: g.cluster, Address: g.address, GetGateway: g.getGateway,
 		Fetch: g.reader.Fetcher.Fetch, CountFetches: g.reader.CountFlights, OnDelete: g.dropSegments,
-		CacheBytes: cacheBytes, IndexBytes: indexBytes, StartGoroutine: g.startGoroutine, Metrics: g.metrics.lookups, Logger: g.logger,
+		IsOverloaded: func() bool { return g.admission.IsOverloaded(admission.ClassRead) },
+		CacheBytes:   cacheBytes, IndexBytes: indexBytes, StartGoroutine: g.startGoroutine, Metrics: g.metrics.lookups, Logger: g.logger,
 	}
 }
 

@@ -88,6 +88,8 @@ type Config struct {
 	// Fetch reads and authenticates chunks, and CountFetches returns the number of segments that reads are loading.
 	Fetch        func(context.Context, fetch.Range) error
 	CountFetches func() int64
+	// IsOverloaded, which may be nil, reports whether the gateway is refusing reads.
+	IsOverloaded func() bool
 	// OnDelete receives each file that gets a tombstone or is found absent, so that its cached content can be removed.
 	// cached is the location that the Resolver had, or nil.
 	OnDelete func(id crypt.FileID, cached *Location)

@@ -263,7 +263,16 @@ func (l *locator) runRounds() {
 			l.runRound(batch, peerIDs)
 			return nil
 		})
-		syncutil.Sleep(r.ctx, min(max(l.computeRoundInterval(int64(len(peerIDs))), l.minInterval), l.maxInterval))
+		l.waitForNextRound(int64(len(peerIDs)))
+	}
+}
+
+// waitForNextRound keeps the interval of pacedSearch during an overload. Slow lookups and fetches start searches, whose
+// calls would take up to a processor, and make further ones slow.
+func (l *locator) waitForNextRound(peerCount int64) {
+	r, interval := l.resolver, min(max(l.computeRoundInterval(peerCount), l.minInterval), l.maxInterval)
+	if syncutil.Sleep(r.ctx, interval) && r.config.IsOverloaded != nil && r.config.IsOverloaded() {
+		syncutil.Sleep(r.ctx, max(min(time.Duration(peerCount)*pacedSearch.peerInterval, pacedSearch.maxInterval)-interval, 0))
 	}
 }
 

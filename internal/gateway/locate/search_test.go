@@ -38,3 +38,15 @@ func TestSpeculativeSearchesArePacedOnlyInALargeCluster(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsOfSearchesAreRarerDuringAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for isOverloaded, expected := range map[bool]time.Duration{false: 100 * time.Millisecond, true: 4 * time.Second} {
+			l := &locator{resolver: &Resolver{ctx: t.Context(), config: Config{IsOverloaded: func() bool { return isOverloaded }}}, searchTerms: fastSearch}
+			start := time.Now()
+			if l.waitForNextRound(2000); time.Since(start) != expected {
+				t.Errorf("with isOverloaded %t, the next round began after %v; expected %v", isOverloaded, time.Since(start), expected)
+			}
+		}
+	})
+}
