@@ -92,40 +92,69 @@ Keeping only the peers' partial files would lose the parts in flight, and a peer
 The first version checked a copy that had been synced meanwhile with the sample of 64 bytes that follows a write. A model tester damaged such copies, and two of seven retries
 were acknowledged with fewer than three intact ones. They now get the whole proof.
 
+## Regressions against the third release
+
+The first version of this design kept its goodput for photos, but was worse than `b2fc85d` in three cases. Real runs in this section are single ones, with the gateways on one core of a busy machine, where equal runs differed by 15%.
+
+### A slight shortage of CPU time
+
+With six gateways on three cores it missed 17% of the reference workload's reads, against 9%. We guessed that refusals left the cores idle. A *simulated* processor with log-normal photos, a fifth of them in pages, showed that it was 96% busy.
+The refusals ignored sizes and deadlines: a shortage of 13% of the bytes cost 11% of the reads, among them whole pages with a minute to spare, while pages that had begun went before single reads.
+
+| Cumulative step, misses in 2 minutes | 0.95 times the capacity | 1.15 | 1.5 | 3 |
+| --- | --- | --- | --- | --- |
+| Before | 0 | 10.5% | 30% | 65% |
+| The cheapest request first; a page's read counts fourfold | 0.15% | 2.5% | 13% | 46% |
+| Pages are no part of the backlog of single reads, and are refused at 12 s of their own instead of 6 s | 0.14% | 2.1% | 10% | 46% |
+| Nor do they count toward the 64 requests of an overload; 10 minutes, two seeds | 0, also at 1.0 | 5.4 to 6.8% | 15 to 16% | |
+| Not kept: pages strictly last; 10 minutes | 0, but 1.6% at 1.0 | 6.0% | 17% | |
+
+The price is that a page's largest photos wait until they are due in a lasting overload: the p99 of the served reads rose from 16 s to 26 s at 1.15. One sorted queue replaced four lists and the two orders among them.
+With two gateways and a busy loop on one core, the reference workload had 85 refusals in 4,207 reads before, and none after.
+
+### Small reads
+
+The generator of the first measurements was too slow to show the cause. `holdfast-lab throughput --load-factors` replaced it. Cells are reads of 60 kB in time a second, through S3, with a capacity of about 7,000.
+
+| Design | 8,400 offered | 21,000 offered |
+| --- | --- | --- |
+| `b2fc85d` | 7,732 | 6,143 |
+| Before (at 7,500 and 30,000 offered) | 3,032 | 2,927 |
+| No credit for arrivals | 4,686 | 4,899 |
+| No credit for arrivals, and every hit waits | 6,695 | 145 |
+| Instead, a second window that counts requests before their authentication | 4,632 to 5,965 | 141 to 179 |
+| That window, and one refusal for 4 or 8 admissions | 4,412 to 5,142 | 5,062 to 5,773 |
+| No credit for arrivals, only memory hits never wait, 8 refusals for each marker | 5,180 | 6,388 |
+| The same with 16 or 48 refusals, and no start without credit while over 64 wait | 7,075 to 7,822 | 5,637 to 5,848 |
+| **The same with 32, and a window of 4 MiB instead of 2** | 8,050 | 7,006 |
+
+- The credit for each arrival admitted every miss, and disk hits were free. One pass through the run queues then took half a second, so a read that needed two was late, and leases lapsed.
+- That credit had hidden the cost of refusals. With 7,500 open connections one took 77 µs even before its authentication, spread over system calls, parsing and allocation. Two for each read fill the processor.
+- Wrong guess: that refusing before the authentication and the lookups is cheap enough. It also cannot tell hits from misses, which cost about four times as much.
+- A budget for each marker made refusals late where reads are expensive and refusals are not, in `TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly`. It became a rate.
+- Small uploads had 7 starts for each marker. The larger window is the only change that concerns them.
+
+### A saturated holder
+
+A read was dropped if it was behind its pace after 0.5 s. A holder sends in deadline order, so it mostly sent the chunks of reads that were about to be dropped. The decision now precedes the first request, and uses the backlogs that the fetch planner already estimates. *Simulated*, one run each unless stated:
+
+| Design | A sole holder at four times its uplink, of a possible 50 | 60 uneven peers with 75 MB/s: MB/s in time of 81 offered | Of 168 offered |
+| --- | --- | --- | --- |
+| Check after 0.5 s | 21 | 58 | 63 |
+| Predicted to need over half of its time | At least 35 | 58 | 66 |
+| Over 0.7 | At least 35 | 60 | 64 |
+| Over all of it, and the check after 0.5 s | At least 35 | 59 | 68 |
+| **Over all of it** | 48 to 49, in 20 runs | 61 | 62 |
+
+### Searches
+
+Without a current catalog, a lookup or fetch that is slow starts a search of all peers, and a gateway sent up to 20,000 calls a second for those. While it refuses reads, its rounds now run up to 40 times less often. The gain was not measured on processes.
+
 ## What is still missed
 
-[Overload](#results-at-46206184) has the figures.
+[Performance](../docs/performance.md#overload) has the figures.
 
-- Requests of a few kB cannot keep 90% at three times the capacity while a refusal costs a sixth of an upload, or nearly a whole hit. Names and locations are resolved before the admission,
-  which needs the size. Refusing before them, or at the balancer, is untried.
-- Near its capacity, a gateway serves fewer small reads than `b2fc85d`, and 13% fewer photos. For photos we suspect that a queue let more reads share a fetch. Neither cause is confirmed.
-- *Simulated:* a sole holder that is asked for four times its uplink serves 21 reads in time, of a possible 50. The earlier uplink gate served 50 to 53, and this design without early drops 0.
-  The test's bound was first lowered from 35 to 15; a model's review restored 35 as an expected failure.
-- Uploads of 1.5 MB keep 65 to 88% of their peak. The cause was not examined.
+- Small reads cannot both keep their goodput and be refused within 1 s at three times the capacity, because a refusal costs half of a read. Only a balancer can refuse them for less.
 - A sudden overload of anything but the CPU is seen only when requests finish slowly. In the FIFO simulation, a tenth of the first 10 s of requests is late.
-- A download or a cached large response is paced only at its start.
-
-## Results at 46206184
-
-Real processes on a 32-vCPU AMD EPYC virtual machine, at `46206184`, alternating with the third release. Cells are the ranges of three runs. Every body was checked, and none was wrong.
-Each load is open-loop and without retries, and is measured for 20 s after its first 6 s. Shares are of the offered requests.
-
-| Load | Highest rate served below it | Offered | In time, per second | Late or no answer | Refused after over 1 s | Peak memory, MB |
-| --- | --- | --- | --- | --- | --- | --- |
-| Reference workload | 193–212 | 710 | **422–448** | 0.05–0.08% | Not measured | Not measured |
-| The third release | 188–215 | | 276–347 | 21–33% | | |
-| Reads of 1.5 MB | 507–530 | 1,800 | **591–628** | 0 | 0–0.4% | 260 |
-| The third release | 598–600 | | 166–250 | 85–90% | 1% | 830–850 |
-| Uploads of 1.5 MB | 75 | 180 | **49–66** | 0 | 0 | 480–710 |
-| The third release | 28–75 | | 2–9 | 18–23% | 24–44% | 1,270–1,360 |
-| Uploads of 8 kB | 1,900 | 4,800 | **603–1,039** | 0–0.2% | 0 | 370–400 |
-| The third release | 396–1,900 | | 0–511 | 6–17% | 0–36% | 390–650 |
-| Reads of 60 kB | 3,442–4,970 | 16,500 | 4,459–4,596 | 63–64% | 4% | 890–970 |
-| The third release | 5,473–5,806 | | **5,610–6,673** | 53–59% | 6–8% | 720–760 |
-
-The target is 90% of the peak, under 1% late, and the rest refused within 1 s. Reads of photos meet it. Uploads miss its goodput, and small reads all of it: they cost little more than a refusal.
-In the first 6 s of the overload, 13% of the large uploads were refused after over 1 s.
-
-The first load is `holdfast-lab reference --members 60 --files 400 --gateways 2 --phase steady,duration=10s,reads=3 --phase steady,duration=20s,reads=9` on six cores. It added 23 to 26 ms to the households'
-delay at p95, and the third release 29 to 34 ms. The others use one gateway on one core, with 64 MB of caches, plain HTTP/1.1 and 16 peers without limits. Their generator, which is not in this repository,
-has at most 7,500 open requests, and counts the others as unanswered. The highest rates are the best of two tried for 6 s each, so those of the uploads are lower bounds.
+- A download or a cached large response is paced only at its start, so large photos can be refused while downloads run ahead of their deadlines.
+- A waiting read does not start with another of the same file. In `b2fc85d` it did, which gains where a few hundred files take all reads.

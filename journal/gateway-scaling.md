@@ -49,7 +49,7 @@ So 64 gateways have 81% of the baseline's bytes for each busy second, and 54% wh
 - **The gateway's own cost rose by 12%** at the lower load. The hop grew from 0.50 to 0.65, lookups from 0.8 to 1.2 a read, and dials of data links from 0.006 to 0.05, because 30 s did not open all of them. Their shares were not separated.
 - **Equal loads saturate the slowest machines.** Seven of 64 were at least 97% busy, and none in the baseline. All 20 sampled misses were at five of them. The lab's balancer takes turns; one that counts connections was not tried.
 - **A machine that is busy outside the process looks slow.** A delayed gateway is exempt only if its process uses three quarters of the processors. Here it never could, so gateways left the pool and gave up their blocks.
-  Without monitoring, misses fell from 7.9% to 1.3%, in one pair of runs. The machine's busy time may be the better test. That was not tried.
+  Without monitoring, misses fell from 7.9% to 1.3%, in one pair of runs. The test [now includes the machine's busy time](slow-gateways.md#a-machine-that-is-busy-outside-the-process).
 - Wrong guess: that the monitoring's 1.7 calls a read cause the collapse. Without them it was the same.
 
 The next run should have gateways with at least 4 vCPUs, where the tunnel does not compete for the only core.
