@@ -110,7 +110,8 @@ func (m *measurement) measureLoads(ctx context.Context, send sendFunc) error {
 		if err != nil {
 			return fmt.Errorf("at %v times the peak rate: %w", factor, err)
 		}
-		options.Logger.Info("measured", "factor", factor, "offered", result.OfferedCount, "in_time", result.InTimeCount)
+		options.Logger.Info("measured", "factor", factor, "offered", result.OfferedCount, "in_time", result.InTimeCount,
+			"late", result.LateCount, "unanswered", result.UnansweredCount, "refused_late", result.RefusedLateCount)
 		m.OpenLoop = append(m.OpenLoop, result)
 	}
 	return nil
