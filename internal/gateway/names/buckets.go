@@ -65,7 +65,7 @@ func (s *Store) commitBucket(ctx context.Context, shard *shard, action, bucket s
 		}
 	}
 	requestKey := changeguard.ComputeRequestKey(ctx, action, bucket)
-	result, err := s.sendFenced(ctx, shard, changeguard.BeginDisconnectWait(ctx), func() error { return nil }, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+	result, err := s.sendFenced(ctx, shard, changeGuard{disconnectEnd: changeguard.BeginDisconnectWait(ctx)}, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 		command := &wire.SetBucket{Bucket: bucket, Record: record, RequestKey: requestKey, Deadline: deadline}
 		return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SetBucket{SetBucket: command}})
 	})

@@ -3,7 +3,6 @@ package names
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
-	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -27,55 +25,6 @@ const (
 func (s *Store) getDirectory() *wire.Directory {
 	directory, _ := s.config.Cluster.WaitForDirectory(s.ctx) // It fails only before the first directory.
 	return directory
-}
-
-// readFence takes the first two steps of package changeguard for a command to shard. The second one waits for disconnectEnd,
-// which is zero or a result of changeguard.BeginDisconnectWait.
-func (s *Store) readFence(ctx context.Context, shard *shard, disconnectEnd time.Time) (sequence uint64, deadline changeguard.Deadline, err error) {
-	log, result := &wire.ChangeLog{}, shard.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHANGE_LOG))
-	if _, err := result.decodeInto(log); err != nil {
-		return 0, deadline, err
-	}
-	deadline = changeguard.NewDeadline(result.leaderTime)
-	syncutil.Sleep(ctx, time.Until(disconnectEnd))
-	return log.Sequence, deadline, s.checkRequest(ctx, result.directoryVersion)
-}
-
-// checkRequest fails unless the request's client still waits, and its credential is valid at directoryVersion or later.
-func (s *Store) checkRequest(ctx context.Context, directoryVersion uint64) error {
-	err := changeguard.CheckCredential(ctx, s.getDirectory, directoryVersion)
-	if err == nil {
-		err = changeguard.CheckClient(ctx)
-	}
-	if err != nil && !errors.Is(err, auth.ErrInvalidCredential) {
-		err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
-	}
-	return err
-}
-
-// sendFenced calls send with a new fence until the leader takes its command in time. When it fails, no command of send
-// can still be proposed, unless ctx has ended.
-// check precedes each call of send, and the fence covers any change after it. disconnectEnd is that of readFence.
-func (s *Store) sendFenced(ctx context.Context, shard *shard, disconnectEnd time.Time, check func() error,
-	send func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error),
-) (*wire.NameResult, error) {
-	for startedAt := time.Now(); ; {
-		sequence, deadline, err := s.readFence(ctx, shard, disconnectEnd)
-		if err == nil {
-			err = check()
-		}
-		if err != nil {
-			return nil, err
-		}
-		result, err := send(sequence, deadline.LeaderTime)
-		if err == nil {
-			return result, nil
-		}
-		if link.GetCode(err) != link.CodeAborted || time.Since(startedAt) > callTimeout {
-			deadline.WaitForExpiry(ctx)
-			return nil, err
-		}
-	}
 }
 
 // submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
@@ -173,9 +122,10 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 		}
 		return s.CheckVersion(ctx, name)
 	}
+	guard := changeGuard{firstFence: shard.sharedFence.findFence(name), disconnectEnd: disconnectEnd, check: checkVersion}
 	// On a key with many writers, the number of attempts has no useful limit.
 	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
-		result, err := s.sendFenced(ctx, shard, disconnectEnd, checkVersion, func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+		result, err := s.sendFenced(ctx, shard, guard, func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, &sequence, deadline, 0
 			if usesBucketRetention {
 				// The fence has waited for the directory that the shard's coordinator has.
@@ -184,8 +134,10 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 			if start, end := changeguard.GetSilenceAfter(ctx, probedAt); !skipsProbe && start.Before(end) {
 				change.SilentSinceMs = start.UnixMilli()
 			}
+			defer shard.sharedFence.markChanged(name)
 			return s.submitChange(ctx, shard, change)
 		})
+		guard.firstFence = nil
 		if result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
 			if err := probeClient(ctx); err != nil {
 				return nil, err

@@ -159,9 +159,10 @@ func (s *Store) Close() {
 
 // shard is the connection to one catalog shard's leader.
 type shard struct {
-	index  uint32
-	leader link.Caller
-	reads  batch.Batcher[readRequest, readResult]
+	index       uint32
+	leader      link.Caller
+	reads       batch.Batcher[readRequest, readResult]
+	sharedFence sharedFence
 	// released has an element when the shard has references to release.
 	released chan struct{}
 	// cancellations has the changes that the gateway has abandoned.

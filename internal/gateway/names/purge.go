@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,7 +101,7 @@ func (p *versionPurge) commitBatch(ctx context.Context) error {
 		return nil
 	}
 	// The client must still wait, and its credential be valid, after the versions were listed.
-	if _, _, err := p.store.readFence(ctx, p.shard, time.Time{}); err != nil {
+	if _, err := p.store.prepareAttempt(ctx, p.shard, changeGuard{}); err != nil {
 		return err
 	}
 	describeSubject := func(version *wire.VersionName) []any {

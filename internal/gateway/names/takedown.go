@@ -160,7 +160,7 @@ func (r *takedownRun) commitRequest(ctx context.Context, next *wire.Takedown, ac
 	actor, logger := auth.GetActor(ctx), r.store.config.Logger
 	subject = append([]any{"sha256", fmt.Sprintf("%x", next.Sha256)}, subject...)
 	actor.LogIntent(logger, action, subject...)
-	_, err := r.store.sendFenced(ctx, r.fileShard, time.Time{}, func() error { return nil }, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+	_, err := r.store.sendFenced(ctx, r.fileShard, changeGuard{}, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 		return nil, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: next}, deadline)
 	})
 	actor.LogChange(logger, action, err, subject...)

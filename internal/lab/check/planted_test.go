@@ -142,7 +142,7 @@ var plantedBugs = []struct {
 		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
-		{"internal/gateway/names/commit.go", "sequence, deadline, err := s.readFence(ctx, shard, disconnectEnd)", "sequence, deadline, err := uint64(0), changeguard.Deadline{}, error(nil)"},
+		{"internal/gateway/names/fence.go", "used, err := s.prepareAttempt(ctx, shard, guard)", "used, err := &fence{}, error(nil)"},
 		{"internal/coordinator/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
 		{"internal/gateway/names/commit.go", "attempt, &sequence, deadline, 0", "attempt, nil, nil, 0"},
 		{"internal/gateway/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
