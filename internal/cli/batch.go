@@ -94,11 +94,7 @@ func (r *batchRun) runAndPrint(run func() (transfer.Summary, error), verb, locat
 	planned := cliutil.NewJSONList[string](r.command, "planned")
 	defer planned.Close()
 	r.batch.OnPlanned = func(path string) {
-		if cliutil.IsJSON(r.command) {
-			_ = planned.PrintItems([]string{path}) // The summary fails too.
-		} else {
-			fmt.Fprint(r.command.OutOrStdout(), formatPlannedChange(path, verb))
-		}
+		_ = planned.PrintItem(path, formatPlannedChange(path, verb)) // The summary fails too.
 	}
 	summary, err := run()
 	result := struct {

@@ -72,11 +72,11 @@ func findListedObject(ctx context.Context, archive *client.Client, name client.N
 
 // listKeys shows the object with exactly that name and the keys under it. It prints page by page.
 func listKeys(ctx context.Context, command *cobra.Command, archive *client.Client, name client.Name, isRecursive bool) error {
-	objects, prefixes, entryCount := cliutil.NewJSONList[client.Object](command, "objects"), []string{}, 0
-	defer objects.Close()
+	objects, entryCount := newJSONListing[client.Object](command, "objects"), 0
+	defer objects.close()
 	addPage := func(page client.Page) (err error) {
 		if entryCount += len(page.Objects) + len(page.Prefixes); cliutil.IsJSON(command) {
-			prefixes, err = append(prefixes, page.Prefixes...), objects.PrintItems(page.Objects)
+			err = objects.addPage(page.Objects, page.Prefixes)
 		} else {
 			_, err = io.WriteString(command.OutOrStdout(), formatPage(name.Bucket, page))
 		}
@@ -108,7 +108,7 @@ func listKeys(ctx context.Context, command *cobra.Command, archive *client.Clien
 	if entryCount == 0 && name.Key != "" {
 		return newAbsentNameError(ctx, archive, name)
 	}
-	return objects.Finish(map[string]any{"prefixes": prefixes})
+	return objects.finish()
 }
 
 // formatPage merges a page's objects and prefixes in the order of their keys.

@@ -109,43 +109,49 @@ func runTakedown(ctx context.Context, command *cobra.Command, archive *client.Cl
 }
 
 func planTakedown(ctx context.Context, command *cobra.Command, archive *client.Client, hash string) error {
-	planned := []string{}
+	planned := cliutil.NewJSONList[string](command, "planned")
+	defer planned.Close()
 	for name, err := range archive.ListFileNames(ctx, hash) {
+		if err == nil {
+			err = planned.PrintItem(name.String(), formatPlannedChange(name.String(), "removed"))
+		}
 		if err != nil {
 			return err
 		}
-		if cliutil.IsJSON(command) {
-			planned = append(planned, name.String())
-		} else if _, err := io.WriteString(command.OutOrStdout(), formatPlannedChange(name.String(), "removed")); err != nil {
-			return err
-		}
 	}
-	return cliutil.PrintResult(command, map[string]any{"dry_run": true, "planned": planned}, formatPlannedChange(hash, "blocked"))
+	if !cliutil.IsJSON(command) {
+		return cliutil.PrintResult(command, nil, formatPlannedChange(hash, "blocked"))
+	}
+	return planned.Finish(map[string]any{"dry_run": true})
 }
 
 func formatTakedownEvent(event client.TakedownEvent) string {
 	return fmt.Sprintf("%s by %q (%s)", event.Time.Format(time.RFC3339), event.Credential, event.AccessKey)
 }
 
-// printReceipt prints every removed name. Text is printed page by page.
+// printReceipt prints every removed name.
 func printReceipt(ctx context.Context, command *cobra.Command, archive *client.Client, receipt client.Receipt) error {
 	if !cliutil.IsJSON(command) {
 		if _, err := io.WriteString(command.OutOrStdout(), formatReceipt(receipt)); err != nil {
 			return err
 		}
 	}
-	receipt.RemovedNames, receipt.NextAfter = []client.FileName{}, ""
+	removed := cliutil.NewJSONList[client.FileName](command, "removed_names")
+	defer removed.Close()
 	for name, err := range archive.ListRemovedNames(ctx, receipt.SHA256) {
+		if err == nil {
+			err = removed.PrintItem(name, "  "+cliutil.EscapeText(name.String())+"\n")
+		}
 		if err != nil {
 			return err
 		}
-		if cliutil.IsJSON(command) {
-			receipt.RemovedNames = append(receipt.RemovedNames, name)
-		} else if _, err := fmt.Fprintf(command.OutOrStdout(), "  %s\n", cliutil.EscapeText(name.String())); err != nil {
-			return err
-		}
 	}
-	return cliutil.PrintResult(command, receipt, "")
+	// The outer field hides the receipt's first page.
+	receipt.NextAfter = ""
+	return removed.Finish(struct {
+		client.Receipt
+		RemovedNames []client.FileName `json:"removed_names,omitempty"`
+	}{Receipt: receipt})
 }
 
 // formatReceipt ends with the heading of the removed names.

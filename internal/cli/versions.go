@@ -119,14 +119,13 @@ type deletedListing struct {
 	command     *cobra.Command
 	archive     *client.Client
 	isRecursive bool
-	versions    *cliutil.JSONList[client.Version]
-	prefixes    []string
+	versions    *jsonListing[client.Version]
 	entryCount  int
 }
 
 func listDeleted(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string, isRecursive bool) error {
-	listing := &deletedListing{command: command, archive: archive, isRecursive: isRecursive, versions: cliutil.NewJSONList[client.Version](command, "versions"), prefixes: []string{}}
-	defer listing.versions.Close()
+	listing := &deletedListing{command: command, archive: archive, isRecursive: isRecursive, versions: newJSONListing[client.Version](command, "versions")}
+	defer listing.versions.close()
 	if len(arguments) == 0 {
 		return listing.listBuckets(ctx)
 	}
@@ -140,11 +139,7 @@ func listDeleted(ctx context.Context, command *cobra.Command, archive *client.Cl
 	if err != nil {
 		return err
 	}
-	return listing.finishResult()
-}
-
-func (l *deletedListing) finishResult() error {
-	return l.versions.Finish(map[string]any{"prefixes": l.prefixes})
+	return listing.versions.finish()
 }
 
 func (l *deletedListing) listBuckets(ctx context.Context) error {
@@ -160,7 +155,7 @@ func (l *deletedListing) listBuckets(ctx context.Context) error {
 	case err != nil:
 		return err
 	case l.isRecursive:
-		return l.finishResult()
+		return l.versions.finish()
 	}
 	return cliutil.PrintResult(l.command, client.BucketNames{Buckets: buckets}, "")
 }
@@ -183,8 +178,7 @@ func (l *deletedListing) listKeys(ctx context.Context, name client.Name) error {
 
 func (l *deletedListing) addPage(bucket string, page client.VersionPage) error {
 	if l.entryCount += len(page.Versions) + len(page.Prefixes); cliutil.IsJSON(l.command) {
-		l.prefixes = append(l.prefixes, page.Prefixes...)
-		return l.versions.PrintItems(page.Versions)
+		return l.versions.addPage(page.Versions, page.Prefixes)
 	}
 	rows := client.Page{Prefixes: page.Prefixes}
 	for _, version := range page.Versions {

@@ -111,6 +111,11 @@ func (t *Table) Scan(firstKey string) iter.Seq2[string, []byte] {
 	}
 }
 
+// ListKeys is an iter.Seq of all keys, in the order of Scan.
+func (t *Table) ListKeys(yield func(string) bool) {
+	t.Scan("")(func(key string, _ []byte) bool { return yield(key) })
+}
+
 // GetError returns the first failure.
 func (t *Table) GetError() error {
 	if t.err == nil {

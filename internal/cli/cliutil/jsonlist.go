@@ -1,8 +1,9 @@
 package cliutil
 
 import (
+	"bufio"
 	"io"
-	"strings"
+	"iter"
 
 	"github.com/spf13/cobra"
 )
@@ -37,6 +38,15 @@ func (l *JSONList[Item]) PrintItems(items []Item) error {
 	return err
 }
 
+// PrintItem appends item to the array under --json, and otherwise prints text.
+func (l *JSONList[Item]) PrintItem(item Item, text string) error {
+	if IsJSON(l.command) {
+		return l.PrintItems([]Item{item})
+	}
+	_, err := io.WriteString(l.command.OutOrStdout(), text)
+	return err
+}
+
 func (l *JSONList[Item]) formatStart() string { return `{"` + l.field + `":[` }
 
 // Finish ends the result with otherFields, which is a struct, or a map that is not nil. Without --json it does nothing.
@@ -45,17 +55,41 @@ func (l *JSONList[Item]) Finish(otherFields any) error {
 	if err != nil || !IsJSON(l.command) {
 		return err
 	}
-	var text strings.Builder
-	if !l.isOpen {
-		text.WriteString(l.formatStart())
-	}
-	if text.WriteString("]"); object != "{}" {
-		text.WriteString(",")
+	text := l.closeArray()
+	if object != "{}" {
+		text += ","
 	}
 	l.isOpen = false
 	markPrinted(l.command)
-	_, err = io.WriteString(l.command.OutOrStdout(), text.String()+object[1:]+"\n")
+	_, err = io.WriteString(l.command.OutOrStdout(), text+object[1:]+"\n")
 	return err
+}
+
+func (l *JSONList[Item]) closeArray() string {
+	if !l.isOpen {
+		return l.formatStart() + "]"
+	}
+	return "]"
+}
+
+// PrintLastArray ends the items, and prints a second array of any length. Only Finish can follow. Without --json it does nothing.
+func (l *JSONList[Item]) PrintLastArray(field string, items iter.Seq[string]) error {
+	if !IsJSON(l.command) {
+		return nil
+	}
+	// Flush returns the error of any write.
+	output, separator := bufio.NewWriter(l.command.OutOrStdout()), ""
+	_, _ = output.WriteString(l.closeArray() + `,"` + field + `":[`)
+	l.isOpen = true
+	for item := range items {
+		text, err := encodeJSON(item)
+		if err != nil {
+			return err
+		}
+		_, _ = output.WriteString(separator + text)
+		separator = ","
+	}
+	return output.Flush()
 }
 
 // Close ends the line of an unfinished result, which stays invalid JSON, so that the command's error has a line of its own.

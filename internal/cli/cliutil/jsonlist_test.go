@@ -1,6 +1,8 @@
 package cliutil
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,5 +35,16 @@ func TestJSONListPrintsEachPageAtOnce(t *testing.T) {
 		if list.Close(); output.String() != test.expected {
 			t.Errorf("the output for %v is %q; expected %q", test.pages, output, test.expected)
 		}
+	}
+}
+
+func TestJSONListEndsWithASecondArray(t *testing.T) {
+	command, output := &cobra.Command{}, &strings.Builder{}
+	command.SetOut(output)
+	command.Flags().Bool(jsonFlag, true, "")
+	list := NewJSONList[int](command, "items")
+	testutil.RequireNoError(t, errors.Join(list.PrintItem(1, "text"), list.PrintLastArray("prefixes", slices.Values([]string{"a/", `b"/`})), list.Finish(struct{}{})))
+	if expected := `{"items":[1],"prefixes":["a/","b\"/"]}` + "\n"; output.String() != expected {
+		t.Errorf("the output is %q; expected %q", output, expected)
 	}
 }

@@ -45,9 +45,9 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 	if err != nil {
 		return plan, err
 	}
-	respell := b.newSpeller(listKeys(files), listKeys(stored))
+	respell := b.newSpeller(files.ListKeys, stored.ListKeys)
 	if hasOtherSpellings {
-		b.reportRespelledKeys(listKeys(files), respell)
+		b.reportRespelledKeys(files.ListKeys, respell)
 	}
 	plan.tasks = func(yield func(Task) bool) {
 		for key, value := range files.Scan("") {
@@ -63,12 +63,6 @@ func (b *Batch) PlanUpload(ctx context.Context, directory string, prefix client.
 		}
 	}
 	return plan, cmp.Or(ctx.Err(), b.checkTables())
-}
-
-func listKeys(table *scratch.Table) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		table.Scan("")(func(key string, _ []byte) bool { return yield(key) })
-	}
 }
 
 // loadStoredObjects returns a table of the objects under prefix. Unless needsAll is set, it skips the pages without a key of files,
