@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -16,7 +17,7 @@ import (
 const (
 	// maxBulkBodyBytes fits the most changes with the longest keys, even if each byte is escaped.
 	maxBulkBodyBytes = 16 << 20
-	// bulkMemoryBytes bounds the bodies of the bulk requests in progress. Others wait.
+	// bulkMemoryBytes bounds the bodies of the bulk requests in progress.
 	bulkMemoryBytes = 4 * maxBulkBodyBytes
 )
 
@@ -31,12 +32,10 @@ func (h *Handler) serveBulk(current exchange) (int, error) {
 	if bodyBytes < 0 || bodyBytes > maxBulkBodyBytes {
 		return 0, newRequestError("Content-Length is %d; expected at most %d", bodyBytes, maxBulkBodyBytes)
 	}
-	if err := h.bulkMemory.Acquire(current.ctx, bodyBytes); err != nil {
-		return 0, err
-	}
-	defer h.bulkMemory.Release(bodyBytes)
+	charge := &httpbody.Charge{Budget: &h.bulkMemory, AccessKey: current.credential.AccessKey}
+	defer charge.Release()
 	var request bulkRequest
-	if err := h.readJSONBody(current, maxBulkBodyBytes, &request); err != nil {
+	if err := h.readChargedJSONBody(current, maxBulkBodyBytes, charge, &request); err != nil {
 		return 0, err
 	}
 	changes, err := request.checkChanges()

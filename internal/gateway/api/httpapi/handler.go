@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/client/owner"
@@ -117,14 +116,14 @@ type Handler struct {
 	blockLimiter      blockLimiter
 	redactor          httperror.Redactor
 	bulkRunner        names.BulkRunner
-	bulkMemory        *semaphore.Weighted
+	bulkMemory        httpbody.Budget
 }
 
 // NewHandler returns a Handler and registers its metrics.
 func NewHandler(config Config) *Handler {
 	config.StallTimeout = cmp.Or(config.StallTimeout, httpbody.DefaultStallTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	h := &Handler{config: config, bulkRunner: names.NewBulkRunner(), bulkMemory: semaphore.NewWeighted(bulkMemoryBytes), cacheControl: []string{"private, max-age=3600, immutable"}}
+	h := &Handler{config: config, bulkRunner: names.NewBulkRunner(), bulkMemory: httpbody.Budget{TotalBytes: bulkMemoryBytes}, cacheControl: []string{"private, max-age=3600, immutable"}}
 	h.gatewayIDValue, h.blockLimiter.createdAt = []string{config.GatewayID.String()}, time.Now()
 	if config.PublicRead {
 		h.cacheControl = []string{"public, max-age=3600, immutable"}

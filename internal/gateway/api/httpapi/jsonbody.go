@@ -3,16 +3,28 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"unicode/utf8"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
 // readJSONBody refuses unknown fields, and a body of more than maxBytes.
 func (h *Handler) readJSONBody(current exchange, maxBytes int64, result any) error {
+	return h.readChargedJSONBody(current, maxBytes, io.Discard, result)
+}
+
+// readChargedJSONBody is readJSONBody, and writes the bytes to charge as they arrive.
+func (h *Handler) readChargedJSONBody(current exchange, maxBytes int64, charge io.Writer, result any) error {
 	return h.readBody(current, func(body io.Reader, _ func([32]byte) error) error {
-		data, err := io.ReadAll(io.LimitReader(body, maxBytes+1))
-		if err != nil || int64(len(data)) > maxBytes {
+		data, err := io.ReadAll(io.TeeReader(io.LimitReader(body, maxBytes+1), charge))
+		if errors.Is(err, httpbody.ErrBudgetExhausted) {
+			return fmt.Errorf("%w: %w", gateway.ErrOverloaded, err)
+		} else if err != nil || int64(len(data)) > maxBytes {
 			return newRequestError("the body is incomplete, or has more than %d bytes", maxBytes)
 		}
 		return decodeJSON(data, result)

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
@@ -54,7 +53,7 @@ type Handler struct {
 	verifier   verifier
 	redactor   httperror.Redactor
 	operations []operation
-	xmlMemory  *semaphore.Weighted
+	xmlMemory  httpbody.Budget
 	bulkRunner names.BulkRunner
 	requests   *prometheus.CounterVec
 	durations  *prometheus.HistogramVec
@@ -63,7 +62,7 @@ type Handler struct {
 // NewHandler returns a Handler.
 func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	h := &Handler{Config: config, verifier: verifier{findCredential: config.Keyring.FindCredential}, xmlMemory: semaphore.NewWeighted(xmlMemoryBytes)}
+	h := &Handler{Config: config, verifier: verifier{findCredential: config.Keyring.FindCredential}, xmlMemory: httpbody.Budget{TotalBytes: xmlMemoryBytes}}
 	h.operations, h.bulkRunner = h.listOperations(), names.NewBulkRunner()
 	h.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "holdfast_s3_requests_total", Help: "S3 requests by operation and status.",
@@ -101,9 +100,8 @@ type exchange struct {
 	form *uploadForm
 	// status is zero until the response starts.
 	status int
-	// xmlMemoryBytes is the request's share of xmlMemory.
-	xmlMemory      *semaphore.Weighted
-	xmlMemoryBytes int64
+	// xmlMemory lasts until the request ends.
+	xmlMemory httpbody.Charge
 	// expectedVersionID, unless it is zero, goes into a header that runWithKeepalive sends before the result is known.
 	expectedVersionID atomic.Uint64
 	// expectedSourceVersion is the same for the source of a copy.
@@ -146,12 +144,8 @@ func (e *exchange) writeEmpty(status int) error {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	e := &exchange{ctx: admission.WithForwardedClient(request), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: h.xmlMemory}
-	defer func() {
-		if e.xmlMemoryBytes > 0 {
-			h.xmlMemory.Release(e.xmlMemoryBytes)
-		}
-	}()
+	e := &exchange{ctx: admission.WithForwardedClient(request), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: httpbody.Charge{Budget: &h.xmlMemory}}
+	defer e.xmlMemory.Release()
 	// net/http sends no 100 for an empty body. botocore then takes this response for that of its next upload too.
 	if request.ContentLength == 0 && request.ProtoAtLeast(1, 1) && strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		writer.WriteHeader(http.StatusContinue)

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
 const (
@@ -28,17 +29,14 @@ const (
 
 // xmlBuffer reserves the memory for a body as that arrives, until the request ends.
 type xmlBuffer struct {
-	exchange *exchange
-	data     []byte
+	charge *httpbody.Charge
+	data   []byte
 }
 
 func (b *xmlBuffer) Write(data []byte) (int, error) {
-	e := b.exchange
-	byteCount := min(xmlMemoryFactor*int64(len(data)), maxXMLRequestMemoryBytes-e.xmlMemoryBytes)
-	if !e.xmlMemory.TryAcquire(byteCount) {
-		return 0, fmt.Errorf("%w: requests' XML bodies use this gateway's %d bytes of memory for them", gateway.ErrOverloaded, xmlMemoryBytes)
+	if err := b.charge.AddBytes(min(xmlMemoryFactor*int64(len(data)), maxXMLRequestMemoryBytes-b.charge.ByteCount)); err != nil {
+		return 0, fmt.Errorf("%w: %w", gateway.ErrOverloaded, err)
 	}
-	e.xmlMemoryBytes += byteCount
 	b.data = append(b.data, data...)
 	return len(data), nil
 }
@@ -48,7 +46,8 @@ func (e *exchange) readSmallBody(hasChecksums bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer := xmlBuffer{exchange: e}
+	buffer := xmlBuffer{charge: &e.xmlMemory}
+	buffer.charge.AccessKey = e.signature.credential.AccessKey
 	if body.size <= maxXMLBytes {
 		_, err = io.CopyBuffer(&buffer, io.LimitReader(body, maxXMLBytes+1), make([]byte, 4<<10))
 	}

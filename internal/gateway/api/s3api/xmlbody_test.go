@@ -4,12 +4,14 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 )
 
 func TestXMLLimitsRefuseOnlyOversizedDocuments(t *testing.T) {
@@ -33,20 +35,21 @@ func TestXMLLimitsRefuseOnlyOversizedDocuments(t *testing.T) {
 
 func TestXMLBodiesShareOneMemoryBudget(t *testing.T) {
 	handler := NewHandler(Config{})
-	readBody := func(size int) error {
+	readBody := func(size, credentialIndex int) error {
 		writer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat(" ", size)))
 		e := &exchange{
 			request: request, body: httpbody.NewReader(writer, request, httpbody.DefaultStallTimeout),
-			signature: &signature{payloadHash: unsignedPayload}, xmlMemory: handler.xmlMemory,
+			signature: &signature{payloadHash: unsignedPayload, credential: &auth.Credential{AccessKey: strconv.Itoa(credentialIndex)}},
+			xmlMemory: httpbody.Charge{Budget: &handler.xmlMemory},
 		}
 		_, err := e.readSmallBody(false)
 		return err
 	}
-	for range xmlMemoryBytes / maxXMLRequestMemoryBytes {
-		testutil.RequireNoError(t, readBody(maxXMLBytes))
+	for index := range xmlMemoryBytes / maxXMLRequestMemoryBytes {
+		testutil.RequireNoError(t, readBody(maxXMLBytes, index))
 	}
-	testutil.RequireNoError(t, readBody(0))
-	if err := readBody(1); !errors.Is(err, gateway.ErrOverloaded) {
+	testutil.RequireNoError(t, readBody(0, -1))
+	if err := readBody(1, -1); !errors.Is(err, gateway.ErrOverloaded) {
 		t.Fatalf("a body beyond the budget has the error %v; expected %v", err, gateway.ErrOverloaded)
 	}
 }
