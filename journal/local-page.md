@@ -51,7 +51,7 @@ in memory instead, which loses them only if it crashes. The lifetime totals are 
 
 ### Resident size
 
-The target was 10 MiB, and it is missed if the program's mapped pages count. Single runs of peers that had just joined, about 100 s after their start, in MiB:
+The target was 10 MiB, and it was missed if the program's mapped pages count; [idle-memory.md](idle-memory.md) has the later work. Single runs of peers that had just joined, about 100 s after their start, in MiB:
 
 | Program | File size, MB | Anonymous | Mapped file pages | Resident |
 | --- | --- | --- | --- | --- |

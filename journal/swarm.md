@@ -139,3 +139,7 @@ After that restart, both sides of 200,000 TLS handshakes shared the saturated co
 
 That is `go test ./internal/coordinator/shardleader -run '^$' -bench PeersOfALeader`, twice on a busy machine.
 With 256 gateways, 7,000 peers online and 10 deletes a second, the busiest peer sent 11 kbit/s, and the average one 0.9.
+
+## Question for several machines
+
+On one machine, idle heartbeats take 18 cores, and the gateways take CPU time from the peers, which have a lower priority. Do 102,000 peers return within 60 s when they have processors of their own?
