@@ -19,6 +19,8 @@ const (
 	handshakeTimeout = 30 * time.Second
 	// maxConcurrentHandshakes bounds the memory of unauthenticated sockets; more wait in the listen backlog.
 	maxConcurrentHandshakes = 10_240
+	// maxHandshakeBytes bounds what each of them may send. A client needs about 1 KiB.
+	maxHandshakeBytes = 8 << 10
 	// acceptRetryDelay follows a failed accept, such as one that found no free file descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
 	// refusalTimeout is how long a refused client has to read the reason.
@@ -148,10 +150,12 @@ func acceptConn(ctx context.Context, socket net.Conn, config *tls.Config, accept
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	transport := newTransport(socket)
+	transport.isUnauthenticated = true
 	stream := tls.Server(transport, config)
 	if err := performHandshake(ctx, stream); err != nil {
 		return nil, err
 	}
+	transport.isUnauthenticated = false
 	options, err := accept(stream.ConnectionState())
 	if err != nil {
 		context.AfterFunc(ctx, func() { _ = socket.Close() })

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -63,6 +64,8 @@ type transport struct {
 	nextReceive atomic.Pointer[chan struct{}]
 	// beforeReceive, if set, is called before each read that may wait.
 	beforeReceive func()
+	// isUnauthenticated is set during a server's handshake. Read then fails after maxHandshakeBytes.
+	isUnauthenticated bool
 	// isBatching is set after the handshake. Write then never blocks, so nothing waits while it holds a lock of TLS.
 	isBatching bool
 
@@ -93,6 +96,9 @@ func (t *transport) discardUnsent() {
 }
 
 func (t *transport) Read(p []byte) (int, error) {
+	if t.isUnauthenticated && t.receivedBytes.Load() >= maxHandshakeBytes {
+		return 0, fmt.Errorf("the client sent more than %d bytes", maxHandshakeBytes)
+	}
 	if t.reader.hasUnread() {
 		n, err := t.reader.Read(p)
 		t.countReceived(n)
