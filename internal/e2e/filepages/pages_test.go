@@ -217,7 +217,7 @@ func testLimitedCredentials(p *page) {
 	p.waitForText("#listing-status", "is limited to names under")
 
 	donor := p.createCredential("--write-only", "--prefix", "limits/ada")
-	p.signIn(gateway, donor.Token, "limits/ada/")
+	p.signIn(gateway, donor.Token, "limits/other/")
 	p.waitForText("#listing-status", "cannot list")
 	p.expectControls("Upload files", "Upload folder", "New folder")
 	directory := p.writeFiles(map[string]string{"gift": "gift", "letter": "forgery"})

@@ -153,7 +153,9 @@ async function signIn(token) {
   [getElement("page").hidden, getElement("login").hidden, getElement("token").value] = [false, true, ""];
   getElement("identity").replaceChildren(createName(session.name), session.expires_at ? `, until ${formatLocalTime(session.expires_at)}` : "");
   if (isFirst) addListeners();
-  if (session.scopes.length === 1 && !location.hash) history.replaceState(null, "", formatViewURL({ directory: session.scopes[0] }));
+  // The URL can be that of the tab's previous user.
+  const { directory, isDeleted } = parseViewURL(location.hash), isUsable = (!directory || isInScope(directory)) && (session.may_list || !isDeleted);
+  if (!isUsable || !location.hash) history.replaceState(null, "", formatViewURL({ directory: session.scopes.length === 1 ? session.scopes[0] : "" }));
   return showView();
 }
 
