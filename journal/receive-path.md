@@ -98,7 +98,7 @@ It may pay on gateways with many processors, where a wake-up also starts a spinn
 
 ## Distance to the roofline
 
-The aim was twice the third release's bytes for each CPU second, and 2.5 s/GB. Both were missed. With the changes of [HTTP/2](http2.md), [the hop](redirects.md) and
+[A later profile](record-layer.md#distance-to-the-roofline) replaces this one. The aim was twice the third release's bytes for each CPU second, and 2.5 s/GB. Both were missed. With the changes of [HTTP/2](http2.md), [the hop](redirects.md) and
 [the disk cache](disk-cache.md), [the main job](browser-runs.md#results-at-cfd084f0) takes 6.3, 6.6 and 8.5 s/GB against 8.0, 7.8 and 8.2: about five times the roofline.
 
 The last profile is of a commit shortly before that one, on the loaded Intel development machine, with gateways that were a third busy:
