@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -144,6 +145,8 @@ func TestServiceReturnsAfterAHostWithOneOfTwoStoresAndAVoterIsDestroyed(t *testi
 	c.ApplyToNodes(c.KillNode, c.ListServers()...)
 	c.ApplyToNodes(c.StartNode, "coordinator-1", "coordinator-2", "gateway-0")
 	c.waitForGroups(func(group client.LogGroup) bool { return strings.Contains(group.Reason, "every voter must answer") })
+	// The command requires a running store, and a gateway serves HTTP only after it has started its own.
+	c.WaitUntil(func() error { _, err := c.SendRequest(0, http.MethodGet, "/healthz", nil); return err })
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "remove", "--confirm-destroyed", "--wait=1m", addresses[1])
 	c.requireObjects()
 	c.writeObjects()
