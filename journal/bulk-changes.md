@@ -57,3 +57,32 @@ Memtables have no Bloom filter. One call for many commands would save at most th
 | `rclone delete` | 3 cores, disk; 1 coordinator, 1 gateway, 4 shards | 1.5 to 1.9 times MinIO's time |
 
 The commands take about 50 MiB, also for a million names. They need more for each name that fails, for `--dry-run --json`, and for accented names if a copy or move meets both Unicode normalizations. `put` and `get` keep all their names in memory.
+
+## Uploads and downloads of directories
+
+`put` and `get` held every name, and `put` listed its whole destination.
+
+| Option | Verdict |
+| --- | --- |
+| Stream the walk, and ask for each key | A further request for each file, no totals for the progress, and look-alike names need the other keys. |
+| Merge a sorted walk with the listing | One flat directory must still be sorted in memory, and a respelled key is out of order. |
+| Keep the same tables in Pebble, in memory up to 8 MiB and then in `TMPDIR` | Chosen. The rules did not change. Downloads are ordered by their folded path, so the names that one filesystem would merge are adjacent. |
+
+Pebble repeats a failed flush forever, so a table checks the free space itself. `put` now skips the pages of its destination that have none of its keys, unless a name has accents.
+
+| Peak memory and time, one run on a busy machine | 250,000 names | 1,000,000 names |
+| --- | --- | --- |
+| `get`, `b350de86` | 383 MB, 8.1 s | 1,325 MB, 22 s |
+| `get`, with the tables | 58 MB, 8.6 s | 56 MB, 32 s |
+| `put --dry-run`, `b350de86` | 244 MB, 4.7 s | 875 MB, 15 s |
+| `put --dry-run`, with the tables | 60 MB, 6.1 s | 60 MB, 22 s |
+
+The files were empty and the gateway was a mock, so these times are the client's alone: the tables cost up to 10 µs a name.
+
+`fsck --report` scanned each shard by itself, so a position would have been one key for each shard, in a state file. It now merges the shards in rounds, so the last row of the partial report is the position.
+With 24,000 names in four shards, a run that was killed after 1,977 rows and continued had the same names as a whole one.
+
+## The memory of bulk requests
+
+A request reserved its declared length before its body arrived, and others waited. Four slow bodies of a write-only token stopped every `rm -r` at a gateway, as a model tester found.
+Bytes are now charged as they arrive, and a request that does not fit gets 503. One credential gets half of the budget, because it could otherwise send most of each body and delay the rest.

@@ -29,3 +29,7 @@ The first version took each application's requests from its storage class alone.
 | Mastodon waits 5 s for a byte and never retries. White space came after 5 s, and `100 Continue` never. | A shorter interval for all clients, which makes more responses start before their result is known | 2 s for the SDK for Ruby, whose HTTP library skips interim responses. |
 
 A suspension in Mastodon and a private video in PeerTube ask for `private` on a key among public ones. They stay refused, with a message that names each application's setting. The status stays 501 instead of S3's `AccessControlListNotSupported`, because Mastodon continues only after a 501.
+
+The first private prefixes failed open in three ways, which a model reviewer found. Closing a bucket while removing its prefixes removed them first. A composed accent did not cover the decomposed keys of a Mac. `/drafts` and `BUCKET/drafts` were accepted and protected nothing.
+
+With peers limited to 100 kB/s and Mastodon's client options, a download of 2.5 MB timed out after 5.0 s on `b350de86`, and now succeeds after 9.2 s.

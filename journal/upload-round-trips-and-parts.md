@@ -48,3 +48,34 @@ MinIO also ran 10 to 20% faster in the second build's rounds, so the gain is har
 A profile of each role found no function to fix. Scheduling takes a quarter of the coordinators' and gateways' time, and applying the commands a tenth of the coordinators'. The rest follows the number of messages.
 An upload needs three Raft entries in sequence (intent, commit, name), each on three replicas and the log stores, and eight synced appends. Four transfers over many shards share none of them.
 The peers' CPU time alone is about twice MinIO's, although real peers have cores of their own. What could close the gap is one entry for commit and name, which needs both in one shard; a file's shard follows its hash.
+
+### The steps of one upload
+
+A build with timers in the gateway measured the mean of each serial step. It ran on 32 idle cores with 3 coordinators, 2 gateways, 16 shards and 12 peers, for 3,000 files and four transfers. The figures are the medians of three runs.
+
+| Step | Round trips and syncs | tmpfs, ms | Disk, ms | Needed by |
+| --- | --- | --- | --- | --- |
+| rclone's own work, and the gateway's receipt of the body | | 2.2 | 2.3 | |
+| Intent | Leader, followers, log stores; a sync on each | 2.2 | 3.8 | The copy limit, which binds content to one volume before its first byte |
+| Copies | Peers; the first three syncs | 0.8 | 3.5 | The acknowledgement rule |
+| Commit | As the intent | 2.3 | 3.9 | The same |
+| Wait for a disconnect | Two of the client's round trips | below 0.2 | below 0.2 | Delayed requests, but not in series |
+| Fence | Leader | 0.6 | 0.6 | Delayed requests, but not one for each change |
+| Name | As the intent | 2.3 | 3.6 | A name refers only to a committed file |
+| rclone's `HEAD` | Leader, followers | 1.3 | 1.3 | Linearizable reads |
+| Sum; MinIO's | | 11.9; 3.1 | 19.4; 5.5 | |
+
+The floor of this design is the sum without the fence and the wait: 3.6 and 3.4 times MinIO's time. Twice MinIO's time on tmpfs leaves 4 ms for the store, which is less than two Raft entries.
+A single entry for commit and name, with the `HEAD` answered from a cache that the write fills, would still take 2.5 times. Neither was built: the first needs a recovery protocol across two shards, and the second fills the cache with objects that nobody reads.
+
+| Change | Uploads, s | Deletes, s | Over MinIO's time in the same run |
+| --- | --- | --- | --- |
+| `b350de86` | 8.39; 8.01; 8.54 | 2.66; 2.66; 2.69 | 3.8 to 4.2; 2.2 |
+| With the overlapped wait, and the other work of `b34d51a0` | 7.82; 7.70; 7.95 | 2.26; 2.62; 2.47 | |
+| Also with a fence that different keys share for 100 ms (`b34d51a0`) | 7.42; 7.96; 7.59 | 2.06; 2.35; 2.30 | **3.6 to 3.8; 1.8 to 2.0** |
+| The same on a disk | 12.5; 13.9; 13.4 | 2.99; 3.29; 3.29 | 3.4 to 3.7; 2.0 to 2.2 |
+
+The shared fence saves 7 to 10% of a delete. Its gain for uploads is within the noise. An older fence is safe, because it only refuses more; a key that the gateway has just changed gets a new one, which saves a refused Raft entry.
+
+**Wrong guess:** the wait for a disconnect was expected to cost a millisecond of timer granularity. Overlapping it with the upload and the fence gained nothing measurable by itself (8.7 to 9.0 s before, 8.5 to 9.1 s after).
+It stays, because a distant client's upload otherwise waits two of its round trips after its copies are stored. That was not measured.
