@@ -46,7 +46,7 @@ A first history failed through an error of the load, whose credential could not 
 | Changes at a paused gateway, whose streams or connection are then closed | None of 270 replaces a later write. All 90 do if the client waits, which is the control. |
 | 40 paged listings with delimiters; six of ten peers leave and return; 84 shards | The pages equal a model. The running peers' disks converge to 3 to 5 copies, the limit, within 13 s of each step. |
 
-Two finds came from reading the code, and the third from a failed test's log. Each was then shown by a scenario with a control. The first two pass since their fixes. **The third is open.**
+Two finds came from reading the code, and the third from a failed test's log. Each was then shown by a scenario with a control. All three pass since their fixes.
 
 | Find | Cause |
 | --- | --- |
@@ -54,20 +54,20 @@ Two finds came from reading the code, and the third from a failed test's log. Ea
 | Behind 60 photos on a link of 2 Mbit/s, a `HEAD`, a small `GET` and a committed `PUT` were reset after 46 s. They had taken 4 to 7 s with net/http. | Each stream wrote 256 KiB in its turn, and a header waited under a deadline that did not follow the connection's progress. |
 | A coordinator accepts connections, but a firewall drops those that it opens to the other two. They restart, and uploads fail until the rule is removed, which was after 55 s. With both directions cut, they resume in 2 s. | Recovery's calls reach it, so each cold start selects its log, the longest. Its Raft messages never arrive, and the others stay below that floor. The bug is older than these changes. |
 
-`TestReplication/IsolatedLeader` once reached the third state by chance, and now cuts off recovery too. `TestMajorityRecoversBesideVoterThatCannotSend` has it as an expected failure. A voter could copy the winning log over its own connection, as it does from a store.
+`TestReplication/IsolatedLeader` once reached the third state by chance, and now cuts off recovery too. It has [its own entry](bugs/cold-start-picks-voter-that-cannot-send.md).
 
 Wrong guesses: the key that a bulk change derives is not constant without an `Idempotency-Key`, because the gateway then draws one. A connection's receive window, which is that of one stream, starved no upload.
 A drain did not truncate a download at 4 Mbit/s.
 
 ## Leads without time
 
-- **Remaining initial copies stall on saturated downlinks; the cause is unknown.** Two further histories filled each peer's downlink of 100 Mbit/s with UDP, for round trips of up to 50 ms.
+- **Remaining initial copies stalled on saturated downlinks**, which was [fixed later](bugs/copies-stall-on-saturated-downlink.md). Two further histories filled each peer's downlink of 100 Mbit/s with UDP, for round trips of up to 50 ms.
   The first was ended early. Its reads were right, but it failed the rule for multipart objects: one had four copies, 100 s after the last fault. In the second, two had four after 160 s,
   and two active transfers completed no byte for 110 s. With the same seed and no UDP, no file stayed below `floor`. The harness may starve those writes; no earlier build was compared.
   A third run of that seed with UDP, on a quieter machine, had no file below `floor` after 39 s. `7a9061de` did not start in the harness.
 - In that control, 48 files kept six copies for 160 s, with all peers online and no transfer. They may have been placed while only six peers were online.
 - A part that is at risk gets copies only until it has three reachable ones again. The manual could be read as promising all of them.
-- The eviction of a failing copy after ten minutes was only read. Its time belongs to the file, so a second peer's passing failure may inherit that of the first.
+- The eviction of a failing copy after ten minutes was only read. Its time belonged to the file, which was [fixed later](bugs/failing-holder-inherits-timer.md).
 - An HTTP/2 connection closes 1 s after a drain's last handler, when its socket may still hold bytes. Links below 4 Mbit/s were not drained.
 - Searches for unlisted copies, substitute gateways and the spacing of lease polls change only above the sizes that ran here.
 - Only the histories with UDP had round trips that are long enough for the shared reading of distant links.

@@ -97,6 +97,13 @@ A real `restore` also applies the entries since each snapshot, up to an eighth o
 | Uploads/s, and those of an empty shard in turn (target: 80%) | 520 of 633, 311 of 351, 392 of 411, on a saturated machine |
 | Longest time without an upload after the leader's `SIGKILL`; after its `SIGSTOP` (target: 2 s) | 1.6 and 1.0 s; 1.0 and 1.0 s |
 
-A saturated machine hides part of the difference. The only run on an idle one, before the last optimizations, [reached 73%](#uploads-and-failover-on-one-full-shard), so the first target is not confirmed.
+A saturated machine hides part of the difference, so two rows were repeated on an idle one with 32 vCPUs:
+
+| Idle machine | Result |
+| --- | --- |
+| Uploads/s of 12 million files' shard, and of an empty one in turn, for 12 s each (target: 80%) | 1,901 of 2,221, 1,844 of 2,053, and 1,668 of 2,211: 86%, 90% and **75%**, or 83% together |
+| `restore` of 16 million files in 84 shards, one run | 42 s and 582 CPU seconds. For 200 million that is 9 minutes by **extrapolation**, or about 14 with the longest logs (target: 30). |
+
+The runs that took the most coordinator CPU, 64 to 69 s against 46, include the slowest and one of the empty shard. Compactions are the likely cause, which was not confirmed.
 
 The first release held 200 million records without names on six machines with 8 vCPUs, and served 172,000 to 196,000 lookups/s or 24,600 commits/s.

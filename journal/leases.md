@@ -104,7 +104,7 @@ and had not finished the second phase when the run was ended after 125 s, so it 
 The second run had about twice the load, and still waited only a quarter of an interval for confirmations. Name leases still lapse whenever a gateway or coordinator is stalled for about 350 ms. Reads then go to the leader.
 
 **The target of one core is met only when idle.** With cached names, 3,100 polls and 1,000 confirmations of log stores each second add 0.6 cores: about 140 µs for each call, most of it system calls and Go's scheduler. Five deletes by hash a second add 0.75:
-each wakes 256 gateways, and takes about ten commits, one for each holder's removal. A floor for the polls, at 20 µs a call, would be under 0.1 cores. The next steps would be one commit for a delete's removals, and answering a round's polls from one goroutine.
+each wakes 256 gateways, and takes about ten commits, one for each holder's removal. A floor for the polls, at 20 µs a call, would be under 0.1 cores.
 
 ## Results with 256 gateways and 84 shards
 
@@ -124,3 +124,34 @@ Three coordinators, 256 gateways and 300 peers ran as real processes on one 32-v
 
 An idle gateway used 0.07 cores. Every listing asks every shard, and fails while one has no leader.
 Many shards also share fewer commits: 128 clients' uploads of 1 kB cost the coordinators 6.0 to 8.6 ms each with 84 shards, and 2.3 to 2.7 ms with 4, on a busy machine.
+
+## A second attempt at one core
+
+The same command ran with `--peers 100 --duration 4s --warmup 1s` on an otherwise idle machine, alternately before and after the changes of [an entry's cost](idle-shards.md#the-cost-of-an-entry). The later build also answered a round's polls from one goroutine.
+
+| Coordinators' cores, three runs | Before | After |
+| --- | --- | --- |
+| Idle | 0.78, 0.75, 0.70 | 0.66, 0.66, 0.65 |
+| Cached names | 1.53, 1.33, 1.28 | 1.35, 1.33, 1.39 |
+| 10 deletes/s | 2.10, 1.89, 2.02 | 1.83, 2.03, 1.96 |
+| 31 to 38 listings/s | 3.33, 3.29, 3.38 | 3.15, 3.53, 3.25 |
+
+**The target is still missed, and only the idle cost fell.** No lease lapsed in these phases of any of the six runs.
+
+Both guesses of the first attempt were wrong. A delete's removals now share one entry, but they were a small part beside the gateways' polls. The polls were thought to contend for the tables' locks, but one goroutine gained nothing, and was removed again (`2d5876f2` has it).
+
+No function dominates a profile with 40 gateways; the lease tables take 7% of it. The cost is the number of calls, each with its system calls and wakeups:
+
+| Calls a second at all coordinators, with 10 deletes/s | Counted with 40 gateways | Computed for 256 |
+| --- | --- | --- |
+| Polls of name leases | 510 | 3,100 |
+| Polls of file leases | 270 | 1,700 |
+| Confirmations by log stores | 1,100 | 1,300 |
+| Raft deliveries | 650 | 650 |
+| Polls of the location index | 500 | 500 |
+| Announcements of stores | 60 | 380 |
+
+One core would need about half as many calls, and so name leases of twice the length. Every overwrite after a failover would then wait 0.7 s longer. That was rejected: users would notice the wait, and one core among three coordinators is cheap beside 256 gateways.
+
+The count also showed a cost with gateways times shards that the phases omit. Each scrape of a gateway's `/metrics` asks every shard for its status and its usage, which with 256 gateways and scrapes every 30 s is 1,400 calls a second.
+The tool's own scrapes surround each phase, and may have caused the earlier lapses. One call for each coordinator was not built.
