@@ -100,7 +100,8 @@ func (o Options) checkWinner(r reports, winner reportedLog) error {
 }
 
 // listStoreConfigurations returns those whose stores must show that no later history exists: the last one, and each that precedes the
-// first stores or a forced change, until a new store has that entry. A cold start may have discarded it without telling those stores.
+// first stores or a forced change, until a new store has that entry or a replica has applied it. A cold start may have discarded it
+// without telling those stores.
 func (r reports) listStoreConfigurations(winner reportedLog) []*Configuration {
 	configurations := []*Configuration{winner.configuration}
 	for index := 1; index < len(winner.configurations) && !winner.isStore; index++ {
@@ -109,7 +110,10 @@ func (r reports) listStoreConfigurations(winner reportedLog) []*Configuration {
 		hasEntry := func(address string) bool {
 			return getLast(r.stores[address].GetConfigurations()).GetIndex() >= next.Index
 		}
-		if previous != nil && dropsStores && !slices.ContainsFunc(next.Stores, hasEntry) {
+		isApplied := slices.ContainsFunc(slices.Collect(maps.Values(r.replicas)), func(answer *Answer) bool {
+			return answer.GetAppliedEntry().GetIndex() >= next.Index && proto.Equal(answer.Membership, next)
+		})
+		if previous != nil && dropsStores && !isApplied && !slices.ContainsFunc(next.Stores, hasEntry) {
 			configurations = append(configurations, previous)
 		}
 	}

@@ -162,6 +162,24 @@ func TestUncommittedStoresDoNotReplaceEarlierOnes(t *testing.T) {
 	}
 }
 
+// The log of a wins, and has the entry that names the first store y, which is destroyed. Only b may have applied an entry at its index.
+func TestAppliedFirstStoresNeedNoEarlierConfiguration(t *testing.T) {
+	for appliedStores, isAllowed := range map[string]bool{"": false, "y": true, "z": false} {
+		first, second := &logstorepb.Position{Term: 1, Index: 1}, &logstorepb.Position{Term: 1, Index: 2}
+		seed, answered := makeConfiguration(1, "ab", "", ""), newReports()
+		answered.replicas["a"] = &Answer{
+			LastEntry: &logstorepb.Position{Term: 2, Index: 3}, AppliedEntry: first, Membership: seed, PendingMemberships: []*Configuration{makeConfiguration(2, "ab", "y", "")},
+		}
+		if answered.replicas["b"] = (&Answer{LastEntry: first, AppliedEntry: first, Membership: seed}); appliedStores != "" {
+			answered.replicas["b"] = &Answer{LastEntry: second, AppliedEntry: second, Membership: makeConfiguration(2, "ab", appliedStores, "")}
+		}
+		options := Options{Address: "a", PossibleStores: []string{"y"}, Destroyed: []string{"y"}}
+		if err := options.checkPossibleStores(answered, options.selectWinner(answered)); (err == nil) != isAllowed {
+			t.Errorf("with the stores %q applied by b, the error is %v; expected allowed to be %t", appliedStores, err, isAllowed)
+		}
+	}
+}
+
 func TestGateOpensOnlyWithEntryOfLeadersTerm(t *testing.T) {
 	const termStartIndex, commitIndex = 5, 7
 	for syncedIndex, expected := range map[uint64]uint64{4: 0, 5: 5, 9: commitIndex} {

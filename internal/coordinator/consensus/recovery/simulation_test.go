@@ -465,6 +465,14 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// Only a replica whose log loses has applied the entry that names the first store, and that store is destroyed.
+func TestSimulationStartsAfterDestructionOfFirstStore(t *testing.T) {
+	t.Parallel()
+	if err := newWorld(1073777, map[string]int{}).run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestSimulationFindsLossBeyondFaultModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(500) {
