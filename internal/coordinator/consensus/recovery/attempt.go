@@ -317,6 +317,10 @@ func (a *Attempt) fenceStores() (calls []Call) {
 	for _, configuration := range known.listStoreConfigurations(a.winner) {
 		needed = ListStores(configuration, needed...)
 	}
+	// A store that has excused the previous ones must do so again after the fence, even if a later entry has retired it.
+	for _, replacement := range a.winner.listStoreReplacements() {
+		needed = ListStores(replacement.next, needed...)
+	}
 	for _, address := range slices.Sorted(maps.Keys(a.surveyed.stores)) {
 		if slices.Contains(needed, address) {
 			state := a.surveyed.stores[address]

@@ -99,22 +99,33 @@ func (o Options) checkWinner(r reports, winner reportedLog) error {
 	return errors.Join(errs...)
 }
 
-// listStoreConfigurations returns those whose stores must show that no later history exists: the last one, and each that precedes the
-// first stores or a forced change, until a new store has that entry or a replica has applied it. A cold start may have discarded it
-// without telling those stores.
+// storeReplacement is a pair of consecutive configurations, of which next takes effect without the consent of previous's stores.
+type storeReplacement struct{ previous, next *Configuration }
+
+// listStoreReplacements returns the first stores and the forced changes that a replica has yet to apply.
+func (l reportedLog) listStoreReplacements() (replacements []storeReplacement) {
+	for index := 1; index < len(l.configurations) && !l.isStore; index++ {
+		previous, next := l.configurations[index-1], l.configurations[index]
+		dropsStores := len(next.OldStores) == 0 && (!slices.Equal(previous.GetStores(), next.Stores) || next.IsForced && len(previous.GetOldStores()) > 0)
+		if previous != nil && dropsStores {
+			replacements = append(replacements, storeReplacement{previous, next})
+		}
+	}
+	return replacements
+}
+
+// listStoreConfigurations returns those whose stores must show that no later history exists: the last one, and each that precedes a
+// replacement, until a new store has that entry or a voter has applied it. A cold start may have discarded it without telling those stores.
 func (r reports) listStoreConfigurations(winner reportedLog) []*Configuration {
 	configurations := []*Configuration{winner.configuration}
-	for index := 1; index < len(winner.configurations) && !winner.isStore; index++ {
-		previous, next := winner.configurations[index-1], winner.configurations[index]
-		dropsStores := len(next.OldStores) == 0 && (!slices.Equal(previous.GetStores(), next.Stores) || next.IsForced && len(previous.GetOldStores()) > 0)
-		hasEntry := func(address string) bool {
-			return getLast(r.stores[address].GetConfigurations()).GetIndex() >= next.Index
+	for _, replacement := range winner.listStoreReplacements() {
+		next := replacement.next
+		hasEntry := func(store string) bool { return getLast(r.stores[store].GetConfigurations()).GetIndex() >= next.Index }
+		hasApplied := func(voter string) bool {
+			return r.replicas[voter].GetAppliedEntry().GetIndex() >= next.Index && proto.Equal(r.replicas[voter].Membership, next)
 		}
-		isApplied := slices.ContainsFunc(slices.Collect(maps.Values(r.replicas)), func(answer *Answer) bool {
-			return answer.GetAppliedEntry().GetIndex() >= next.Index && proto.Equal(answer.Membership, next)
-		})
-		if previous != nil && dropsStores && !isApplied && !slices.ContainsFunc(next.Stores, hasEntry) {
-			configurations = append(configurations, previous)
+		if !slices.ContainsFunc(next.Stores, hasEntry) && !slices.ContainsFunc(winner.configuration.Voters, hasApplied) {
+			configurations = append(configurations, replacement.previous)
 		}
 	}
 	return configurations

@@ -465,11 +465,15 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// Only a replica whose log loses has applied the entry that names the first store, and that store is destroyed.
-func TestSimulationStartsAfterDestructionOfFirstStore(t *testing.T) {
+func TestSimulationOfUnappliedStoreReplacements(t *testing.T) {
 	t.Parallel()
-	if err := newWorld(1073777, map[string]int{}).run(); err != nil {
-		t.Fatal(err)
+	for seed, description := range map[uint64]string{
+		1073777: "only a voter whose log loses has applied the first store, which is destroyed",
+		1156300: "only a retired store has the entry of a forced change",
+	} {
+		if err := newWorld(seed, map[string]int{}).run(); err != nil {
+			t.Errorf("seed %d, in which %s: %v", seed, description, err)
+		}
 	}
 }
 
