@@ -48,3 +48,22 @@ The same coordinator used 0.17 cores when idle before, and 0.04 afterwards; part
 The archive's 167 uploads a second so need about one core more. That is a price that hardware can pay, and a full shard is not. Splitting shards online would avoid it.
 
 `cluster up` and the tests keep 4 shards and fewer, because a local cluster cannot become an archive.
+
+## The cost of an entry
+
+A named upload takes three Raft entries, and with 84 shards it shares few of them. Each entry costs two calls to followers, their two answers, three calls to stores, and a log write on each replica.
+
+| Change | What it removes |
+| --- | --- |
+| No append only announces a commit. | A call to each follower for each entry. The follower could not apply the entry before the next heartbeat anyway. |
+| Reports of stored copies and confirmed removals wait for the next command or heartbeat. | Up to two entries for each upload, and up to seven for each delete |
+| The stores' senders share the latest commit, and report an answer once. | Up to six turns of the Raft loop for each entry |
+
+The changes were not timed apart. Together, with 128 clients, three gateways and all processes on four cores, in three alternating runs:
+
+| Coordinators' CPU for each upload, ms | Before | After |
+| --- | --- | --- |
+| 84 shards | 3.84, 3.64, 3.41 | 3.21, 3.27, 2.74 |
+| 4 shards | 1.68, 1.88, 1.66 | 1.49, 1.78, 1.65 |
+
+What remains is spread thinly: with 84 shards, applying takes about a third, and no other part over an eighth.

@@ -251,9 +251,12 @@ func (o Options) checkReadQuorum(r reports, stores []string) error {
 }
 
 // mayHaveUnknownStores reports whether a change of stores could follow configuration although none of its stores shows one:
-// it has no stores, or too many of them are empty or destroyed. Nothing refills a retired store.
+// it has no stores, or too many of either set are empty or destroyed. Nothing refills a retired store, and a forced change asks neither set.
 func (o Options) mayHaveUnknownStores(r reports, configuration *Configuration) bool {
-	return configuration != nil && !r.hasFilledQuorum(configuration.Stores) && len(o.listSilentStores(r, configuration.Stores)) == 0
+	hasLostLogs := func(stores []string) bool {
+		return !r.hasFilledQuorum(stores) && len(o.listSilentStores(r, stores)) == 0
+	}
+	return configuration != nil && (hasLostLogs(configuration.Stores) || len(configuration.OldStores) > 0 && hasLostLogs(configuration.OldStores))
 }
 
 // checkPossibleStores requires an answer from every possible store if the group may have stores that winner does not name.
@@ -282,7 +285,7 @@ func (o Options) checkSuccessors(r reports, configuration *Configuration) error 
 		return nil
 	}
 	cause := "the log names no log store"
-	if stores := configuration.Stores; len(stores) > 0 {
+	if stores := ListStores(configuration); len(stores) > 0 {
 		cause = fmt.Sprintf("too few of the log stores %v have a log", stores)
 	}
 	possible := listDistinct(o.PossibleStores, o.RestoreStores)

@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 180981
+const recordedStepCount = 188435
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -35,6 +35,7 @@ var mutations = []struct {
 	{281, "the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},
 	{414, "a log without stores is trusted", "coldstart.go", "|| o.IsStoreless ||", "|| len(configuration.Stores) == 0 ||"},
 	{1452, "empty stores have no successors", "coldstart.go", "return configuration != nil &&", "return configuration != nil && len(configuration.Stores) == 0 &&"},
+	{1178357, "destroyed old stores have no successors", "coldstart.go", "len(configuration.OldStores) > 0 && hasLostLogs", "false && hasLostLogs"},
 	{1452, "silent successors are ignored", "coldstart.go", "|| o.IsStoreless ||", "|| len(configuration.Stores) > 0 ||"},
 	{87480, "a seeded voter with empty stores is trusted", "coldstart.go", "isNewGroup && configuration.LossBallot != 0", "len(newVoters) > len(voters)/2"},
 	{133, "an empty store counts without a confirmation", "coldstart.go", "len(empty) > 0 && !o.IsConfirmedCurrent", "len(empty) < 0"},
@@ -45,7 +46,7 @@ var mutations = []struct {
 	{43587, "a removed voter is an empty member", "coldstart.go", "applied.GetIndex() > winner.configurations[0].Index", "false"},
 	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},
 	{100, "fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
-	{4099, "a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
+	{48266, "a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
 	{19, "a failed candidate wins again", "attempt.go", "slices.Contains(o.FailedCandidates, winner.address)", "false"},
 	{20, "only one failed candidate is dropped", "attempt.go", "for !winner.isStore && winner.address != o.Address", "if !winner.isStore && winner.address != o.Address"},
 	{2756, "any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},

@@ -391,7 +391,9 @@ func (w *world) recoverBesideBlockedVoters() error {
 	var leader *simulatedReplica
 	if !w.runUntil(func() bool {
 		leader = w.replicas[max(0, slices.IndexFunc(w.replicas, func(r *simulatedReplica) bool { return r.leader != nil }))]
-		return leader.leader != nil && !slices.ContainsFunc(configuration.Voters, func(address string) bool {
+		// A restore that was still pending at convergence leaves one voter, and the group then grows again.
+		isSettled := w.restorer == nil && w.hasConverged(0) && leader.log.getLastConfiguration().GetIndex() == w.history.getLastConfiguration().Index
+		return isSettled && leader.leader != nil && !slices.ContainsFunc(configuration.Voters, func(address string) bool {
 			return !w.getReplica(address).member.IsComplete || w.getReplica(address).log.getLast().Term != leader.term
 		})
 	}) {
