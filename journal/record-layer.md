@@ -56,6 +56,9 @@ Figures are the change of the gateways' CPU time for each byte, over HTTP/2. Tho
 
 This kernel has no kernel TLS. tmpfs refuses `RWF_NOWAIT`, so cached reads omit it there, and the lab's disks in memory now take the same path as a page cache does.
 
+Huge pages raise an idle gateway's anonymous memory from 8 to 26 MB. Raw calls could let one goroutine keep a gateway's only processor, so a small request was timed while an idle gateway
+with one processor verified a cached file of 500 MB. On the loaded machine, its median was 73 and 85 ms before the changes and 82 and 102 ms after them, and the slowest of 40 took 324 and 290 ms.
+
 The new wake threshold changed no household's delay beyond the noise. In `holdfast-lab household`, at 5 to 50 Mbit/s with downloads and photos, p95 was 9 to 28 ms with it and 11 to 26 ms without.
 That was one run of each, with the record layer in place.
 
