@@ -52,6 +52,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 - [The gateway's read path](read-path.md)
 - [Fetching from all holders at once](fetch-scheduler.md)
+- [The slowest photos](photo-latency.md)
 - [Scheduling reads on scarce uplinks](uplink-scheduling.md)
 - [Pacing a peer without a setting](uplink-control.md)
 - [Stalled routes to a peer](stalled-routes.md)

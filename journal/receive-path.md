@@ -124,7 +124,7 @@ These results of the final runs are not explained, and each is from one run:
 | --- | --- |
 | Seed 4 cost 8.5 s/GB, more than the third release's 8.2 | The machine reported no more waiting for its host than in the other runs. Hit rate and hop were as with the other seeds. |
 | With six gateways on three cores, both builds used 6.8 to 6.9 s/GB, and Holdfast missed 2,467 reads against 1,235 | It was the next phase on the same clusters. Holdfast's largest classes of misses were 503s, and the third release's were late reads. So no gain in capacity at saturation has been shown. |
-| With slow uplinks, video downloads had a median first byte of 5.2 s against 0.3 s | A run has few of them, and one popular video decides the median. Gateways that fetch a cold range themselves no longer share the owner's fetch, which may be the cause. |
+| With slow uplinks, video downloads had a median first byte of 5.2 s against 0.3 s | A run has few of them, and one popular video decides the median. Gateways that fetch a cold range themselves no longer share the owner's fetch, which [did cost hits](redirects.md#hit-rate). |
 | The runs of 120 to 150 s on 600 files had 17 to 34 late video downloads | They had no control on the earlier commit. |
 
 The median upload was 87 ms for both this commit and `ba8cc53`, in simultaneous runs of 15 s with 60 members and `uploads=20`.

@@ -61,7 +61,28 @@ Declining could lower the hit rate, because admission now takes two random sampl
 | Only files up to 8 MiB are declined | 0.48 (overloaded) | 0.48 | 0.41 |
 
 CPU time was no lower with declining in those runs. The cause was not established, and the last row shows the noise. A guess is that overlapping downloads of one video no longer share the owner's fetch.
-The lab's caches are smaller than one video, which the archive's are not. Peers' uplinks are scarcer than the gateways' network, so this needs a run on an idle machine with slow uplinks.
+
+A control on an idle machine confirmed that guess, so owners now decline only files up to 8 MiB. Each cell is one run of 21 s with 300 members, 3,000 files and 6 gateways, and no run had a miss.
+
+| Before; after | Slow uplinks, seed 3 | Tiered, seed 2 | Slow, seed 5 |
+| --- | --- | --- | --- |
+| Byte hit rate | 0.575; 0.590 | 0.522; 0.551 | 0.488; 0.579 |
+| Video bytes from peers, MB | 1,093; 816 | 1,315; 1,147 | 862; 780 |
+| Bytes between gateways for each byte read | 0.50; 0.55 | 0.51; 0.56 | 0.59; 0.54 |
+| Video downloads' first byte, p50, s | 6.3; 3.0 | 1.1; 6.1 | 13.0; 5.5 |
+
+The first byte is no clear gain. A run has 36 to 50 downloads, their median depends on where one popular video was placed, and the second run of seed 2 had a busy host. A download yields to all photos, so it starves wherever photos saturate its holders.
+
+Declining photos still costs 2.7 points with 100 members and 620 files, and lowers the hop from 0.84 to 0.57 (one phase each). The reason is the same: 5 to 8% of the fetched bytes were of a photo that another gateway was fetching at that moment.
+The mock peers above answer at once, and could not show it. That share falls with the number of files, because each uncached one is then read more rarely, so photos are still declined.
+
+## What remains of the hop
+
+In the runs above, without redirects, photos were 0.29 to 0.33 of the 0.55, downloads 0.14 to 0.19, and players 0.05 to 0.07. Nearly all of that is hits, or bytes that the owner must have to cache or share them.
+A lower hop therefore needs a second cached copy, which costs hits, or a redirect of downloads and players, which [was rejected](#options). The videos alone are about the target of 0.25.
+
+A redirected read is exposed to its owner's crash for one to three round trips and its transfer, so a kill costs the 0 to 4 reads that are in that state, whatever the run's length. The lab has one kill in 14,000 reads.
+One in a real hour of the same load would be under 0.03 misses in 10,000 (computed).
 
 ## Not tested
 

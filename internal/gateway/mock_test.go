@@ -146,7 +146,7 @@ func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ 
 		return nil, nil, link.Errorf(link.CodeInvalid, "length is %d", request.Length)
 	case isCorrupt && p.refusesCorruptRanges.Load():
 		return nil, nil, link.Errorf(link.CodeCorrupt, "checksum mismatch")
-	case delay > 0 && !syncutil.Sleep(ctx, delay), !p.upQueue.sendMessage(ctx, p.uplink.Load(), request.Length, request.DeadlineMs):
+	case delay > 0 && !syncutil.Sleep(ctx, delay), !p.upQueue.sendMessage(ctx, p.uplink.Load(), request.Length, request.DeadlineMs, request.TargetMs):
 		return nil, nil, ctx.Err()
 	}
 	payload := sealed[min(request.Offset, int64(len(sealed))):min(request.Offset+request.Length, int64(len(sealed)))]
@@ -155,7 +155,7 @@ func (p *mockPeer) handleRead(ctx context.Context, request *wire.ReadRequest, _ 
 }
 
 func (p *mockPeer) handleAppend(ctx context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
-	if !p.downQueue.sendMessage(ctx, p.downlink.Load(), int64(len(payload)), 0) {
+	if !p.downQueue.sendMessage(ctx, p.downlink.Load(), int64(len(payload)), 0, 0) {
 		return nil, nil, ctx.Err()
 	}
 	p.appendCount.Add(1)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,7 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// mockLink sends one message at a time, earliest deadline first. A message that has started cannot be cancelled.
+// mockLink sends one message at a time, urgent ones by deadline and then the others by target. A message that has started cannot be cancelled.
 type mockLink struct {
 	mutex     sync.Mutex
 	isSending bool
@@ -18,10 +19,10 @@ type mockLink struct {
 }
 
 type mockMessage struct {
-	length     int64
-	deadline   time.Time
-	isDeferred bool
-	started    chan struct{}
+	length           int64
+	deadline, target time.Time
+	isDeferred       bool
+	started          chan struct{}
 }
 
 func (l *mockLink) describeQueue() *wire.ReadResponse {
@@ -37,12 +38,13 @@ func (l *mockLink) describeQueue() *wire.ReadResponse {
 }
 
 // sendMessage reports whether the message was sent. A rate of 0 is unlimited, and small messages overtake.
-func (l *mockLink) sendMessage(ctx context.Context, bytesPerSecond, length int64, deadlineMs int32) bool {
+func (l *mockLink) sendMessage(ctx context.Context, bytesPerSecond, length int64, deadlineMs, targetMs int32) bool {
 	if bytesPerSecond == 0 || length <= 256 {
 		return true
 	}
 	timeLeft := time.Duration(deadlineMs) * time.Millisecond
-	message := &mockMessage{length, time.Now().Add(timeLeft), timeLeft >= link.DeferredDeadline, make(chan struct{})}
+	target := time.Now().Add(time.Duration(min(cmp.Or(targetMs, deadlineMs), deadlineMs)) * time.Millisecond)
+	message := &mockMessage{length, time.Now().Add(timeLeft), target, timeLeft >= link.DeferredDeadline, make(chan struct{})}
 	l.editQueue(func() { l.waiting = append(l.waiting, message) })
 	select {
 	case <-message.started:
@@ -70,6 +72,9 @@ func (l *mockLink) editQueue(edit func()) {
 	defer l.mutex.Unlock()
 	if edit(); !l.isSending && len(l.waiting) > 0 {
 		next := slices.MinFunc(l.waiting, func(left, right *mockMessage) int { return left.deadline.Compare(right.deadline) })
+		if time.Until(next.deadline) > link.UrgentTime {
+			next = slices.MinFunc(l.waiting, func(left, right *mockMessage) int { return left.target.Compare(right.target) })
+		}
 		l.isSending = l.removeMessage(next)
 		close(next.started)
 	}

@@ -97,6 +97,29 @@ func TestRequestsCarryTheDeadlineOfTheWholeRead(t *testing.T) {
 	})
 }
 
+func TestLargePhotoDoesNotWaitForLaterSmallerOnes(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		// The smaller photos use 80% of the uplink. Behind all of them, the large one would take over 2 s.
+		const uplink, largeSize, smallSize = 5_000_000, 3_000_000, 800_000
+		c.peers[0].uplink.Store(uplink)
+		c.peers[0].spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink}
+		var readers sync.WaitGroup
+		large := c.addFile(100, largeSize, 1)
+		readers.Go(func() {
+			startedAt := time.Now()
+			if expectRead(t, g, large, nil); time.Since(startedAt) > 1200*time.Millisecond {
+				t.Errorf("the large photo took %v of virtual time; expected at most 1.2s", time.Since(startedAt))
+			}
+		})
+		for seed := range uint64(15) {
+			time.Sleep(200 * time.Millisecond)
+			file := c.addFile(seed, smallSize, 1)
+			readers.Go(func() { expectRead(t, g, file, nil) })
+		}
+		readers.Wait()
+	})
+}
+
 func TestSizeScaleGivesReadsTheDeadlinesOfFullSizeFiles(t *testing.T) {
 	for sizeScale, expected := range map[float64]int32{0: 1011, 1: 1011, 0.002: 6001, 1e-30: 9001} {
 		t.Run(fmt.Sprint(sizeScale), func(t *testing.T) {

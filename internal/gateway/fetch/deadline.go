@@ -16,6 +16,13 @@ const (
 	medianBulkBytes   = 200e6
 )
 
+// A range should arrive targetBase, plus targetPerChunk for each chunk, after its start. Holders that have time to spare
+// so serve ranges nearly in the order of their starts; see journal/photo-latency.md.
+const (
+	targetBase     = time.Second
+	targetPerChunk = 10 * time.Millisecond
+)
+
 // turnChunks is what a range gets from a busy holder each time that it has waited for the holder's backlog.
 const turnChunks = 2
 
@@ -30,6 +37,18 @@ func (t *transfer) isPredictedLate(now time.Time) bool {
 		}
 	}
 	return chunksPerSecond > 0 && float64(t.missingCount) > chunksPerSecond*t.Deadline.Sub(now).Seconds()
+}
+
+// getTargetMs returns wire.ReadRequest.TargetMs for a request that is sent now. A download and a late range have none.
+func (t *transfer) getTargetMs(now time.Time) int32 {
+	if t.getTimeLeft(now) >= link.DeferredDeadline {
+		return 0
+	}
+	target := t.startedAt.Add(time.Duration(len(t.chunks)) * targetPerChunk)
+	if !t.IsReadAhead {
+		target = target.Add(targetBase)
+	}
+	return int32(max(target.Sub(now).Milliseconds(), 1))
 }
 
 // getTimeLeft returns the deadline of a request that is sent now. A late range yields to those that can still be in time.

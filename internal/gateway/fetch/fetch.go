@@ -70,6 +70,8 @@ type Range struct {
 	File   *File
 	Cipher *crypt.FileCipher
 	Chunks crypt.ChunkRange
+	// IsReadAhead puts the range before recent photos, because a player's next request will wait for it.
+	IsReadAhead bool
 	// IsNeeded, if not nil, selects some of Chunks.
 	IsNeeded func(chunkIndex int64) bool
 	Sink     Sink

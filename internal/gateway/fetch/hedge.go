@@ -13,7 +13,7 @@ import (
 const (
 	// Hedges may request one byte for each hedgeCost that arrive, and maxHedgeDebt in advance. Each counts as a whole
 	// chunk, which bounds those of small files too.
-	hedgeCost    = 16
+	hedgeCost    = 32
 	maxHedgeDebt = 16 << 20
 	// A hedge must be expected to gain these times, doubled for each gainDoublingDebt. The budget so goes to the hedges
 	// that gain most, and its second half stays for chunks whose deadline is at risk.

@@ -209,7 +209,7 @@ func (t *transfer) startRequest(now time.Time, h *holder, chunks crypt.ChunkRang
 	timeLeft := t.getTimeLeft(now)
 	r := &request{holder: h, chunks: chunks, cancel: cancel, message: wire.ReadRequest{
 		VolumeId: t.File.VolumeID, FileId: t.File.ID[:], Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(t.File.Size),
-		DeadlineMs: int32(timeLeft.Milliseconds()),
+		DeadlineMs: int32(timeLeft.Milliseconds()), TargetMs: t.getTargetMs(now),
 	}}
 	h.freeSeconds += float64(r.message.Length) / h.Rate
 	r.remainingSeconds, h.requests = h.freeSeconds, append(h.requests, r)

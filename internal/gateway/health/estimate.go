@@ -14,8 +14,8 @@ const (
 	// A rate's prior weighs as much as priorBytes of samples, and its samples cover at most maxSampleSeconds.
 	priorBytes       = 192 << 10
 	maxSampleSeconds = 1
-	// Samples count half after these times. A peer that reports its capacity is slow only while it is busy.
-	busySampleLifetime, capacitySampleLifetime = time.Second, 30 * time.Second
+	// Samples count half after these times. A peer that reports its capacity is slower only while it is busy, or TCP's window is small.
+	busySampleLifetime, capacitySampleLifetime = 5 * time.Second, 30 * time.Second
 
 	latencyWeight = 0.2
 	// maxLatencySeconds covers three long round trips of TCP slow start. A longer wait counts against the rate.

@@ -132,7 +132,7 @@ func (j *job) loadFromHolders(pending []*flight, chunks crypt.ChunkRange) error 
 		*j.getFetch(f.chunks.First) = segmentFetch{flight: f, missingCount: f.chunks.CountChunks()}
 	}
 	return j.reader.Fetcher.Fetch(j.ctx, fetch.Range{
-		Terms: j.request.Terms, File: j.file.File, Cipher: j.cipher, Chunks: chunks, Sink: j,
+		Terms: j.request.Terms, File: j.file.File, Cipher: j.cipher, Chunks: chunks, IsReadAhead: j.isReadAhead, Sink: j,
 		IsNeeded:   func(chunkIndex int64) bool { return j.getFetch(chunkIndex).flight != nil },
 		OnCapacity: func(capacity float64) { j.cost = computeCost(capacity) },
 	})

@@ -11,7 +11,6 @@ package link
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -44,9 +43,7 @@ type Response struct {
 	isPooled bool
 	// borrowed follows Payload. runHandler releases it after an error.
 	borrowed BorrowedPayload
-	// deadline is when the response is due, or zero.
-	deadline   time.Time
-	isDeferred bool
+	schedule schedule
 }
 
 // Caller executes calls.
@@ -136,7 +133,7 @@ func (m Method[Req, Resp]) adaptHandler(handler func(context.Context, *Req, []by
 		}
 		return Response{
 			Header: header, Payload: payload, isPooled: template.isPooled,
-			deadline: getResponseDeadline(request), isDeferred: isDeferredRequest(request),
+			schedule: parseSchedule(request),
 		}, nil
 	}
 }

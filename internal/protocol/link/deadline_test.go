@@ -22,11 +22,11 @@ func checkDeadlineOrder(t *rapid.T) {
 	var actual []int
 	for index, offset := range offsets {
 		m := newTestMessage(uint32(index), false, make([]byte, rapid.IntRange(maxSmallMessageSize+1, 100_000).Draw(t, "size")))
-		m.deadline = time.Now().Add(time.Duration(offset) * time.Second)
+		m.schedule = parseSchedule(testRequest{deadlineMs: int32(offset) * 1000})
 		queue.push(m)
 	}
 	for queue.getDemand() != (demand{}) {
-		queue.postponeLateMessages()
+		queue.updateRanks()
 		queue.fill(new(batch), minBatchSize, true, func(m *message) { actual = append(actual, offsets[m.callID]) })
 	}
 	slices.Sort(offsets)
@@ -42,7 +42,7 @@ func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
 		uplink := NewUplink(rate)
 		// The request's first byte is the deadline in seconds, and 0 for none.
 		handler := CallerFunc(func(_ context.Context, request Request) (Response, error) {
-			return Response{Payload: make([]byte, responseSize), deadline: getResponseDeadline(testDeadline(int8(request.Header[0])) * 1000)}, nil
+			return Response{Payload: make([]byte, responseSize), schedule: parseSchedule(testRequest{deadlineMs: int32(int8(request.Header[0])) * 1000})}, nil
 		})
 		var callers [3]*Conn
 		for index := range callers {
@@ -83,15 +83,45 @@ func TestUplinkOrdersDeadlinesAcrossConnections(t *testing.T) {
 	})
 }
 
-type testDeadline int32
+type testRequest struct{ deadlineMs, targetMs int32 }
 
-func (d testDeadline) GetDeadlineMs() int32 { return int32(d) }
+func (r testRequest) GetDeadlineMs() int32 { return r.deadlineMs }
+func (r testRequest) GetTargetMs() int32   { return r.targetMs }
+
+func TestQueueSendsByTargetUntilAMessageIsUrgentOrLate(t *testing.T) {
+	requests := []testRequest{{9000, 1300}, {3000, 1400}, {5000, 1200}, {4000, 0}, {2000, 8000}, {6000, -1}}
+	for waitTime, expected := range map[time.Duration][]uint32{
+		0:                       {2, 0, 1, 4, 3, 5},
+		1600 * time.Millisecond: {4, 1, 2, 0, 3, 5},
+		3200 * time.Millisecond: {3, 2, 0, 5, 4, 1},
+	} {
+		// The messages share a lane, or have one each.
+		for _, sizeShift := range []int{0, 2} {
+			synctest.Test(t, func(t *testing.T) {
+				var queue sendQueue
+				var actual []uint32
+				for index, request := range requests {
+					m := newTestMessage(uint32(index), false, make([]byte, 500<<(index*sizeShift)))
+					m.schedule = parseSchedule(request)
+					queue.push(m)
+				}
+				for time.Sleep(waitTime); queue.getDemand() != (demand{}); {
+					queue.updateRanks()
+					queue.fill(new(batch), minBatchSize, true, func(m *message) { actual = append(actual, m.callID) })
+				}
+				if !slices.Equal(actual, expected) {
+					t.Errorf("after %v and with sizeShift %d, the order is %v; expected %v", waitTime, sizeShift, actual, expected)
+				}
+			})
+		}
+	}
+}
 
 func TestSaturatedUplinkSendsLateResponseWithinLateOffset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rate, responseSize = 100_000, 10_000
 		handler := CallerFunc(func(_ context.Context, request Request) (Response, error) {
-			return Response{Payload: make([]byte, responseSize), deadline: getResponseDeadline(testDeadline(int8(request.Header[0])) * 1000)}, nil
+			return Response{Payload: make([]byte, responseSize), schedule: parseSchedule(testRequest{deadlineMs: int32(int8(request.Header[0])) * 1000})}, nil
 		})
 		_, remote := startPipeConn(t, Options{Uplink: NewUplink(rate), Handler: handler})
 		caller := startPlainConn(t, remote, Options{})

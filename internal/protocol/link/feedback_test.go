@@ -120,8 +120,8 @@ func TestUplinkCountsDeferredBytes(t *testing.T) {
 		const size = 1 << 20
 		uplink := NewUplink(1000)
 		handler := CallerFunc(func(_ context.Context, request Request) (Response, error) {
-			deadline := testDeadline(request.Header[0]) * 1000
-			return Response{Payload: make([]byte, size), deadline: getResponseDeadline(deadline), isDeferred: isDeferredRequest(deadline)}, nil
+			deadline := testRequest{deadlineMs: int32(request.Header[0]) * 1000}
+			return Response{Payload: make([]byte, size), schedule: parseSchedule(deadline)}, nil
 		})
 		_, remote := startPipeConn(t, Options{Uplink: uplink, Handler: handler})
 		caller := startPlainConn(t, remote, Options{})

@@ -124,12 +124,11 @@ func (c *Conn) queueResponseLocked(call *incomingCall, response Response, err er
 		response.Payload = []byte(truncateErrorText(GetRedirect(err)))
 	}
 	call.response = message{
-		kind:       frameResponse,
-		envelope:   envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
-		incoming:   call,
-		payload:    outgoingPayload{isPooled: response.isPooled, borrowed: response.borrowed},
-		deadline:   response.deadline,
-		isDeferred: response.isDeferred,
+		kind:     frameResponse,
+		envelope: envelope{callID: call.request.callID, code: GetCode(err), isBackground: call.request.isBackground},
+		incoming: call,
+		payload:  outgoingPayload{isPooled: response.isPooled, borrowed: response.borrowed},
+		schedule: response.schedule,
 	}
 	call.response.setBody(response.Header, response.Payload)
 	c.queue.push(&call.response)

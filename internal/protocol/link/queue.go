@@ -18,11 +18,9 @@ type message struct {
 	payload outgoingPayload
 	// incoming is the call that a response completes; nil in a request.
 	incoming *incomingCall
-	// deadline orders the messages of a lane. It is zero for most, which keep their order and come first.
-	deadline    time.Time
-	isPostponed bool
-	// isDeferred is set if the request's deadline was at least DeferredDeadline away.
-	isDeferred bool
+	schedule
+	// rank orders the messages of a lane. It is zero without a deadline; such messages keep their order and come first.
+	rank time.Time
 
 	previous, next *message
 	sentSize       int
@@ -64,7 +62,7 @@ func sliceBody(header []byte, start, end int) (headerPart []byte, payloadStart, 
 // demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
 type demand struct {
 	urgent, foreground, background bool
-	// deadline is the earliest of the foreground messages, or zero. Only the writer sets it, for the Uplink.
+	// deadline is the earliest rank of the foreground messages, or zero. Only the writer sets it, for the Uplink.
 	deadline time.Time
 }
 
@@ -83,7 +81,9 @@ type sendQueue struct {
 	lastForegroundLane, lastBackgroundLane uint8
 	// foregroundTurns counts the foreground frames that were sent while background traffic waited.
 	foregroundTurns int
-	uplink          *Uplink
+	// ranksExpireAt is zero, or not after the next change of a rank.
+	ranksExpireAt time.Time
+	uplink        *Uplink
 }
 
 func (q *sendQueue) getDemand() demand {
@@ -96,16 +96,18 @@ func (q *sendQueue) getDemand() demand {
 }
 
 func (q *sendQueue) push(m *message) {
-	m.isQueued = true
+	if m.isQueued = true; !m.deadline.IsZero() {
+		q.setRank(m, time.Now())
+	}
 	q.insert(m)
 	q.addQueuedBytes(m, m.getSize())
 }
 
-// insert links m into its lane, before the unstarted messages with later deadlines.
+// insert links m into its lane, before the unstarted messages with later ranks.
 func (q *sendQueue) insert(m *message) {
 	lane := &q.lanes[m.getLane()]
 	m.previous, m.next = lane.tail, nil
-	for m.previous != nil && m.previous.sentSize == 0 && m.previous.deadline.After(m.deadline) {
+	for m.previous != nil && m.previous.sentSize == 0 && m.previous.rank.After(m.rank) {
 		m.previous, m.next = m.previous.previous, m.previous
 	}
 	if m.previous == nil {
@@ -207,7 +209,7 @@ func (q *sendQueue) appendFrame(b *batch, lane uint8, dataLimit int, onSent func
 	}
 }
 
-// selectBulkLane returns the next occupied bulk lane, or the one with the earliest deadline. At least one must exist.
+// selectBulkLane returns the next occupied bulk lane, or the one with the earliest rank. At least one must exist.
 func (q *sendQueue) selectBulkLane() uint8 {
 	waiting := q.getDemand()
 	firstLane, cursor := uint8(firstForegroundLane), &q.lastForegroundLane
@@ -224,7 +226,7 @@ func (q *sendQueue) selectBulkLane() uint8 {
 		if head == nil {
 			continue
 		}
-		if firstLane == firstForegroundLane && !head.deadline.IsZero() && (head.next == nil || !head.next.deadline.IsZero()) {
+		if firstLane == firstForegroundLane && !head.rank.IsZero() && (head.next == nil || !head.next.rank.IsZero()) {
 			lane, _ = q.findEarliestLane()
 		}
 		return lane

@@ -106,7 +106,7 @@ func (c *Conn) takeBatch() (*batch, time.Duration) {
 		c.tasks.Done()
 		return nil, 0
 	}
-	waiting.deadline = c.queue.postponeLateMessages()
+	waiting.deadline = c.queue.updateRanks()
 	var next *batch
 	hasBulk := false
 	fill := func(budget int, allowBulk bool) int {

@@ -731,8 +731,10 @@ type ReadRequest struct {
 	Offset   int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length   int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// Milliseconds until the client's read is due; negative if it is late, and 0 for no deadline.
-	// The peer's uplink sends the earliest deadline first, and late responses last.
-	DeadlineMs    int32 `protobuf:"zigzag32,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The peer's uplink sends the responses that are nearly due first, and late ones last.
+	DeadlineMs int32 `protobuf:"zigzag32,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Milliseconds until the response should have arrived, which orders the others. Unless positive, it is deadline_ms.
+	TargetMs      int32 `protobuf:"zigzag32,450,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +800,13 @@ func (x *ReadRequest) GetLength() int64 {
 func (x *ReadRequest) GetDeadlineMs() int32 {
 	if x != nil {
 		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTargetMs() int32 {
+	if x != nil {
+		return x.TargetMs
 	}
 	return 0
 }
@@ -1934,14 +1943,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
 	"sealedSize\x12(\n" +
-	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"\x94\x01\n" +
+	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"\xb2\x01\n" +
 	"\vReadRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x11R\n" +
-	"deadlineMs\"X\n" +
+	"deadlineMs\x12\x1c\n" +
+	"\ttarget_ms\x18\xc2\x03 \x01(\x11R\btargetMs\"X\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
 	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xa5\x02\n" +
