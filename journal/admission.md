@@ -112,6 +112,14 @@ The refusals ignored sizes and deadlines: a shortage of 13% of the bytes cost 11
 The price is that a page's largest photos wait until they are due in a lasting overload: the p99 of the served reads rose from 16 s to 26 s at 1.15. One sorted queue replaced four lists and the two orders among them.
 With two gateways and a busy loop on one core, the reference workload had 85 refusals in 4,207 reads before, and none after.
 
+On a quiet machine, six gateways on three cores then got 1.3 times the reference rate, with 1,500 files and a kill. `b2fc85d` ran at the same time on the other 16 cores, and the halves were swapped for each seed.
+This was before the changes for small reads, and includes other gains in CPU time: 5.0 to 5.7 s per GB, against 6.8 to 8.5.
+
+| Misses of about 15,700 reads | Seed 4 | 5 | 6 |
+| --- | --- | --- | --- |
+| The cheapest first | 3.5% | 0.6% | 1.2% |
+| `b2fc85d` | 50% | 20% | 31% |
+
 ### Small reads
 
 The generator of the first measurements was too slow to show the cause. `holdfast-lab throughput --load-factors` replaced it. Cells are reads of 60 kB in time a second, through S3, with a capacity of about 7,000.
@@ -133,6 +141,7 @@ The generator of the first measurements was too slow to show the cause. `holdfas
 - Wrong guess: that refusing before the authentication and the lookups is cheap enough. It also cannot tell hits from misses, which cost about four times as much.
 - A budget for each marker made refusals late where reads are expensive and refusals are not, in `TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly`. It became a rate.
 - Small uploads had 7 starts for each marker. The larger window is the only change that concerns them.
+- Not kept: four times fewer checks and refusals while over 2,048 wait. It served 4,865 to 5,641 at 21,000 offered, against 3,907 to 5,657 without it and 5,527 to 5,733 for `b2fc85d`, which is within the noise.
 
 ### A saturated holder
 
@@ -150,11 +159,24 @@ A read was dropped if it was behind its pace after 0.5 s. A holder sends in dead
 
 Without a current catalog, a lookup or fetch that is slow starts a search of all peers, and a gateway sent up to 20,000 calls a second for those. While it refuses reads, its rounds now run up to 40 times less often. The gain was not measured on processes.
 
+### At the peak rate
+
+The peak is the rate of 64 connections to `09cd1e0f`. It was then offered in an open loop, alternately to both builds. Cells are requests in time a second, in the same runs as [those at three times the peak](../docs/performance.md#overload).
+
+| Load | Offered | `09cd1e0f` | `b2fc85d` |
+| --- | --- | --- | --- |
+| Reads of 1.5 MB | 567, 618, 560 | 581, **577**, 557 | 551, 618, 562 |
+| Reads of 60 kB | 6,536, 6,327, 5,718 | 6,503, **5,611**, **5,417** | 6,280, 6,097, 5,663 |
+| Uploads of 8 kB | 1,426, 2,183, 1,845 | 1,425, 1,829, 1,838 | 1,415, 282, 304 |
+
+The five loads ran at once on separate cores, and the peaks of equal runs differed by up to half. The second run of uploads had 4% late.
+
 ## What is still missed
 
 [Performance](../docs/performance.md#overload) has the figures.
 
-- Small reads cannot both keep their goodput and be refused within 1 s at three times the capacity, because a refusal costs half of a read. Only a balancer can refuse them for less.
+- Small reads cannot both keep their goodput and be refused within 1 s at three times the capacity, because a refusal costs half of a read. Only a balancer can refuse them for less. They keep 67 to 87% of their peak, which is 0 to 40% less than `b2fc85d` serves. That release refuses fewer, and so holds more connections idle.
+- Uploads kept 79 to 158% of their peak, under 90% in the three runs with the highest peaks. Those served 72 and 1,616 to 1,716 a second. Refusals took under a tenth of a profile of large uploads; the cause is not known.
 - A sudden overload of anything but the CPU is seen only when requests finish slowly. In the FIFO simulation, a tenth of the first 10 s of requests is late.
 - A download or a cached large response is paced only at its start, so large photos can be refused while downloads run ahead of their deadlines.
 - A waiting read does not start with another of the same file. In `b2fc85d` it did, which gains where a few hundred files take all reads.

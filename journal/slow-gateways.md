@@ -53,7 +53,7 @@ The samples cost a gateway in use about 80 kB/s in each direction. A large excha
 
 A delayed gateway counted as saturated, and not slow, only if its own process used three quarters of its processors. [On machines of one vCPU](gateway-scaling.md#what-limits-it) it had 21 of 78 busy points, and 10 to 19% of the health checks failed.
 It now also counts as saturated if its cores are three quarters busy, stolen time included, and it has an eighth of them. A gateway that other processes starve is still slow, and so is one with idle cores behind a full link.
-Rejected by reasoning: a lower threshold on the process's own time, which would hide a throttled link, and the threads' time in the kernel's run queues, which omits a hypervisor's share. The run on many machines was not repeated.
+Rejected by reasoning: a lower threshold on the process's own time, which would hide a throttled link, and the threads' time in the kernel's run queues, which omits a hypervisor's share. The run on many machines was not repeated, and only a simulated test shows the gain. On one machine, busy loops on the core of one of three gateways did not reproduce the fault: the earlier rule failed no health check in four runs, and this one two checks in one of four.
 
 ## What remains
 
