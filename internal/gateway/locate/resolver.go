@@ -24,6 +24,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"golang.org/x/time/rate"
+
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -115,7 +117,9 @@ type Resolver struct {
 	cache                                                  *locationCache
 	freeIndexBytes                                         atomic.Int64
 	locator, slowLocator, pacedLocator, speculativeLocator *locator
-	otherGateways                                          *tombstoneExchange
+	// searchCalls limits the calls of all locators.
+	searchCalls   *rate.Limiter
+	otherGateways *tombstoneExchange
 	// lookupBatchers maps a coordinator's address to its *lookupBatcher.
 	lookupBatchers sync.Map
 }
@@ -128,6 +132,7 @@ func Start(ctx context.Context, config Config, registration Registration) *Resol
 	for index := range registration.ShardCount {
 		r.shards = append(r.shards, newShard(r, index))
 	}
+	r.searchCalls = rate.NewLimiter(maxSearchCallRate, maxSearchCallBurst)
 	r.locator, r.slowLocator, r.pacedLocator = startLocator(r, fastSearch), startLocator(r, slowSearch), startLocator(r, pacedSearch)
 	r.speculativeLocator = startLocator(r, speculativeSearch)
 	r.otherGateways = newTombstoneExchange(r)

@@ -33,6 +33,9 @@ const (
 	claimCheckTimeout = time.Minute
 	// maxClaims bounds the peers that are heard about one file.
 	maxClaims = 128
+	// All of a gateway's searches make maxSearchCallRate calls a second after a burst, which takes about a third of a processor.
+	// At a higher rate, the searches that follow a lapse of the leases can keep the gateways too busy to renew them.
+	maxSearchCallRate, maxSearchCallBurst = 2000, 10_000
 	// See speculativeSearch and admitSpeculativeSearch.
 	speculativeCallInterval = 200 * time.Microsecond
 	minSpeculativeInterval  = time.Second
@@ -71,6 +74,8 @@ type locator struct {
 type search struct {
 	id     crypt.FileID
 	claims chan claim
+	// deadline is when the search stops receiving claims.
+	deadline time.Time
 	// hasTimeout is set, before claims is closed, if a peer did not answer in time.
 	hasTimeout *atomic.Bool
 }
@@ -131,7 +136,7 @@ func (l *locator) admitSpeculativeSearch() bool {
 
 // startSearch returns the claims of the next round, or nil if too many searches are queued.
 func (l *locator) startSearch(id crypt.FileID, hasTimeout *atomic.Bool) <-chan claim {
-	pending := &search{id: id, claims: make(chan claim, maxClaims), hasTimeout: hasTimeout}
+	pending := &search{id: id, claims: make(chan claim, maxClaims), deadline: time.Now().Add(l.arrivalTimeout), hasTimeout: hasTimeout}
 	select {
 	case l.searches <- pending:
 		return pending.claims
@@ -238,7 +243,8 @@ type discardingSink []byte
 func (s discardingSink) GetBuffer(int64) []byte { return s }
 func (discardingSink) FinishChunk(int64)        {}
 
-// runRounds starts one round for each batch of searches. Rounds overlap, so that silent peers do not delay the next.
+// runRounds starts one round for each batch of searches. A round waits for its last answers beside the next, so that silent
+// peers delay that little.
 func (l *locator) runRounds() {
 	r := l.resolver
 	var rounds errgroup.Group
@@ -246,24 +252,27 @@ func (l *locator) runRounds() {
 	defer rounds.Wait() //nolint:errcheck // Rounds return no error.
 	for {
 		batch := map[crypt.FileID][]*search{}
-		select {
-		case first := <-l.searches:
-			batch[first.id] = []*search{first}
-		case <-r.ctx.Done():
-			return
-		}
-		for len(batch) < maxLocateBatch && len(l.searches) > 0 {
-			next := <-l.searches
-			batch[next.id] = append(batch[next.id], next)
+		var deadline time.Time
+		for len(batch) == 0 || len(batch) < maxLocateBatch && len(l.searches) > 0 {
+			select {
+			case next := <-l.searches:
+				if time.Now().Before(next.deadline) {
+					batch[next.id], deadline = append(batch[next.id], next), next.deadline
+				}
+			case <-r.ctx.Done():
+				return
+			}
 		}
 		peerIDs := slices.Clone(r.config.Peers.ListOnlinePeers())
 		l.peerCount.Store(int64(len(peerIDs)))
 		rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
+		isSent := make(chan struct{})
 		rounds.Go(func() error {
-			l.runRound(batch, peerIDs)
+			l.runRound(batch, peerIDs, deadline, isSent)
 			return nil
 		})
 		l.waitForNextRound(int64(len(peerIDs)))
+		<-isSent
 	}
 }
 
@@ -276,9 +285,9 @@ func (l *locator) waitForNextRound(peerCount int64) {
 	}
 }
 
-func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
+// runRound starts no call after deadline, when no search receives its claims. It closes isSent once it has started the last.
+func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64, deadline time.Time, isSent chan<- struct{}) {
 	l.resolver.config.Metrics.SearchRounds.Inc()
-	l.resolver.config.Metrics.SearchCalls.Add(float64(len(peerIDs)))
 	request := &wire.LocateRequest{}
 	for id := range batch {
 		request.FileIds = append(request.FileIds, id[:])
@@ -286,7 +295,13 @@ func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
 	var calls errgroup.Group
 	var hasTimeout atomic.Bool
 	calls.SetLimit(maxLocateCalls)
+	ctx, cancel := context.WithDeadline(l.resolver.ctx, deadline)
+	defer cancel()
 	for _, peerID := range peerIDs {
+		if l.resolver.searchCalls.Wait(ctx) != nil {
+			break
+		}
+		l.resolver.config.Metrics.SearchCalls.Inc()
 		calls.Go(func() error {
 			if !l.askPeer(peerID, request, batch) {
 				hasTimeout.Store(true)
@@ -294,6 +309,7 @@ func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64) {
 			return nil
 		})
 	}
+	close(isSent)
 	_ = calls.Wait() // The calls return no error.
 	for _, searches := range batch {
 		for _, pending := range searches {

@@ -1,11 +1,19 @@
 package locate
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -47,6 +55,47 @@ func TestRoundsOfSearchesAreRarerDuringAnOverload(t *testing.T) {
 			if l.waitForNextRound(2000); time.Since(start) != expected {
 				t.Errorf("with isOverloaded %t, the next round began after %v; expected %v", isOverloaded, time.Since(start), expected)
 			}
+		}
+	})
+}
+
+// slowPeers is a large cluster whose peers answer every call after 100 ms, without a claim.
+type slowPeers struct {
+	Peers
+	callCount atomic.Int64
+}
+
+func (*slowPeers) ListOnlinePeers() []uint64 { return make([]uint64, 100_000) }
+
+func (p *slowPeers) Route(uint64) link.Caller {
+	return link.CallerFunc(func(context.Context, link.Request) (link.Response, error) {
+		p.callCount.Add(1)
+		time.Sleep(100 * time.Millisecond)
+		return link.Response{}, nil
+	})
+}
+
+func TestSearchesOfALargeClusterAreLimitedAndEndWithTheirReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer cancel()
+		peers, counter := &slowPeers{}, prometheus.NewCounter(prometheus.CounterOpts{Name: "calls"})
+		r := &Resolver{ctx: ctx, searchCalls: rate.NewLimiter(maxSearchCallRate, maxSearchCallBurst)}
+		r.config = Config{Peers: peers, StartGoroutine: workers.Go, Metrics: Metrics{SearchRounds: counter, SearchCalls: counter}}
+		fast, slow := startLocator(r, fastSearch), startLocator(r, slowSearch)
+		const seconds = 10
+		for range seconds {
+			fast.startSearch(crypt.FileID{}, new(atomic.Bool))
+			slow.startSearch(crypt.FileID{}, new(atomic.Bool))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(searchTimeout)
+		count, limit := peers.callCount.Load(), maxSearchCallBurst+maxSearchCallRate*(seconds+int64(searchTimeout.Seconds()))
+		time.Sleep(time.Minute)
+		if laterCount := peers.callCount.Load() - count; count < limit/2 || count > limit || laterCount > 0 {
+			t.Errorf("the searches made %d calls, and %d after their end; expected %d to %d, and none", count, laterCount, limit/2, limit)
 		}
 	})
 }
