@@ -28,9 +28,9 @@ type gate struct {
 	announcedIndex uint64
 	latestCommit   atomic.Pointer[entryBatch]
 
-	// membership and intended gave the replicator its stores.
-	membership *logstorepb.Configuration
-	intended   *intendedStores
+	// The last and the applied membership, and intended, gave the replicator its stores.
+	membership, appliedMembership *logstorepb.Configuration
+	intended                      *intendedStores
 	// advancedAt is when no committed entry was waiting, or the durable index last rose.
 	advancedAt time.Time
 }
@@ -104,8 +104,9 @@ func (r *replica) advanceGate() {
 	if r.log.applied.Term < recovery.FirstBallot {
 		intended = nil // Entries without hashes could follow a snapshot.
 	}
-	if membership != gate.membership || intended != gate.intended {
-		gate.membership, gate.intended = membership, intended
+	if membership != gate.membership || r.log.membership != gate.appliedMembership || intended != gate.intended {
+		gate.membership, gate.appliedMembership, gate.intended = membership, r.log.membership, intended
+		gate.replicator.SetUnfillableStores(recovery.ListUnfillableStores(r.log.membership, r.log.pendingMemberships))
 		gate.replicator.SetStores(recovery.ListStores(membership, cmp.Or(intended, &intendedStores{}).addresses...))
 	}
 	if gate.announcedIndex != r.log.committedIndex {

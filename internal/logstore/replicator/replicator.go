@@ -89,8 +89,9 @@ type Replicator struct {
 	storesChanged                    chan struct{}
 
 	// mutex also guards each sender's progress.
-	mutex   sync.Mutex
-	senders map[string]*sender
+	mutex            sync.Mutex
+	senders          map[string]*sender
+	unfillableStores []string
 }
 
 // New returns a Replicator without stores.
@@ -116,6 +117,13 @@ func (r *Replicator) SetStores(addresses []string) {
 		}
 	}
 	syncutil.Notify(r.storesChanged)
+}
+
+// SetUnfillableStores replaces the stores that get entries, but no snapshot in place of a missing log.
+func (r *Replicator) SetUnfillableStores(addresses []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unfillableStores = addresses
 }
 
 // Advance announces the leader's indexes. Source must already return the entries through commitIndex.

@@ -83,6 +83,10 @@ type testLeader struct {
 }
 
 func startLeader(t *testing.T, stores testStores, ballot uint64, history logstoretest.History, appliedIndex uint64) *testLeader {
+	return startLeaderOfStores(t, stores, slices.Collect(maps.Keys(stores)), ballot, history, appliedIndex)
+}
+
+func startLeaderOfStores(t *testing.T, stores testStores, addresses []string, ballot uint64, history logstoretest.History, appliedIndex uint64) *testLeader {
 	l := &testLeader{t: t, history: history, stateIndex: appliedIndex}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -90,7 +94,7 @@ func startLeader(t *testing.T, stores testStores, ballot uint64, history logstor
 		Confirmer: NewConfirmer(ctx, stores, func(run func()) { go run() }),
 		Authority: &logstorepb.Authority{Ballot: ballot}, Pool: stores, Logger: slog.New(slog.DiscardHandler), Source: l, Notify: func() {}, MinSnapshotIntervalBytes: 1,
 	})
-	l.SetStores(slices.Collect(maps.Keys(stores)))
+	l.SetStores(addresses)
 	l.Advance(uint64(len(history)-1), appliedIndex)
 	running.Go(func() { l.Run(ctx) })
 	l.stop = func() { cancel(); running.Wait() }
@@ -244,4 +248,20 @@ func TestGroupsOfOneHostShareConfirmations(t *testing.T) {
 	if callCount.Load() != 2 {
 		t.Errorf("the store got %d calls; expected one, and one more for the %d leaders that waited for it", callCount.Load(), groupCount)
 	}
+}
+
+func TestUnfillableStoreGetsEntriesButNoSnapshot(t *testing.T) {
+	stores := openStores(t, "retired", "empty")
+	leader := startLeaderOfStores(t, stores, []string{"retired"}, 1, initialHistory, 12)
+	leader.waitForIndex("retired", leader.commitEntry("filled"))
+	leader.SetUnfillableStores([]string{"retired"})
+	leader.waitForIndex("retired", leader.commitEntry("appended"))
+	leader.SetUnfillableStores([]string{"empty"})
+	leader.SetStores([]string{"empty"})
+	testutil.WaitUntil(t, "the leader has refused to fill the store", func() bool { return leader.GetProgress()["empty"].Err != nil })
+	if state := stores.getState(t, "empty"); logstore.IsFilled(state) {
+		t.Fatalf("the unfillable store has the state %v; expected none", state)
+	}
+	leader.SetUnfillableStores(nil)
+	leader.waitForIndex("empty", leader.commitEntry("permitted"))
 }

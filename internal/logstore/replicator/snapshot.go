@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -22,6 +23,9 @@ const (
 
 // refillStore replaces a log that the leader's entries cannot continue, and returns the index of the snapshot.
 func (s *sender) refillStore(ctx context.Context) (index uint64, err error) {
+	if s.isUnfillable() {
+		return 0, errors.New("the store needs a snapshot, but the leader has yet to apply the entry that retired it")
+	}
 	startTime := time.Now()
 	err = s.sendSnapshot(ctx, func(snapshotIndex uint64) {
 		index = snapshotIndex
@@ -34,6 +38,12 @@ func (s *sender) refillStore(ctx context.Context) (index uint64, err error) {
 	}
 	s.updateProgress(func(progress *Progress) { progress.SyncedIndex, progress.SnapshotIndex = index, 0 })
 	return index, err
+}
+
+func (s *sender) isUnfillable() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.unfillableStores, s.address)
 }
 
 func (r *Replicator) isSnapshotDue(state *logstorepb.State) bool {

@@ -18,6 +18,16 @@ func ListStores(configuration *Configuration, extra ...string) []string {
 	return listDistinct(configuration.GetStores(), configuration.GetOldStores(), extra)
 }
 
+// ListUnfillableStores returns the stores that the applied configuration or a pending one has, and the last one does not. Such a store
+// may have been emptied since. Filled from the applied state, it would show old disks a current store without its successors.
+func ListUnfillableStores(applied *Configuration, pending []*Configuration) (stores []string) {
+	configurations := append([]*Configuration{applied}, pending...)
+	for _, configuration := range configurations {
+		stores = listDistinct(stores, configuration.GetStores())
+	}
+	return filterAddresses(stores, func(store string) bool { return !slices.Contains(ListStores(getLast(configurations)), store) })
+}
+
 func listDistinct(lists ...[]string) (distinct []string) {
 	for _, address := range slices.Concat(lists...) {
 		if !slices.Contains(distinct, address) {

@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 188435
+const recordedStepCount = 194752
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -30,6 +30,7 @@ var mutations = []struct {
 	{195, "one store is a write quorum", "gate.go", "logstore.GetWriteQuorum(len(values))]", "min(1, logstore.GetWriteQuorum(len(values)))]"},
 	{61961, "an entry of any term opens the gate", "gate.go", "index < termStartIndex", "false"},
 	{61, "a change of stores takes one entry", "gate.go", "next.OldStores = c.Current.Stores", ""},
+	{1173373, "a retired store is filled with a state that names it", "gate.go", "!slices.Contains(ListStores(getLast(configurations)), store)", "false"},
 	{58, "one store is a read quorum", "coldstart.go", "len(filled) >= logstore.GetReadQuorum(len(stores))", "len(filled) >= 1"},
 	{10145, "a cold start ignores the old stores", "coldstart.go", "o.checkReadQuorum(r, configuration.OldStores)", "nil"},
 	{281, "the longest log wins", "coldstart.go", "winner.last.IsBefore(log.last) &&", "winner.last.Index < log.last.Index &&"},

@@ -101,6 +101,9 @@ func (l *simulatedLeader) sendEntries(address string, previousIndex uint64) {
 
 func (l *simulatedLeader) sendSnapshot(address string) {
 	r, index := l.replica, l.replica.appliedIndex
+	if slices.Contains(ListUnfillableStores(r.log.getConfiguration(index), r.listPending()), address) {
+		return
+	}
 	request := &logstorepb.InstallRequest{Authority: l.authority, Snapshot: &logstorepb.Snapshot{Position: r.log.getPosition(index), Configuration: r.log.getConfiguration(index)}}
 	r.world.recordChain(r.log[:index])
 	l.callStore(address, func(store *logstore.MemoryLog) (logstore.Decision, error) {

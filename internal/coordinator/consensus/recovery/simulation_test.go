@@ -471,6 +471,7 @@ func TestSimulationOfUnappliedStoreReplacements(t *testing.T) {
 	t.Parallel()
 	for seed, description := range map[uint64]string{
 		1073777: "only a voter whose log loses has applied the first store, which is destroyed",
+		1151027: "the only surviving store has its log, and is named only by an earlier pending configuration",
 		1156300: "only a retired store has the entry of a forced change",
 	} {
 		if err := newWorld(seed, map[string]int{}).run(); err != nil {
