@@ -23,8 +23,8 @@ Most of the time went to faults of the test bed, each of which looked like a wal
 | The run ended at the fault with "too many open files". | The generator kept the idle connections of a burst. | A bound on those |
 | No report came for minutes. | Probably reads of the largest files, whose deadlines are up to 6 minutes | `--drain` |
 
-One fault remains. `--gateway-cache-bytes` limits only the memory cache, and the 16 GiB disk cache holds every scaled file. The counters showed it only in the last run:
-71,000 fetches for 2.9 million reads, where a 20% cache should give about 900,000. The benchmark needs a flag for the disk cache, and the evening must be repeated with it.
+One fault was found late. `--gateway-cache-bytes` limits only the memory cache, and the 16 GiB disk cache holds every scaled file. The counters showed it only in the last run:
+71,000 fetches for 2.9 million reads, where a 20% cache should give about 900,000. `--no-disk-cache` was added for that, and the evening was [repeated](#on-several-machines).
 
 ## The evening
 
@@ -75,8 +75,8 @@ A peer walked its whole ranking of gateways until two answered, and went on to t
 
 The price is a slower search for a gateway that answers: 2.5 s for each further one that refuses, and 5 s for each that is silent.
 
-**The restart of all gateways under 102,000 peers still collapses.** After 60 s, 11,000 were online, with 248,000 connections, 17 cores in the gateways and 12 in the peers. The roofline is about 200,000 handshakes of 1.2 ms, or 8 s of the machine.
-The likely cause is that a host serves its 700 peers' handshakes side by side, so that all exceed the 10 s timeout together and start again. Real peers have their own CPUs, but a gateway has the same weakness: it interleaves 2,048 handshakes,
+**The restart of all gateways under 102,000 peers still collapsed.** After 60 s, 11,000 were online, with 248,000 connections, 17 cores in the gateways and 12 in the peers. The roofline is about 200,000 handshakes of 1.2 ms, or 8 s of the machine.
+The guess, which was [mostly wrong](#the-restart-of-all-gateways), was that a host serves its 700 peers' handshakes side by side, so that all exceed the 10 s timeout together and start again. Real peers have their own CPUs, but a gateway has the same weakness: it interleaves 2,048 handshakes,
 and a peer's retry rate does not fall while they time out. Next: a backoff that grows after timeouts, no substitute while a home gateway has accepted the TCP connection, and a gateway that finishes a few handshakes before it begins more.
 
 ## One table of peers for each coordinator
@@ -140,6 +140,60 @@ After that restart, both sides of 200,000 TLS handshakes shared the saturated co
 That is `go test ./internal/coordinator/shardleader -run '^$' -bench PeersOfALeader`, twice on a busy machine.
 With 256 gateways, 7,000 peers online and 10 deletes a second, the busiest peer sent 11 kbit/s, and the average one 0.9.
 
-## Question for several machines
+## The restart of all gateways
 
-On one machine, idle heartbeats take 18 cores, and the gateways take CPU time from the peers, which have a lower priority. Do 102,000 peers return within 60 s when they have processors of their own?
+Profiles of the collapse on 32 vCPUs showed 20,000 dials a second, but only 15% of the gateways' 18 cores in handshakes. Most of the rest was calls that the failure itself caused.
+The hosts have a lower priority, so those calls starved the peers, whose handshakes and heartbeats then timed out.
+
+| Cause | Change |
+| --- | --- |
+| Each peer dialed both homes and two substitutes, abandoned each after 10 s, and redialed at once. | In a large cluster it dials one gateway at a time, allows 30 s, and replaces a second link at a random time. See [the protocol](../internal/protocol/README.md#reconnection). |
+| A gateway interleaved 2,048 handshakes, and servers waited behind them. | 256 are active, the others wait before their key exchange, and servers do not wait. |
+| With few peers online the cluster looked small, so speculative searches were not paced at all. | Their rounds share one rate at every size. |
+| Each slow call probed its peer's other routes ten times a second. | The interval doubles up to 2 s. |
+| Every new link made 16 leaders take an inventory: 3.3 million calls. | A peer that was not seen offline, and kept its process, is left to the periodic scan. |
+| A gateway without leases searched all peers at 20,000 calls a second, and up to 64 rounds ran for minutes after their reads had ended. The load kept the leases from being renewed. | 2,000 calls a second, and a round ends with its reads. |
+
+Session resumption was not built: it would save the signatures, about a quarter of a handshake by estimate, and needs ticket keys that outlast a gateway. A peer now derives its key once, which was 9% of a host's time.
+
+The same peers for each core: 9,580 on three shared cores, with three or four gateways. Each row is one run, and includes the rows above it.
+
+| Change | Online about 55 s after the restart |
+| --- | --- |
+| None | 285 |
+| The queue, and one dial at a time | 422, at 40 s |
+| Speculative searches paced, and the key derived once | 266 |
+| Probes back off, and a refused dial builds no handlers | 1,194 |
+| 30 s for a handshake, and 10 s before the next dial | 8,337, and rising |
+
+So the queue by itself gained nothing here: the timeouts that mattered were the starved hosts'. It is kept for real gateways, whose clients are faster than they are. The higher limit of 10,240 pending handshakes let anonymous clients hold 1.2 GB, until a handshake was limited to 8 KiB.
+
+**On one machine the full row still failed**, with all changes but the last row of the first table: 50,000 were online after 35 s, and 18,000 after 75 s. The host withheld about three cores.
+Idle heartbeats take 18 of its cores, and during the restart the hosts got 8. That run was not repeated with the last change.
+
+### On several machines
+
+The question was whether the peers return when they have processors of their own. Eleven virtual machines with 8 vCPUs each ran the [commands for several machines](../internal/lab/README.md#several-machines), with 1,000 peers in a process, data on RAM disks, 16 shards,
+a heartbeat of 5 s, and 16 MiB of cache for each gateway. Files had a mean of 4 KiB, with uplinks and deadlines scaled by 1/366, and half were read by name. The network's tunnels used up to a fifth of a gateway machine. Every body was checked, and no run had a violation.
+
+102,000 peers on six machines, 24 gateways on three, three coordinators on one, 30,000 files and 1,000 reads a second:
+
+| Fault | Result |
+| --- | --- |
+| All gateways are killed and started, before the limit on searches | The peers reconnected, by the count of sockets. But the gateways stayed saturated, without leases, minutes after the last read. |
+| The same with it, from that state and after two thirds of the gateways had been down for 90 s | All online within 55 s |
+| The same, from the steady state | All online within 45 s, when the misses also ended. 24,764 reads missed. |
+| A third is stopped for 36 s | 15 reads missed, and 1,295 at the return. All were online within 13 s of it. Repair moved 292 kB, or 0.2% of the stored bytes. |
+
+The times are upper bounds, because `/v1/status` failed while the gateways were saturated. Each gateway has one core here, and applies the presence of all 204,000 links.
+
+30,000 members through three evening hours in 72 s, with 8 gateways on four machines, six coordinators on two, 40 ms of delay, 100,000 files, 40,000 reads a second, and 10,000 uploads and 600 deletes a minute.
+A gateway and a coordinator were killed for 18 s. The gateway that a client asked had 20% of the reads in its own cache; each cache holds 4% of the bytes. One run of each build:
+
+| Build | Misses of 2,799,717 | In 10,000 | p99 |
+| --- | --- | --- | --- |
+| Before (b350de86) | 251 | 0.9 | 495 ms |
+| After | 132 | 0.5 | 410 ms |
+
+Both meet the target, so **the 5,791 misses on one machine were its lack of CPU time**, and no stall of the product. There, a kill made 56,000 dials in 3 s on a machine that was 92% busy; a repeat missed 27,629.
+The peer machines' busiest 5 s after the kill rose by about 0.9 cores each before the changes, and by 0.4 after them. Most of the remaining misses were timeouts during the fault, whose cause was not examined.
