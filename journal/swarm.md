@@ -182,7 +182,7 @@ a heartbeat of 5 s, and 16 MiB of cache for each gateway. Files had a mean of 4 
 | --- | --- |
 | All gateways are killed and started, before the limit on searches | The peers reconnected, by the count of sockets. But the gateways stayed saturated, without leases, minutes after the last read. |
 | The same with it, from that state and after two thirds of the gateways had been down for 90 s | All online within 55 s |
-| The same, from the steady state | All online within 45 s, when the misses also ended. 24,764 reads missed. |
+| The same, with all peers online beforehand | All online within 45 s, when the misses also ended. 24,764 reads missed. |
 | A third is stopped for 36 s | 15 reads missed, and 1,295 at the return. All were online within 13 s of it. Repair moved 292 kB, or 0.2% of the stored bytes. |
 
 The times are upper bounds, because `/v1/status` failed while the gateways were saturated. Each gateway has one core here, and applies the presence of all 204,000 links.
