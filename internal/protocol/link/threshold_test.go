@@ -91,6 +91,7 @@ func measureReceiving(t *testing.T, bytesPerSecond int, usesThreshold bool) (res
 			if index == 10 {
 				cancel() // The rest of the announced bytes never arrives.
 			}
+			synctest.Wait() // The runs that are compared must send the large call and its cancellation in the same order.
 			start := time.Now()
 			_, err := gateway.Call(t.Context(), Request{})
 			testutil.RequireNoError(t, err)
