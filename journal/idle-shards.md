@@ -66,4 +66,4 @@ The changes were not timed apart. Together, with 128 clients, three gateways and
 | 84 shards | 3.84, 3.64, 3.41 | 3.21, 3.27, 2.74 |
 | 4 shards | 1.68, 1.88, 1.66 | 1.49, 1.78, 1.65 |
 
-What remains is spread thinly: with 84 shards, applying takes about a third, and no other part over an eighth.
+So 84 shards still cost about 1.9 times as much as 4, against 2.1 before. Other cores of that machine were busy, and an idle one was not measured. What remains is spread thinly: with 84 shards, applying takes about a third, and no other part over an eighth.

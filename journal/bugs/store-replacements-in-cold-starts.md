@@ -11,4 +11,6 @@
 
 Seed 1157174 failed through an error of the simulation's last phase, which blocked one of two voters while the group was still growing after a restore. It now waits until the membership has settled.
 
+With all four fixes, the 128,000 seeds from 1,150,000 pass. Two losses in about 200,000 new seeds suggest that rarer ones remain, most likely among changes of stores that meet old disks.
+
 **Tests.** The mutations "destroyed old stores have no successors" and "a retired store is filled with a state that names it", `TestSimulationOfUnappliedStoreReplacements`, `TestUnfillableStoreGetsEntriesButNoSnapshot` and `TestAppliedFirstStoresNeedNoEarlierConfiguration`.
