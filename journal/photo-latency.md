@@ -73,7 +73,7 @@ The read-ahead's target therefore lacks the 1 s.
 | --- | --- | --- | --- |
 | Targets | −27%; −14% | 806 to 704 ms | Yes |
 | Rate samples last 5 or 10 s instead of 1 | −8%; −4% | With the next two, 708 ms | Yes: TCP's window limits a link for longer than a queue does |
-| A window of one latency plus 0.1 s, instead of two | −7%; 0% | | Yes |
+| A window of one latency plus 0.1 s, instead of two | −7%; 0% | | No: in 7 of 50 simulations of a fivefold overload, a light client lost a photo of 3 MB. With two, none of 50 did; undoing other constants did not help. The small runs above include it. |
 | Requests for 0.12 s of a holder's rate instead of 0.06 | +2%; +1% | 17% more bytes in a request | Yes, for the gateways' CPU time |
 | Hedges add a 32nd to the bytes instead of a 16th | +3%; +3% | | Yes: targets had doubled the hedges in an overload, and so the misses at 2.8 times the load (994 against 497; now 517) |
 | The planner models slow start | −5%; −6 to −10% | 764 and 687 ms | No |

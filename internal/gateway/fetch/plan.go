@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A holder gets further chunks while its work ends within its latency plus windowSeconds.
+	// A holder gets further chunks while its work ends within twice its latency plus windowSeconds.
 	windowSeconds = 0.1
 	// A request is for requestSeconds of its holder's rate, and for one to maxRequestChunks chunks.
 	requestSeconds   = 0.12
@@ -183,7 +183,7 @@ func (t *transfer) assignOpenChunks(now time.Time, openCount int) {
 		if h == nil {
 			return
 		}
-		if planned := &shares[h.index]; h.freeSeconds < h.LatencySeconds+windowSeconds || len(h.requests)+int(planned.chunkCount) < 2 {
+		if planned := &shares[h.index]; h.freeSeconds < 2*h.LatencySeconds+windowSeconds || len(h.requests)+int(planned.chunkCount) < 2 {
 			planned.chunkCount++
 		}
 		h.freeSeconds += float64(chunkLength) / h.Rate
