@@ -104,7 +104,7 @@ holdfast-lab catalog measure --cluster-file cluster-file.json --records 25000000
 The machine was much busier in the second and third runs.
 
 ```sh
-go test ./internal/coordinator/roster -run '^$' -bench Load -benchtime 1x
+go test ./internal/coordinator/peertable -run '^$' -bench Load -benchtime 1x
 ```
 
 | 30,000 generated peers, 56 days; one run | Time |

@@ -88,9 +88,9 @@ type coordinator struct {
 	unreachedGatewayCount atomic.Uint32
 
 	mutex sync.RWMutex
-	// roster is nil until the root replica has state. rosterChanged is closed and replaced when it changes.
-	roster        *loadedRoster
-	rosterChanged chan struct{}
+	// peer table is nil until the root replica has state. peerTableChanged is closed and replaced when it changes.
+	peerTable        *loadedPeerTable
+	peerTableChanged chan struct{}
 	// leaders holds the shards that this coordinator serves as leader, by shard index.
 	leaders map[uint32]*shardleader.Leader
 	// indexes holds the file indexes of the shards that this coordinator leads. It is replaced, never modified.
@@ -118,7 +118,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	authority := identity.NewAuthority(config.Cluster.Key)
 	c := &coordinator{
 		config: config, opened: make(chan struct{}),
-		changedPeers: changeset.New[uint64, struct{}](), rosterChanged: make(chan struct{}),
+		changedPeers: changeset.New[uint64, struct{}](), peerTableChanged: make(chan struct{}),
 		leaders: map[uint32]*shardleader.Leader{}, fillSemaphore: semaphore.NewWeighted(1),
 	}
 	// A cold start asks outdated gateways for a log too.

@@ -14,26 +14,26 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
 	modelFileName  = "peer-model"
 	followInterval = 100 * time.Millisecond
-	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its roster
+	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its peer table
 	// from the history that it has. Uploads must not depend on the root group.
 	catchUpTimeout = 3 * time.Second
 )
 
-// loadedRoster is a running roster, and the version of the history that it was built from.
-type loadedRoster struct {
-	*roster.Roster
+// loadedPeerTable is a running peer table, and the version of the history that it was built from.
+type loadedPeerTable struct {
+	*peertable.PeerTable
 	historyVersion uint64
 	settings       *wire.Settings
-	// confirmationTime is when the root replica was first confirmed while this roster ran, or nil.
+	// confirmationTime is when the root replica was first confirmed while this peer table ran, or nil.
 	confirmationTime atomic.Pointer[time.Time]
-	// ctx ends when the roster is replaced.
+	// ctx ends when the peer table is replaced.
 	ctx  context.Context
 	stop func()
 }
@@ -47,16 +47,16 @@ func (c *coordinator) getRoot() (*consensus.Group, catalog.RootState) {
 	return group, group.StateMachine().(*catalog.Root).GetState()
 }
 
-// getRoster returns nil until the root replica has state.
-func (c *coordinator) getRoster() *loadedRoster {
+// getPeerTable returns nil until the root replica has state.
+func (c *coordinator) getPeerTable() *loadedPeerTable {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.roster
+	return c.peerTable
 }
 
-// followRoot applies the directory to this process, and keeps a roster running.
+// followRoot applies the directory to this process, and keeps a peer table running.
 func (c *coordinator) followRoot(ctx context.Context) error {
-	var current *loadedRoster
+	var current *loadedPeerTable
 	defer func() {
 		if current != nil {
 			current.stop()
@@ -77,14 +77,14 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 					current.stop()
 				}
 				var err error
-				if current, err = c.startRoster(ctx, group, root); err != nil {
+				if current, err = c.startPeerTable(ctx, group, root); err != nil {
 					return err
 				}
 			} else if current != nil && !proto.Equal(current.settings, directory.Settings) {
-				// A leader's settings are immutable, so the leaders start again, on the same roster.
+				// A leader's settings are immutable, so the leaders start again, on the same peer table.
 				current.stop()
 				current.SetRedundancy(directory.Settings)
-				current = c.runRoster(ctx, &loadedRoster{Roster: current.Roster, historyVersion: current.historyVersion, settings: directory.Settings})
+				current = c.runPeerTable(ctx, &loadedPeerTable{PeerTable: current.PeerTable, historyVersion: current.historyVersion, settings: directory.Settings})
 			}
 		}
 		if current != nil && current.confirmationTime.Load() == nil && group != nil && group.IsConfirmed() {
@@ -99,21 +99,21 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 	}
 }
 
-func (c *coordinator) startRoster(ctx context.Context, group *consensus.Group, root catalog.RootState) (*loadedRoster, error) {
-	loaded := &loadedRoster{historyVersion: root.Meta.HistoryVersion, settings: root.Directory.Settings}
+func (c *coordinator) startPeerTable(ctx context.Context, group *consensus.Group, root catalog.RootState) (*loadedPeerTable, error) {
+	loaded := &loadedPeerTable{historyVersion: root.Meta.HistoryVersion, settings: root.Directory.Settings}
 	getClock := func() *wire.Clock { return group.StateMachine().(*catalog.Root).GetState().Directory.GetClock() }
 	err := group.View(func(reader pebble.Reader) (err error) {
-		loaded.Roster, err = roster.Load(c.getHistory(reader, root), getClock, c.view)
+		loaded.PeerTable, err = peertable.Load(c.getHistory(reader, root), getClock, c.view)
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load uptime history: %w", err)
 	}
-	return c.runRoster(ctx, loaded), nil
+	return c.runPeerTable(ctx, loaded), nil
 }
 
-// runRoster starts loaded, makes it the current roster and returns it.
-func (c *coordinator) runRoster(ctx context.Context, loaded *loadedRoster) *loadedRoster {
+// runPeerTable starts loaded, makes it the current peer table and returns it.
+func (c *coordinator) runPeerTable(ctx context.Context, loaded *loadedPeerTable) *loadedPeerTable {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	loaded.ctx, loaded.stop = ctx, func() { cancel(); <-stopped }
@@ -121,19 +121,19 @@ func (c *coordinator) runRoster(ctx context.Context, loaded *loadedRoster) *load
 		defer close(stopped)
 		var worker sync.WaitGroup
 		defer worker.Wait()
-		worker.Go(func() { c.closeRosterGaps(ctx, loaded) })
+		worker.Go(func() { c.closePeerTableGaps(ctx, loaded) })
 		loaded.Run(ctx, c.changedPeers)
 	}()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.roster = loaded
-	close(c.rosterChanged)
-	c.rosterChanged = make(chan struct{})
+	c.peerTable = loaded
+	close(c.peerTableChanged)
+	c.peerTableChanged = make(chan struct{})
 	return loaded
 }
 
-// closeRosterGaps gives a roster what other coordinators recorded while this one was down, paused or cut off.
-func (c *coordinator) closeRosterGaps(ctx context.Context, loaded *loadedRoster) {
+// closePeerTableGaps gives a peer table what other coordinators recorded while this one was down, paused or cut off.
+func (c *coordinator) closePeerTableGaps(ctx context.Context, loaded *loadedPeerTable) {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(followInterval)) {
 		group, root := c.getRoot()
 		if root.Directory == nil || root.Meta.HistoryVersion != loaded.historyVersion || !loaded.CanCloseGap(time.Duration(root.Meta.LastObservationMs)*time.Millisecond) {
@@ -146,14 +146,14 @@ func (c *coordinator) closeRosterGaps(ctx context.Context, loaded *loadedRoster)
 	}
 }
 
-func (c *coordinator) getHistory(reader pebble.Reader, root catalog.RootState) roster.History {
-	return roster.History{Reader: reader, Root: root, ModelPath: filepath.Join(c.config.DataDirectory, modelFileName), Logger: c.config.Logger}
+func (c *coordinator) getHistory(reader pebble.Reader, root catalog.RootState) peertable.History {
+	return peertable.History{Reader: reader, Root: root, ModelPath: filepath.Join(c.config.DataDirectory, modelFileName), Logger: c.config.Logger}
 }
 
 // saveModels bounds the history that the next start replays, until ctx ends.
 func (c *coordinator) saveModels(ctx context.Context) error {
 	// The margin makes sure that a whole interval of history has accumulated.
-	for syncutil.Sleep(ctx, roster.ModelSaveInterval+time.Minute) {
+	for syncutil.Sleep(ctx, peertable.ModelSaveInterval+time.Minute) {
 		if group, root := c.getRoot(); root.Directory != nil {
 			if err := group.View(func(reader pebble.Reader) error { return c.getHistory(reader, root).SaveModel() }); err != nil {
 				c.config.Logger.Warn("the peer model was not saved; the next start replays more history", "error", err)
@@ -163,7 +163,7 @@ func (c *coordinator) saveModels(ctx context.Context) error {
 	return nil
 }
 
-// lead serves a group while this replica leads it, and starts again whenever the roster is replaced.
+// lead serves a group while this replica leads it, and starts again whenever the peer table is replaced.
 func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	select {
 	case <-c.opened:
@@ -179,7 +179,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	}
 	for ctx.Err() == nil {
 		c.mutex.RLock()
-		current, changed := c.roster, c.rosterChanged
+		current, changed := c.peerTable, c.peerTableChanged
 		c.mutex.RUnlock()
 		if current != nil {
 			serveContext, cancel := context.WithCancel(ctx)

@@ -18,7 +18,7 @@ func (c *coordinator) registerLocationIndexMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ListChangedVolumes,
 		func(leader *shardleader.Leader, _ context.Context, request *wire.ListChangedVolumesRequest) (page *wire.ListChangedVolumesResponse, err error) {
 			err = leader.Group.View(func(reader pebble.Reader) (err error) {
-				page, err = leader.Shard.ListChangedVolumes(reader, request.Cursor, changedVolumesPageSize, leader.Roster.IsStable)
+				page, err = leader.Shard.ListChangedVolumes(reader, request.Cursor, changedVolumesPageSize, leader.PeerTable.IsStable)
 				return err
 			})
 			return page, err

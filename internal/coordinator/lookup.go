@@ -75,7 +75,7 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 	shard := group.StateMachine().(*catalog.Shard)
 	// The count is read first, so that the record is at least as new.
 	response := &wire.LookupResponse{DeleteCount: shard.GetMeta().GetDeleteCount()}
-	current := c.getRoster()
+	current := c.getPeerTable()
 	return response, group.View(func(reader pebble.Reader) error {
 		file, err := catalog.ReadFile(reader, fileID)
 		if err == nil && file.State == catalogpb.FileRecord_STATE_DELETED {
@@ -128,7 +128,7 @@ func (c *coordinator) answerBatch(request *wire.LookupBatchRequest, findFile fil
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
 	}
 	c.mutex.RLock()
-	current, indexes := c.roster, c.indexes
+	current, indexes := c.peerTable, c.indexes
 	c.mutex.RUnlock()
 	response := wire.NewLookupBatchResponse(fileCount, typicalHolderCount)
 	var holders [typicalHolderCount]uint64
@@ -156,7 +156,7 @@ func (c *coordinator) findFile(index *catalog.FileIndex, shard uint32, id *crypt
 }
 
 // describeFile returns a file's location, whose holders it appends to the empty slice buffer. current may be nil.
-func describeFile(file catalog.LiveFile, current *loadedRoster, buffer []uint64) wire.Location {
+func describeFile(file catalog.LiveFile, current *loadedPeerTable, buffer []uint64) wire.Location {
 	volume := file.Volume
 	if volume == nil {
 		return wire.Location{}

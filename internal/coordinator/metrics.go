@@ -83,7 +83,7 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 				return
 			}
 		}
-		isReady := len(groups) > 0 && c.getRoster() != nil
+		isReady := len(groups) > 0 && c.getPeerTable() != nil
 		for _, group := range groups {
 			status := group.GetStatus()
 			isReady = isReady && status.Leader != "" && !status.Recovering

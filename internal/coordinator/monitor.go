@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -15,9 +15,9 @@ import (
 
 // The dashboard aggregates on gateways. A coordinator only copies pages, whose size bounds how long it holds a lock.
 const (
-	rosterPageRows    = 4096
-	rosterRowsPerLock = 256
-	historyPageBytes  = 1 << 20
+	peerTablePageRows    = 4096
+	peerTableRowsPerLock = 256
+	historyPageBytes     = 1 << 20
 )
 
 var peerStateNames = map[policy.State]string{
@@ -25,27 +25,27 @@ var peerStateNames = map[policy.State]string{
 }
 
 func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
-	wire.ReadRosterPage.Handle(mux, c.readRosterPage)
+	wire.ReadPeerTablePage.Handle(mux, c.readPeerTablePage)
 	wire.ReadHistoryPage.Handle(mux, c.readHistoryPage)
 	handleOnLeader(c, mux, wire.GetShardUsage, (*shardleader.Leader).GetUsage)
 	handleOnLeader(c, mux, wire.FindNames, (*shardleader.Leader).FindNames)
 }
 
-func (c *coordinator) readRosterPage(_ context.Context, request *wire.RosterPageRequest) (*wire.RosterPage, error) {
+func (c *coordinator) readPeerTablePage(_ context.Context, request *wire.PeerTablePageRequest) (*wire.PeerTablePage, error) {
 	if _, root := c.getConfirmedRoot(); root.Directory == nil {
 		return nil, c.newUnconfirmedError()
 	}
-	current := c.getRoster()
+	current := c.getPeerTable()
 	if current == nil {
-		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has not loaded its roster yet", c.config.AdvertiseAddress)
+		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has not loaded its peer table yet", c.config.AdvertiseAddress)
 	}
-	page := &wire.RosterPage{HasMore: true}
-	for page.HasMore && len(page.Rows) < rosterPageRows {
-		current.Read(func(table *roster.Table) {
+	page := &wire.PeerTablePage{HasMore: true}
+	for page.HasMore && len(page.Rows) < peerTablePageRows {
+		current.Read(func(table *peertable.Table) {
 			peers := table.Peers[min(int(request.StartIndex)+len(page.Rows), len(table.Peers)):]
-			page.HasMore, page.PolicyMs = len(peers) > rosterRowsPerLock, table.Now.Milliseconds()
-			for _, peer := range peers[:min(len(peers), rosterRowsPerLock)] {
-				page.Rows = append(page.Rows, &wire.RosterRow{
+			page.HasMore, page.PolicyMs = len(peers) > peerTableRowsPerLock, table.Now.Milliseconds()
+			for _, peer := range peers[:min(len(peers), peerTableRowsPerLock)] {
+				page.Rows = append(page.Rows, &wire.PeerTableRow{
 					PeerId: peer.ID, Spec: peer.Spec, State: peerStateNames[peer.State],
 					ChurnGroup: table.Population.GetGroupName(peer.Index), Availability: float32(table.Population.GetAvailability(peer.Index)),
 				})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -81,7 +81,7 @@ func (c *coordinator) renewExport(_ context.Context, request *wire.ReadExportReq
 func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
 	_, root := c.getRoot()
 	response := &wire.CoordinatorStatus{
-		HasRoster: c.getRoster() != nil, GroupCount: uint32(len(root.Directory.GetGroups())), LastObservationMs: root.Meta.GetLastObservationMs(),
+		HasPeerTable: c.getPeerTable() != nil, GroupCount: uint32(len(root.Directory.GetGroups())), LastObservationMs: root.Meta.GetLastObservationMs(),
 		StoreAddresses: slices.Clone(root.Directory.GetGatewayAddresses()),
 	}
 	// The samples omit a pending first watch, so that a restarted coordinator can lead as soon as its gateways respond.
@@ -99,12 +99,12 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 }
 
 func (c *coordinator) findPeers(_ context.Context, request *wire.FindPeersRequest) (*wire.FindPeersResponse, error) {
-	current := c.getRoster()
+	current := c.getPeerTable()
 	if _, root := c.getConfirmedRoot(); current == nil || root.Directory == nil {
 		return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has not loaded the peers yet", c.config.AdvertiseAddress)
 	}
 	response := &wire.FindPeersResponse{}
-	current.Read(func(table *roster.Table) {
+	current.Read(func(table *peertable.Table) {
 		for _, peer := range table.Peers {
 			if strings.EqualFold(request.NameOrId, peer.Spec.GetName()) || strings.EqualFold(request.NameOrId, fmt.Sprintf("%016x", peer.ID)) {
 				response.Peers = append(response.Peers, &wire.PeerRecord{PeerId: peer.ID, Spec: peer.Spec})

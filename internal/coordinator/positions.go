@@ -11,17 +11,17 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peerposition"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // newPositionMonitor returns the monitor of a group that this replica leads.
-func (c *coordinator) newPositionMonitor(group *consensus.Group, current *loadedRoster) *peerposition.Monitor {
+func (c *coordinator) newPositionMonitor(group *consensus.Group, current *loadedPeerTable) *peerposition.Monitor {
 	return peerposition.NewMonitor(peerposition.Config{
 		GroupID: group.ID(), ShardCount: current.settings.ShardCount, Key: &c.config.Cluster.Key, Route: c.view.Route,
-		ReadPeers: func(visit func([]roster.Peer)) { current.Read(func(table *roster.Table) { visit(table.Peers) }) },
+		ReadPeers: func(visit func([]peertable.Peer)) { current.Read(func(table *peertable.Table) { visit(table.Peers) }) },
 		GetPosition: func() *wire.LogPosition {
 			position := group.GetPosition()
 			return &wire.LogPosition{Term: position.Term, Index: position.Index, Hash: position.Hash}
@@ -46,7 +46,7 @@ func (c *coordinator) newPositionMonitor(group *consensus.Group, current *loaded
 
 // waitForPeerPositions delays a shard leader's first answer until the peers could have revealed a loss. It waits only in
 // the first ReconnectTimeout after confirmationTime, so an ordinary election does not.
-func (r *loadedRoster) waitForPeerPositions(ctx context.Context, monitor *peerposition.Monitor) {
+func (r *loadedPeerTable) waitForPeerPositions(ctx context.Context, monitor *peerposition.Monitor) {
 	timeout := peerposition.ReconnectTimeout
 	if confirmationTime := r.confirmationTime.Load(); confirmationTime != nil {
 		timeout -= time.Since(*confirmationTime)

@@ -41,7 +41,7 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 		_, root := c.getConfirmedRoot()
 		ownCount, reportedCount := lostGateways.addSample(c.view.CountLostGateways(), isolationTimeout+root.Directory.GetSettings().GetHeartbeatInterval())
 		c.unreachedGatewayCount.Store(reportedCount)
-		statuses := map[string]*wire.CoordinatorStatus{c.config.AdvertiseAddress: {HasRoster: c.getRoster() != nil, UnreachedGatewayCount: &ownCount}}
+		statuses := map[string]*wire.CoordinatorStatus{c.config.AdvertiseAddress: {HasPeerTable: c.getPeerTable() != nil, UnreachedGatewayCount: &ownCount}}
 		for _, group := range c.host.ListGroups() {
 			if int(group.ID()) >= len(root.Directory.GetGroups()) {
 				continue
@@ -57,7 +57,7 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 				if _, isKnown := statuses[address]; !isKnown && group.GetStatus().IsLeader {
 					statuses[address] = c.askForStatus(ctx, address)
 				}
-				if status := statuses[address]; status.GetHasRoster() {
+				if status := statuses[address]; status.GetHasPeerTable() {
 					return status.GetUnreachedGatewayCount()
 				}
 				return math.MaxUint32

@@ -11,7 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -85,7 +85,7 @@ func (c *coordinator) bootstrap(_ context.Context, request *wire.BootstrapReques
 	if err := directory.GetSettings().Validate(); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
 	}
-	if err := roster.ConvertSettings(directory.Settings).Validate(); err != nil {
+	if err := peertable.ConvertSettings(directory.Settings).Validate(); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
 	}
 	if dialed := request.DialedAddress; dialed != "" && dialed != address {
@@ -131,8 +131,8 @@ func getEpoch(group *consensus.Group) uint32 {
 	return group.StateMachine().(*catalog.Shard).GetMeta().GetEpoch()
 }
 
-// recordHistory commits the roster's observations to the root group until ctx ends.
-func (c *coordinator) recordHistory(ctx context.Context, group *consensus.Group, current *loadedRoster) {
+// recordHistory commits the peer table's observations to the root group until ctx ends.
+func (c *coordinator) recordHistory(ctx context.Context, group *consensus.Group, current *loadedPeerTable) {
 	for {
 		_, root := c.getRoot()
 		lastObservation := time.Duration(root.Meta.GetLastObservationMs()) * time.Millisecond

@@ -90,7 +90,7 @@ func (c *coordinator) makeRedirect(shard uint32) error {
 	return redirect
 }
 
-func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.Group, current *loadedRoster) {
+func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.Group, current *loadedPeerTable) {
 	if !waitForLogStore(ctx, group) {
 		return
 	}
@@ -108,7 +108,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never returns an error.
 	leader := shardleader.New(shardleader.Config{
-		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), Roster: current.Roster, Network: c.newShardNetwork(group, monitor),
+		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), PeerTable: current.PeerTable, Network: c.newShardNetwork(group, monitor),
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) }, AdvanceTakedown: c.requestTakedownStep,
 	})

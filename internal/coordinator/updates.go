@@ -10,8 +10,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/rollout"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -58,16 +58,16 @@ func (c rolloutCluster) RecordRollout(ctx context.Context, command *wire.RecordR
 }
 
 func (c rolloutCluster) ListPeers() (peers []rollout.Peer, err error) {
-	current := c.getRoster()
+	current := c.getPeerTable()
 	if current == nil {
 		return nil, link.Errorf(link.CodeNotLeader, "coordinator %s has not loaded the peers yet", c.config.AdvertiseAddress)
 	}
-	// The roster is locked for a few rows at a time, as for the dashboard.
+	// The peer table is locked for a few rows at a time, as for the dashboard.
 	for hasMore := true; hasMore; {
-		current.Read(func(table *roster.Table) {
+		current.Read(func(table *peertable.Table) {
 			rows := table.Peers[len(peers):]
-			hasMore = len(rows) > rosterRowsPerLock
-			for _, row := range rows[:min(len(rows), rosterRowsPerLock)] {
+			hasMore = len(rows) > peerTableRowsPerLock
+			for _, row := range rows[:min(len(rows), peerTableRowsPerLock)] {
 				peers = append(peers, rollout.Peer{
 					ID: row.ID, BootID: row.BootID, Spec: row.Spec, ChurnGroup: table.Population.GetGroupName(row.Index),
 					IsOnline: row.IsOnline(), IsExpired: row.State == policy.StateExpired, IsDistrusted: row.Distrusted,

@@ -24,7 +24,7 @@ func (c *coordinator) registerVerificationMethods(mux *link.Mux) {
 // runVerifications runs the jobs of fsck --verify until ctx, that of the leader of shard 0, ends.
 func (c *coordinator) runVerifications(ctx context.Context, leader *shardleader.Leader) {
 	controller := verifyjob.NewController(verifyjob.Config{
-		Store: leader, ConnectShards: c.connectShards, GetPeer: leader.Roster.GetPeer, HeartbeatInterval: leader.Settings.GetHeartbeatInterval(), Logger: c.config.Logger,
+		Store: leader, ConnectShards: c.connectShards, GetPeer: leader.PeerTable.GetPeer, HeartbeatInterval: leader.Settings.GetHeartbeatInterval(), Logger: c.config.Logger,
 		CountGateways: func() int {
 			_, root := c.getRoot()
 			return len(root.Directory.GetGatewayAddresses())

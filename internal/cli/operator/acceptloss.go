@@ -41,8 +41,8 @@ type LossOptions struct {
 type lossAcceptance struct {
 	*Session
 	LossOptions
-	survey *survey
-	report RestoreReport
+	stateQuery *stateQuery
+	report     RestoreReport
 	// restoredEpoch, unless it is zero, began with an earlier run for the same backup, and so includes it.
 	restoredEpoch uint32
 }
@@ -69,18 +69,18 @@ func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*Restore
 	return &a.report, nil
 }
 
-// planEpoch sets the survey and the report's directory.
+// planEpoch sets the state query and the report's directory.
 func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 	// A coordinator that has just started has not heard from the stores yet. Without any, the loss is only greater.
 	_ = a.waitUntil(ctx, min(a.timeout, electionTimeout), func() error {
-		if a.survey = a.surveyServers(ctx, a.RestoreOptions); len(a.survey.stores) == 0 {
-			return fmt.Errorf("no gateway or log store answers at %v", a.survey.addresses)
+		if a.stateQuery = a.queryServers(ctx, a.RestoreOptions); len(a.stateQuery.stores) == 0 {
+			return fmt.Errorf("no gateway or log store answers at %v", a.stateQuery.addresses)
 		}
 		return nil
 	})
-	for _, address := range a.survey.addresses {
-		switch _, isStore := a.survey.stores[address]; {
-		case isStore, a.survey.coordinators[address] != nil:
+	for _, address := range a.stateQuery.addresses {
+		switch _, isStore := a.stateQuery.stores[address]; {
+		case isStore, a.stateQuery.coordinators[address] != nil:
 		case slices.Contains(a.LogStores, address):
 			return link.Errorf(link.CodeUnavailable, "no server with this cluster's key answers at %s", address)
 		default:
@@ -95,7 +95,7 @@ func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 	// An interrupted run can leave serving groups whose only credential it never printed. Continuing from those loses nothing.
 	credentials := root.directory.GetCredentials()
 	isRepetition := a.OnlySource == "" && len(credentials) == 1 && credentials[0].Name == a.Credential.Name
-	if a.survey.coordinators.isServing() && !isRepetition {
+	if a.stateQuery.coordinators.isServing() && !isRepetition {
 		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept; to finish an interrupted restore, omit --only-from")
 	}
 	if root.directory == nil {
@@ -103,7 +103,7 @@ func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 			return err
 		}
 	}
-	a.report.LogStores = slices.Sorted(maps.Keys(a.survey.stores))
+	a.report.LogStores = slices.Sorted(maps.Keys(a.stateQuery.stores))
 	a.report.Directory, err = a.makeEpochDirectory(root.directory)
 	return err
 }
@@ -128,7 +128,7 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	}
 	directory := a.report.Directory
 	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli()}
-	request.LostTerm, request.LostIndex = a.survey.findHighestPosition()
+	request.LostTerm, request.LostIndex = a.stateQuery.findHighestPosition()
 	for _, source := range a.report.Groups {
 		if source.Source != SourceNothing {
 			request.StagedGroupIds = append(request.StagedGroupIds, source.GroupID)
@@ -151,7 +151,7 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 }
 
 // findHighestPosition returns bounds on the terms and indexes of every history that the servers have.
-func (v *survey) findHighestPosition() (term, index uint64) {
+func (v *stateQuery) findHighestPosition() (term, index uint64) {
 	for _, states := range v.stores {
 		for _, state := range states {
 			term, index = max(term, state.Ballot, state.Last.GetTerm()), max(index, state.Last.GetIndex())
@@ -187,7 +187,7 @@ func (a *lossAcceptance) stageGroup(ctx context.Context, groupID uint32) error {
 		return err
 	}
 	a.report.Groups[groupID] = found.GroupSource
-	if longest := a.survey.findLongestSource(groupID); longest.Source != SourceNothing && a.OnlySource != "" && longest.Address != found.Address {
+	if longest := a.stateQuery.findLongestSource(groupID); longest.Source != SourceNothing && a.OnlySource != "" && longest.Address != found.Address {
 		a.logger.Warn("--only-from discards a history", "group", groupID, "address", longest.Address, "last_known_time", longest.LastKnownTime)
 	}
 	if !a.IsDryRun {

@@ -56,7 +56,7 @@ func convertTime(unixMs int64) time.Time {
 }
 
 // findLongestSource returns the store or replica that has the most entries of a group.
-func (v *survey) findLongestSource(groupID uint32) GroupSource {
+func (v *stateQuery) findLongestSource(groupID uint32) GroupSource {
 	source := GroupSource{GroupID: groupID, Source: SourceNothing}
 	address, state := v.findLongestLog(groupID)
 	if state != nil {
@@ -72,16 +72,16 @@ func (v *survey) findLongestSource(groupID uint32) GroupSource {
 }
 
 // selectServer returns the answers of the server at address alone, or with an empty address all answers.
-func (v *survey) selectServer(address string) *survey {
+func (v *stateQuery) selectServer(address string) *stateQuery {
 	if address == "" {
 		return v
 	}
-	return &survey{coordinators: Statuses{address: v.coordinators[address]}, stores: v.stores, addresses: []string{address}}
+	return &stateQuery{coordinators: Statuses{address: v.coordinators[address]}, stores: v.stores, addresses: []string{address}}
 }
 
 // openHistory returns the most complete history of a group, among those of the servers and the backup. The caller must call Close.
 func (a *lossAcceptance) openHistory(ctx context.Context, groupID uint32) (*history, error) {
-	found := &history{GroupSource: a.survey.selectServer(a.OnlySource).findLongestSource(groupID)}
+	found := &history{GroupSource: a.stateQuery.selectServer(a.OnlySource).findLongestSource(groupID)}
 	if err := a.loadHistory(ctx, found); err != nil {
 		return nil, fmt.Errorf("read group %d from %s %s: %w", groupID, found.Source, found.Address, err)
 	}
@@ -109,7 +109,7 @@ func (a *lossAcceptance) openHistory(ctx context.Context, groupID uint32) (*hist
 func (a *lossAcceptance) loadHistory(ctx context.Context, found *history) (err error) {
 	switch server := a.getServer(found.Address); found.Source {
 	case SourceLogStore:
-		if found.replayed, err = replayLog(ctx, server, found.GroupID, a.survey.stores[found.Address][found.GroupID]); err != nil {
+		if found.replayed, err = replayLog(ctx, server, found.GroupID, a.stateQuery.stores[found.Address][found.GroupID]); err != nil {
 			return err
 		}
 		found.length = catalog.MeasureHistory(found.replayed.machine)
@@ -117,7 +117,7 @@ func (a *lossAcceptance) loadHistory(ctx context.Context, found *history) (err e
 			found.directory = root.GetState().Directory
 		}
 	case SourceCoordinator:
-		if found.length = a.survey.coordinators.FindReplica(found.Address, int(found.GroupID)).Length; found.GroupID == wire.RootGroup {
+		if found.length = a.stateQuery.coordinators.FindReplica(found.Address, int(found.GroupID)).Length; found.GroupID == wire.RootGroup {
 			found.directory, err = wire.WatchDirectory.Call(ctx, server, &wire.WatchDirectoryRequest{})
 		}
 	}

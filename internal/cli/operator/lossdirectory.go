@@ -19,7 +19,7 @@ import (
 func (a *lossAcceptance) makeEmptyDirectory(ctx context.Context) (*wire.Directory, error) {
 	if a.Settings == nil {
 		return nil, link.Errorf(link.CodeInvalid, "none of the servers %v has the cluster's settings; name a backup, a server with --log-stores, "+
-			"or the lost cluster's --shards and other settings", a.survey.addresses)
+			"or the lost cluster's --shards and other settings", a.stateQuery.addresses)
 	}
 	return &wire.Directory{Version: 1, Settings: a.Settings}, a.checkShardCount(ctx, a.Settings)
 }
@@ -32,7 +32,7 @@ func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Direc
 		return nil, err
 	}
 	timeMs, usedEpochs := advanceEpochTime(time.Now().UnixMilli(), stored.EpochTimeMs), []uint32{stored.Epoch}
-	for _, answer := range a.survey.gatewayDirectories {
+	for _, answer := range a.stateQuery.gatewayDirectories {
 		if isLaterDirectory(answer, stored) {
 			addGateways(directory, answer.GatewayAddresses)
 		}

@@ -16,12 +16,12 @@ import (
 const (
 	// lossVoter is no coordinator's address, so a store that is reserved for it refuses every cold start until a new epoch fills it.
 	lossVoter = "a new epoch (--accept-loss)"
-	// maxFenceRounds bounds the surveys that find further servers to stop.
+	// maxFenceRounds bounds the state queries that find further servers to stop.
 	maxFenceRounds = 8
 )
 
 // freezeHistories halts the coordinators and fences the log stores, so that no group acknowledges a change after its history
-// was read. The fence stops the coordinators that this command cannot reach. It ends with a survey of stopped servers only.
+// was read. The fence stops the coordinators that this command cannot reach. It ends with a state query of stopped servers only.
 func (a *lossAcceptance) freezeHistories(ctx context.Context) error {
 	isHalted := map[string]bool{}
 	for range maxFenceRounds {
@@ -42,7 +42,7 @@ func (a *lossAcceptance) freezeHistories(ctx context.Context) error {
 
 // haltGroups halts the coordinators that have replicas and that isHalted lacks, and adds them to it.
 func (a *lossAcceptance) haltGroups(ctx context.Context, isHalted map[string]bool) (haltedCount int, err error) {
-	for address, status := range a.survey.coordinators {
+	for address, status := range a.stateQuery.coordinators {
 		if len(status.Replicas) == 0 || isHalted[address] {
 			continue
 		}
@@ -54,11 +54,11 @@ func (a *lossAcceptance) haltGroups(ctx context.Context, isHalted map[string]boo
 	return haltedCount, nil
 }
 
-// fenceStores returns the number of its requests. The next survey shows any that a concurrent cold start has superseded.
+// fenceStores returns the number of its requests. The next state query shows any that a concurrent cold start has superseded.
 func (a *lossAcceptance) fenceStores(ctx context.Context) (requestCount int, err error) {
-	highestTerm, _ := a.survey.findHighestPosition()
+	highestTerm, _ := a.stateQuery.findHighestPosition()
 	var calls errgroup.Group
-	for address, states := range a.survey.stores {
+	for address, states := range a.stateQuery.stores {
 		for groupID, state := range states {
 			if state.RestoreVoter == lossVoter && state.RestoreBallot == state.Ballot && state.Last.GetTerm() < state.Ballot {
 				continue

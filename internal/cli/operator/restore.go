@@ -42,22 +42,22 @@ type RestoreReport struct {
 	ClosedBuckets []string
 }
 
-func (s *Session) surveyServers(ctx context.Context, options RestoreOptions) *survey {
+func (s *Session) queryServers(ctx context.Context, options RestoreOptions) *stateQuery {
 	stores := slices.Concat(options.LogStores, s.ClusterFile.LogStoreAddresses)
 	if options.BackupFile != nil {
 		stores = append(stores, options.BackupFile.Directory.GatewayAddresses...)
 	}
-	return s.takeSurvey(ctx, slices.Concat(options.Coordinators, s.ClusterFile.CoordinatorAddresses), stores)
+	return s.takeStateQuery(ctx, slices.Concat(options.Coordinators, s.ClusterFile.CoordinatorAddresses), stores)
 }
 
 // Restore starts every group on the given coordinators, from its log stores alone. It loses nothing, changes nothing
 // without a read quorum of every group's stores, and continues an interrupted run.
 func (s *Session) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
-	var found *survey
+	var found *stateQuery
 	var stored *wire.Directory
 	// A coordinator that has just started has not heard from the stores yet.
 	err := s.waitUntil(ctx, min(s.timeout, electionTimeout), func() (err error) {
-		found = s.surveyServers(ctx, options)
+		found = s.queryServers(ctx, options)
 		stored, err = s.readCompleteDirectory(ctx, found)
 		return err
 	})
@@ -90,7 +90,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (*Restore
 }
 
 // readCompleteDirectory returns the directory in the stores, if they have a read quorum of each of its groups.
-func (s *Session) readCompleteDirectory(ctx context.Context, found *survey) (*wire.Directory, error) {
+func (s *Session) readCompleteDirectory(ctx context.Context, found *stateQuery) (*wire.Directory, error) {
 	if err := found.checkReadQuorum(wire.RootGroup); err != nil {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func (s *Session) checkCoordinators(ctx context.Context, directory *wire.Directo
 
 // restoreGroups restores the root group, commits the coordinators and settings of next, and then restores the shards. Each
 // group starts on one coordinator, and then grows to the members in the directory.
-func (s *Session) restoreGroups(ctx context.Context, found *survey, next *wire.Directory, waitTimeout time.Duration) (directory *wire.Directory, err error) {
+func (s *Session) restoreGroups(ctx context.Context, found *stateQuery, next *wire.Directory, waitTimeout time.Duration) (directory *wire.Directory, err error) {
 	if err := s.restoreGroup(ctx, found, next, wire.RootGroup, waitTimeout); err != nil {
 		return nil, err
 	}
@@ -198,7 +198,7 @@ func (s *Session) restoreGroups(ctx context.Context, found *survey, next *wire.D
 
 // restoreGroup returns once a group has a confirmed leader. A surviving voter ignores the request while it still counts on the
 // former leader, so that is repeated.
-func (s *Session) restoreGroup(ctx context.Context, found *survey, directory *wire.Directory, groupID uint32, waitTimeout time.Duration) error {
+func (s *Session) restoreGroup(ctx context.Context, found *stateQuery, directory *wire.Directory, groupID uint32, waitTimeout time.Duration) error {
 	if found.coordinators.findLeaderAddress(int(groupID)) != "" {
 		return nil
 	}

@@ -46,10 +46,10 @@ func TestEpochTimeExceedsThatOfLaterClockByAnHour(t *testing.T) {
 	replaced := proto.CloneOf(original)
 	replaced.BeginEpoch(original.Epoch+1, time.Now().Add(time.Hour).UnixMilli())
 	for source, stored := range map[string]*wire.Directory{"the backup": replaced, "a gateway": original} {
-		a := &lossAcceptance{survey: &survey{}}
+		a := &lossAcceptance{stateQuery: &stateQuery{}}
 		a.Coordinators, a.EditSettings = addresses, func(*wire.Settings) error { return nil }
 		if stored == original {
-			a.survey.gatewayDirectories = []*wire.Directory{replaced, replaced}
+			a.stateQuery.gatewayDirectories = []*wire.Directory{replaced, replaced}
 		}
 		directory, err := a.makeEpochDirectory(stored)
 		testutil.RequireNoError(t, err)

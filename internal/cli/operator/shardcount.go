@@ -50,7 +50,7 @@ func (a *lossAcceptance) samplePeers(ctx context.Context, settings *wire.Setting
 	view := presence.NewView(a.pool, nil)
 	defer view.Close()
 	peerIDs, err := a.waitForPeers(ctx, view, a.timeout, func() *wire.Directory {
-		return &wire.Directory{GatewayAddresses: a.survey.addresses, Settings: settings}
+		return &wire.Directory{GatewayAddresses: a.stateQuery.addresses, Settings: settings}
 	})
 	if err != nil {
 		return nil, fmt.Errorf("only the peers can confirm --shards; start a gateway that they know, and name it with --log-stores: %w", err)

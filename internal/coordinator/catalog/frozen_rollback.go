@@ -17,7 +17,7 @@ import (
 // No command of version 4 is subject to them.
 const (
 	prefixTermEnd    = 't' // term ID -> the change count at which the term ended
-	prefixSeenPeer   = 'W' // peer ID -> empty; the peers that a recovery awaits even if the roster lacks them
+	prefixSeenPeer   = 'W' // peer ID -> empty; the peers that a recovery awaits even if the peer table lacks them
 	prefixUnrecorded = 'q' // file ID -> wire.RecoverVolumeRequest; the verified files that recovery found on too few peers
 )
 

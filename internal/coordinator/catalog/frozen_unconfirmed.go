@@ -152,7 +152,7 @@ func (t *shardTransaction) listUnconfirmedHolders(command *wire.RecoverVolumeReq
 }
 
 func (t *shardTransaction) recordUnconfirmedCopy(command *wire.RecoverVolumeRequest, entry *wire.FileEntry) {
-	// The recovery may have ended before this peer's return, because the peer was expired or not on the roster.
+	// The recovery may have ended before this peer's return, because the peer was expired or not on the peer table.
 	mayLackFile := t.meta.History.GetMayLackFiles() || t.hasCatalogVersion3() && t.meta.History.GetRollbackTimeMs() != 0
 	if !mayLackFile || t.isDeletedByClient(entry) {
 		return

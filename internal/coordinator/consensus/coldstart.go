@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// surveyTimeout bounds a call that needs no disk, and fenceTimeout one that syncs a ballot.
-	surveyTimeout = time.Second
-	fenceTimeout  = 5 * time.Second
+	// stateQueryTimeout bounds a call that needs no disk, and fenceTimeout one that syncs a ballot.
+	stateQueryTimeout = time.Second
+	fenceTimeout      = 5 * time.Second
 	// slowStoreTimeout is how much longer than its quorum a store may take for a fence. The leader fences a slower one later.
 	slowStoreTimeout = 250 * time.Millisecond
 )
@@ -77,17 +77,17 @@ func (g *Group) makeCall(ctx context.Context, call recovery.Call) recovery.Reply
 		}
 		return reply
 	}
-	timeout := surveyTimeout
-	if call.Fence != nil || call.Survey.GetBallot() != 0 {
+	timeout := stateQueryTimeout
+	if call.Fence != nil || call.StateQuery.GetBallot() != 0 {
 		timeout = fenceTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	switch pool := g.host.config.Pool; {
-	case call.Survey != nil && call.Address == g.host.config.Address:
-		reply.Answer, reply.Err = g.host.handleSurvey(ctx, call.Survey)
-	case call.Survey != nil:
-		reply.Answer, reply.Err = surveyMethod.Call(ctx, pool.Get(call.Address), call.Survey)
+	case call.StateQuery != nil && call.Address == g.host.config.Address:
+		reply.Answer, reply.Err = g.host.handleStateQuery(ctx, call.StateQuery)
+	case call.StateQuery != nil:
+		reply.Answer, reply.Err = stateQueryMethod.Call(ctx, pool.Get(call.Address), call.StateQuery)
 	case call.Report != nil:
 		// A gateway of a release without stores does not know the method, and has no log.
 		response, err := logstore.ReportMethod.Call(ctx, pool.Get(call.Address), call.Report)
@@ -185,7 +185,7 @@ func (i logInstaller) copyLog(ctx context.Context, source *logstorepb.State) err
 
 // isUnchanged reports whether the store still has the log that won.
 func (i logInstaller) isUnchanged(ctx context.Context, source *logstorepb.State) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
 	response, err := logstore.ReportMethod.Call(ctx, i.store, &logstorepb.ReportRequest{GroupIds: []uint32{i.id}})
 	return err == nil && proto.Equal(response.States[i.id], source)

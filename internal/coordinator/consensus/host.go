@@ -135,7 +135,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		return response, nil, err
 	})
 	haltMethod.Handle(mux, h.handleHalt)
-	surveyMethod.Handle(mux, h.handleSurvey)
+	stateQueryMethod.Handle(mux, h.handleStateQuery)
 	snapshotMethod.HandleWithPayload(mux, h.handleSnapshotChunk)
 	return h, nil
 }

@@ -35,7 +35,7 @@ type leaderWatch struct {
 func (r *replica) watchLeader() {
 	w, leader := &r.leaderWatch, r.contacts[r.softState.Lead]
 	switch {
-	case !r.member.IsSurveyed && !r.member.IsComplete || r.softState.RaftState == raft.StateLeader:
+	case !r.member.IsQueried && !r.member.IsComplete || r.softState.RaftState == raft.StateLeader:
 	case leader == nil:
 		r.campaignInTurn()
 	case !leader.heardAt.Equal(w.heardAt):

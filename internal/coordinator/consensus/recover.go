@@ -18,11 +18,11 @@ import (
 
 const (
 	// The interval between a recovering replica's attempts grows with the time that it has waited.
-	firstSurveyInterval = 100 * time.Millisecond
-	maxSurveyInterval   = time.Second
-	// leaderlessSurveyInterval is how long a surveyed replica goes without a leader before it asks again. The owner of
+	firstStateQueryInterval = 100 * time.Millisecond
+	maxStateQueryInterval   = time.Second
+	// leaderlessStateQueryInterval is how long a queried replica goes without a leader before it asks again. The owner of
 	// its log floor may be gone, or the group may have removed it.
-	leaderlessSurveyInterval = 2 * time.Second
+	leaderlessStateQueryInterval = 2 * time.Second
 	// A replica leaves a cold start to another voter for between one and two preemptionDelay. The delay doubles with every
 	// second cold start that yields no leader, so that slow disks cannot make them interrupt each other for ever.
 	maxPreemptionDoublings = 4
@@ -92,7 +92,7 @@ func (r *replica) beginIncarnation() error {
 	now := time.Now()
 	r.recovery.postponePreemption(now, preemptionDelay)
 	r.recovery.incarnationCount++
-	if next := now.Add(firstSurveyInterval); next.Before(r.recovery.nextAttemptTime) {
+	if next := now.Add(firstStateQueryInterval); next.Before(r.recovery.nextAttemptTime) {
 		r.recovery.nextAttemptTime = next
 	}
 	return r.startNode(recovery.ComputeInitialCommit(r.log.applied.Index, r.log.pendingMemberships))
@@ -119,8 +119,8 @@ func (r *replica) leaveRaft(ballot uint64) error {
 	return r.beginIncarnation()
 }
 
-func (r *replica) describeState() *consensuspb.SurveyResponse {
-	return &consensuspb.SurveyResponse{
+func (r *replica) describeState() *consensuspb.StateQueryResponse {
+	return &consensuspb.StateQueryResponse{
 		Recovered:          r.member.IsComplete,
 		IsLeader:           r.softState.RaftState == raft.StateLeader,
 		Term:               r.getTerm(),
@@ -130,15 +130,15 @@ func (r *replica) describeState() *consensuspb.SurveyResponse {
 		Membership:         r.log.membership,
 		PendingMemberships: slices.Clone(r.log.pendingMemberships),
 		Incarnation:        r.member.Incarnation,
-		IsSurveyed:         r.member.IsSurveyed,
+		IsQueried:          r.member.IsQueried,
 		HasActiveLeader:    r.isLeaderActive(),
 		IsColdStarting:     r.isColdStarting.Load(),
 		IsNew:              r.recovery.origin == originSeeded,
 	}
 }
 
-func (h *Host) handleSurvey(ctx context.Context, request *consensuspb.SurveyRequest) (answer *consensuspb.SurveyResponse, err error) {
-	answer, group := &consensuspb.SurveyResponse{}, h.GetGroup(request.GroupId)
+func (h *Host) handleStateQuery(ctx context.Context, request *consensuspb.StateQueryRequest) (answer *consensuspb.StateQueryResponse, err error) {
+	answer, group := &consensuspb.StateQueryResponse{}, h.GetGroup(request.GroupId)
 	if group == nil && request.Ballot != 0 {
 		if group, err = h.createGroup(request.GroupId, nil); err != nil {
 			return nil, err
@@ -148,7 +148,7 @@ func (h *Host) handleSurvey(ctx context.Context, request *consensuspb.SurveyRequ
 		var haltErr error
 		err := group.callInLoop(ctx, func(r *replica) (err error) {
 			if haltErr = r.getHaltError(); haltErr == nil {
-				answer, err = r.answerSurvey(request)
+				answer, err = r.answerStateQuery(request)
 			}
 			return err
 		})
@@ -162,7 +162,7 @@ func (h *Host) handleSurvey(ctx context.Context, request *consensuspb.SurveyRequ
 	return answer, nil
 }
 
-func (r *replica) answerSurvey(request *consensuspb.SurveyRequest) (answer *consensuspb.SurveyResponse, err error) {
+func (r *replica) answerStateQuery(request *consensuspb.StateQueryRequest) (answer *consensuspb.StateQueryResponse, err error) {
 	isFenced := request.Ballot > r.getTerm()
 	switch {
 	case isFenced:
@@ -182,7 +182,7 @@ func (r *replica) acceptDecision(decision *consensuspb.Decision) error {
 	if !r.member.AcceptDecision(decision) {
 		return nil
 	}
-	r.recovery.nextAttemptTime, r.recovery.waitReason = time.Now().Add(leaderlessSurveyInterval), ""
+	r.recovery.nextAttemptTime, r.recovery.waitReason = time.Now().Add(leaderlessStateQueryInterval), ""
 	if !slices.Contains(r.recovery.failedCandidates, decision.Candidate) {
 		r.recovery.failedCandidates = append(r.recovery.failedCandidates, decision.Candidate)
 	}
@@ -212,8 +212,8 @@ func (r *replica) advanceTerm(term uint64) error {
 
 func (r *replica) startAttemptIfDue() {
 	schedule, now := &r.recovery, time.Now()
-	if r.member.IsSurveyed && r.isLeaderActive() {
-		schedule.nextAttemptTime, schedule.waitReason, schedule.incarnationCount = now.Add(leaderlessSurveyInterval), "", 0
+	if r.member.IsQueried && r.isLeaderActive() {
+		schedule.nextAttemptTime, schedule.waitReason, schedule.incarnationCount = now.Add(leaderlessStateQueryInterval), "", 0
 		schedule.failedCandidates = nil
 		schedule.postponePreemption(now, preemptionDelay)
 	}
@@ -256,26 +256,26 @@ func (r *replica) isLeaderActive() bool {
 	return r.softState.RaftState == raft.StateLeader || leader != nil && time.Since(leader.heardAt) < electionTicks*tickInterval
 }
 
-// finishAttempt uses the survey of an attempt that began in incarnation. A cold start has had its effect already.
+// finishAttempt uses the state query of an attempt that began in incarnation. A cold start has had its effect already.
 func (r *replica) finishAttempt(attempt *recovery.Attempt, incarnation uint64) error {
-	schedule, survey, now := &r.recovery, attempt.Survey, time.Now()
+	schedule, stateQuery, now := &r.recovery, attempt.StateQuery, time.Now()
 	schedule.isAttemptRunning, schedule.waitReason = false, ""
 	if schedule.restore == nil && r.haltReason == "" {
-		r.stopIfRemoved(survey.Applied, survey.Pending)
+		r.stopIfRemoved(stateQuery.Applied, stateQuery.Pending)
 	}
-	if survey.IsSufficient && incarnation == r.member.Incarnation && !r.member.IsComplete && r.tombstone == nil {
-		if ballot := recovery.GetBallot(survey.Term); ballot > r.member.Ballot {
+	if stateQuery.IsSufficient && incarnation == r.member.Incarnation && !r.member.IsComplete && r.tombstone == nil {
+		if ballot := recovery.GetBallot(stateQuery.Term); ballot > r.member.Ballot {
 			return r.leaveRaft(ballot)
 		}
-		r.member.AcceptSurvey(survey)
-		if err := r.advanceTerm(survey.Term); err != nil {
+		r.member.AcceptStateQuery(stateQuery)
+		if err := r.advanceTerm(stateQuery.Term); err != nil {
 			return err
 		}
 		r.completeRecoveryIfCaughtUp()
 	}
-	schedule.nextAttemptTime = now.Add(leaderlessSurveyInterval)
-	if !r.member.IsSurveyed {
-		interval := min(max(now.Sub(schedule.preemptionTime)/10, firstSurveyInterval), maxSurveyInterval)
+	schedule.nextAttemptTime = now.Add(leaderlessStateQueryInterval)
+	if !r.member.IsQueried {
+		interval := min(max(now.Sub(schedule.preemptionTime)/10, firstStateQueryInterval), maxStateQueryInterval)
 		schedule.nextAttemptTime = now.Add(interval/2 + rand.N(interval))
 	}
 	if attempt.Err == nil || r.member.IsComplete {

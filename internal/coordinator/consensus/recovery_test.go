@@ -55,11 +55,11 @@ func testReplacedDiskCannotLoseCommit(t *testing.T, makeDisk func(*testNode) vfs
 	startNodes(replaced, lagging)
 	c.requireNoLeader()
 
-	// The survivor now answers surveys, but can neither vote nor be elected.
+	// The survivor now answers state queries, but can neither vote nor be elected.
 	startStores(c.stores[:2]...)
 	survivor.isIsolated.Store(true)
 	startNodes(survivor)
-	testutil.WaitUntil(t, "the survivor recovers", func() bool { return survivor.hasReplicaState(func(r *replica) bool { return r.member.IsSurveyed }) })
+	testutil.WaitUntil(t, "the survivor recovers", func() bool { return survivor.hasReplicaState(func(r *replica) bool { return r.member.IsQueried }) })
 	survivor.isIsolated.Store(false)
 	c.verifyReplicas(c.nodes...)
 }
@@ -141,7 +141,7 @@ func testOldDiskFromSingleVoterGroup(t *testing.T) {
 	node.filesystem = disk
 	node.isIsolated.Store(true)
 	startNodes(node)
-	testutil.WaitUntil(t, "the old disk is surveyed", func() bool { return node.hasReplicaState(func(r *replica) bool { return r.member.IsSurveyed }) })
+	testutil.WaitUntil(t, "the old disk has queried the others", func() bool { return node.hasReplicaState(func(r *replica) bool { return r.member.IsQueried }) })
 	if status := node.getStatus(); !status.Recovering || status.IsLeader {
 		t.Fatalf("status is %+v; expected the old disk to wait for its leader", status)
 	}

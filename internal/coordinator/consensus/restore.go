@@ -32,7 +32,7 @@ func (h *Host) RestoreFromStores(ctx context.Context, groupID uint32, stores []s
 	request := &restoreRequest{slices.Clone(stores), make(chan error, 1)}
 	err = group.callInLoop(ctx, func(r *replica) error {
 		switch {
-		case r.haltReason != "" || r.member.IsSurveyed && r.isLeaderActive():
+		case r.haltReason != "" || r.member.IsQueried && r.isLeaderActive():
 			request.result <- r.getHaltError()
 		case r.recovery.restore != nil:
 			request.result <- errors.New("another restore is waiting")

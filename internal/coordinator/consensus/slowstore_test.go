@@ -9,7 +9,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
-// The store answers the survey, which needs no disk, but never syncs a ballot.
+// The store answers the state query, which needs no disk, but never syncs a ballot.
 func TestColdStartDoesNotAwaitStoreOutsideItsQuorum(t *testing.T) {
 	c := startTestCluster(t, 3, 3)
 	stopNodes(c.nodes...)

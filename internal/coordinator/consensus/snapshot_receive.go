@@ -205,7 +205,7 @@ func (r *replica) expireStagedSnapshot() {
 
 // offerSnapshot lets Raft decide whether a complete snapshot replaces the replica's log and state.
 func (r *replica) offerSnapshot(staged *stagedSnapshot, sender string, term uint64) error {
-	if !r.member.IsSurveyed || recovery.GetBallot(term) != r.member.Ballot {
+	if !r.member.IsQueried || recovery.GetBallot(term) != r.member.Ballot {
 		return nil
 	}
 	if err := r.drainWorkers(); err != nil {

@@ -53,9 +53,9 @@ func (r *replica) handleTick(isTimed bool) {
 
 func (r *replica) advanceElectionClock() {
 	// A sole voter needs no message to win an election, so only withholding ticks keeps it from leading.
-	if r.member.IsComplete || r.member.IsSurveyed && len(r.log.getRaftMembership().GetVoters()) > 1 {
+	if r.member.IsComplete || r.member.IsQueried && len(r.log.getRaftMembership().GetVoters()) > 1 {
 		r.node.Tick()
-	} else if r.member.IsSurveyed {
+	} else if r.member.IsQueried {
 		// Raft ignores vote requests until electionTicks after the leader's last message, so its clock must still advance.
 		r.node.TickQuiesced()
 	}

@@ -16,10 +16,10 @@ import (
 
 // Method IDs 200 to 219 and 300 to 319 belong to this package; 203 is no longer used. An incompatible change takes a new ID.
 var (
-	deliverMethod  = link.Method[consensuspb.DeliverRequest, consensuspb.Empty]{ID: 200, Name: "RaftDeliver"}
-	surveyMethod   = link.Method[consensuspb.SurveyRequest, consensuspb.SurveyResponse]{ID: 201, Name: "RaftSurvey"}
-	snapshotMethod = link.Method[consensuspb.SnapshotChunk, consensuspb.Empty]{ID: 202, Name: "RaftSnapshot"}
-	haltMethod     = link.Method[consensuspb.HaltRequest, consensuspb.Empty]{ID: 300, Name: "RaftHalt"}
+	deliverMethod    = link.Method[consensuspb.DeliverRequest, consensuspb.Empty]{ID: 200, Name: "RaftDeliver"}
+	stateQueryMethod = link.Method[consensuspb.StateQueryRequest, consensuspb.StateQueryResponse]{ID: 201, Name: "RaftStateQuery"}
+	snapshotMethod   = link.Method[consensuspb.SnapshotChunk, consensuspb.Empty]{ID: 202, Name: "RaftSnapshot"}
+	haltMethod       = link.Method[consensuspb.HaltRequest, consensuspb.Empty]{ID: 300, Name: "RaftHalt"}
 )
 
 const (

@@ -63,8 +63,8 @@ func TestDelayedVoteCannotCompleteQuorumWithForgottenVote(t *testing.T) {
 	cutPower(candidate, forgetful)
 	forgetful.filesystem = oldDisk
 	startNodes(forgetful)
-	testutil.WaitUntil(t, "the old disk is surveyed", func() bool {
-		return forgetful.hasReplicaState(func(r *replica) bool { return r.member.IsSurveyed })
+	testutil.WaitUntil(t, "the old disk has queried the others", func() bool {
+		return forgetful.hasReplicaState(func(r *replica) bool { return r.member.IsQueried })
 	})
 	if forgetful.hasReplicaState(func(r *replica) bool { return requestVote(t, r, raftpb.MsgVote, c.nodes[3], term) }) {
 		t.Errorf("the old disk voted a second time in term %d", term)

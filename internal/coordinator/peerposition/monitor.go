@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -38,8 +38,8 @@ const (
 type Config struct {
 	GroupID, ShardCount uint32
 	Key                 *crypt.Key
-	// ReadPeers calls visit with the roster's rows.
-	ReadPeers func(visit func([]roster.Peer))
+	// ReadPeers calls visit with the peer table's rows.
+	ReadPeers func(visit func([]peertable.Peer))
 	// Route returns a caller for a peer.
 	Route func(peerID uint64) link.Caller
 	// GetPosition returns the group's applied position.
@@ -93,7 +93,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	closeAnswered, closeChecked := sync.OnceFunc(func() { close(m.answered) }), sync.OnceFunc(func() { close(m.checked) })
 	results, interval, timer := make(chan peerState), uncheckedInterval, time.NewTimer(0)
 	defer timer.Stop()
-	var candidates []roster.Peer
+	var candidates []peertable.Peer
 	for {
 		select {
 		case <-ctx.Done():
@@ -121,7 +121,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-func (m *Monitor) countAnswers(candidates []roster.Peer) (hasMajority, hasPosition bool) {
+func (m *Monitor) countAnswers(candidates []peertable.Peer) (hasMajority, hasPosition bool) {
 	checkedCount := 0
 	for _, peer := range candidates {
 		if state := m.peers[peer.ID]; state.isChecked {
@@ -131,17 +131,17 @@ func (m *Monitor) countAnswers(candidates []roster.Peer) (hasMajority, hasPositi
 	return 2*checkedCount > len(candidates), hasPosition
 }
 
-func (m *Monitor) listCandidates() (candidates []roster.Peer) {
+func (m *Monitor) listCandidates() (candidates []peertable.Peer) {
 	// Peer IDs are uniformly distributed, so the mask gives each group other candidates.
 	mask := uint64(m.config.GroupID) * 0x9e3779b97f4a7c15
 	// An outdated peer stores no position, so it comes last.
-	getRank := func(peer *roster.Peer) uint64 {
+	getRank := func(peer *peertable.Peer) uint64 {
 		if peer.Spec.GetIsOutdated() {
 			return peer.ID ^ mask | 1<<63
 		}
 		return (peer.ID ^ mask) &^ (1 << 63)
 	}
-	m.config.ReadPeers(func(peers []roster.Peer) {
+	m.config.ReadPeers(func(peers []peertable.Peer) {
 		maxRank := uint64(math.MaxUint64)
 		for index := range peers {
 			// The first test excludes nearly all peers without reading their specs.
@@ -149,7 +149,7 @@ func (m *Monitor) listCandidates() (candidates []roster.Peer) {
 			if (peer.ID^mask)&^(1<<63) > maxRank || !peer.IsPresumedReachable() || getRank(peer) > maxRank {
 				continue
 			}
-			offset, _ := slices.BinarySearchFunc(candidates, getRank(peer), func(other roster.Peer, rank uint64) int { return cmp.Compare(getRank(&other), rank) })
+			offset, _ := slices.BinarySearchFunc(candidates, getRank(peer), func(other peertable.Peer, rank uint64) int { return cmp.Compare(getRank(&other), rank) })
 			candidates = slices.Insert(candidates, offset, *peer)
 			if len(candidates) >= candidateCount {
 				candidates, maxRank = candidates[:candidateCount], getRank(&candidates[candidateCount-1])
@@ -159,7 +159,7 @@ func (m *Monitor) listCandidates() (candidates []roster.Peer) {
 	return candidates
 }
 
-func (m *Monitor) startCalls(ctx context.Context, candidates []roster.Peer, calls *sync.WaitGroup, results chan<- peerState) {
+func (m *Monitor) startCalls(ctx context.Context, candidates []peertable.Peer, calls *sync.WaitGroup, results chan<- peerState) {
 	position, onlineCount := m.config.GetPosition(), 0
 	for _, peer := range candidates {
 		if !peer.IsOnline() {

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -25,7 +25,7 @@ var testKey = &crypt.Key{1}
 // fixture is a group whose history has every index up to appliedIndex. The IDs of its peers are their indexes.
 type fixture struct {
 	mutex        sync.Mutex
-	peers        []roster.Peer
+	peers        []peertable.Peer
 	records      map[uint64][]byte
 	appliedIndex uint64
 	isHalted     bool
@@ -34,7 +34,7 @@ type fixture struct {
 func newFixture(peerCount uint64, state policy.State) *fixture {
 	f := &fixture{records: map[uint64][]byte{}, appliedIndex: 100}
 	for peerID := range peerCount {
-		f.peers = append(f.peers, roster.Peer{ID: peerID, State: state})
+		f.peers = append(f.peers, peertable.Peer{ID: peerID, State: state})
 	}
 	return f
 }
@@ -65,7 +65,7 @@ func (f *fixture) runTerm(t *testing.T, duration time.Duration) (isAnswered, isC
 		defer cancel()
 		monitor := NewMonitor(Config{
 			GroupID: testGroupID, ShardCount: 1, Key: testKey, Route: f.routeToPeer,
-			ReadPeers:   func(visit func([]roster.Peer)) { visit(f.peers) },
+			ReadPeers:   func(visit func([]peertable.Peer)) { visit(f.peers) },
 			GetPosition: func() *wire.LogPosition { return &wire.LogPosition{Index: f.appliedIndex} },
 			CheckPosition: func(_ context.Context, position *wire.LogPosition) error {
 				if position.Index <= f.appliedIndex {

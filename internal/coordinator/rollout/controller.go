@@ -92,7 +92,7 @@ func (c Controller) Run(ctx context.Context) {
 	for interval := idleStepInterval; syncutil.Sleep(ctx, interval); {
 		p, err := c.loadPlan(ctx)
 		if err != nil || p.rollout == nil {
-			continue // Only a loss of the leadership or of the roster fails the read.
+			continue // Only a loss of the leadership or of the peer table fails the read.
 		}
 		interval = min(max(time.Duration(p.rollout.SoakMs)*time.Millisecond/4, minStepInterval), maxStepInterval)
 		if err := c.advancePlan(ctx, p); err != nil && ctx.Err() == nil && link.GetCode(err) != link.CodeAborted {

@@ -16,7 +16,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// shardAccess reads and changes the catalog and the roster for the parts of a leader. It has no mutable state.
+// shardAccess reads and changes the catalog and the peer table for the parts of a leader. It has no mutable state.
 type shardAccess struct {
 	Config
 
@@ -132,14 +132,14 @@ func (a *shardAccess) proposeHistory(ctx context.Context, command *wire.HistoryC
 	return err
 }
 
-// getClass classifies a holder by the roster's current row.
+// getClass classifies a holder by the peer table's current row.
 func (a *shardAccess) getClass(holder *catalog.Holder) holderClass {
-	peer := a.Roster.GetPeer(holder.PeerID)
+	peer := a.PeerTable.GetPeer(holder.PeerID)
 	return classifyHolder(holder, &peer)
 }
 
 func (a *shardAccess) isOutdated(peerID uint64) bool {
-	return a.Roster.GetPeer(peerID).Spec.GetIsOutdated()
+	return a.PeerTable.GetPeer(peerID).Spec.GetIsOutdated()
 }
 
 // sampleFiles returns up to count random members of a set.

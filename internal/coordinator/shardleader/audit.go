@@ -125,7 +125,7 @@ func (a *auditor) startRandomAudit(ctx context.Context) {
 	}
 	auditBytes := min(max(volume.LiveBytes/volume.Live.Count(), minAuditBytes), crypt.SealedChunkSize)
 	interval := 24 * time.Hour / auditBytesPerDay * time.Duration(auditBytes*int64(a.Settings.ShardCount))
-	peer.nextAudit = max(peer.nextAudit, now-auditPeriod) + a.Roster.ConvertToRealTime(interval, interval)
+	peer.nextAudit = max(peer.nextAudit, now-auditPeriod) + a.PeerTable.ConvertToRealTime(interval, interval)
 }
 
 // isInAuditWindow is equal for all shards' leaders, and spreads the peers' windows evenly.
@@ -240,7 +240,7 @@ func (a *auditor) scoreAudit(peer *peerState, hasPassed bool) {
 	hasLasted := time.Since(record.failingSince) >= distrustHeartbeats*a.Settings.GetHeartbeatInterval()
 	if record.score == distrustScore && hasLasted && record.restoreTrust == nil {
 		a.Logger.Warn("peer fails audits; its copies do not count and it gets no new ones until it passes", "peer_id", fmt.Sprintf("%016x", peer.ID))
-		record.restoreTrust = a.Roster.Distrust(peer.ID)
+		record.restoreTrust = a.PeerTable.Distrust(peer.ID)
 	}
 }
 
@@ -251,7 +251,7 @@ func (a *auditor) forgetAudits(peer *peerState) {
 	delete(a.auditRecords, peer)
 }
 
-// forgetAllAudits withdraws this leader's marks from the roster, which outlives it.
+// forgetAllAudits withdraws this leader's marks from the peer table, which outlives it.
 func (a *auditor) forgetAllAudits() {
 	for peer := range a.auditRecords {
 		a.forgetAudits(peer)

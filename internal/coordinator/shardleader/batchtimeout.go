@@ -22,7 +22,7 @@ type batchTimeouts struct {
 // computeBaseTimeout returns the timeout of a batch from a source that has exceeded none.
 func (c *copier) computeBaseTimeout(sourceID uint64, batchBytes int64) time.Duration {
 	rate := int64(minTransferRate)
-	if measured := c.Roster.GetPeer(sourceID).Spec.GetMeasuredUplinkBytesPerSecond(); measured > 0 {
+	if measured := c.PeerTable.GetPeer(sourceID).Spec.GetMeasuredUplinkBytesPerSecond(); measured > 0 {
 		rate = min(rate, max(measured/2, 1))
 	}
 	// The bound keeps the doubled timeout within a time.Duration.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -258,7 +258,7 @@ type holderCheck struct {
 
 func (c *checkService) classifyHolders(volume *catalog.Volume) []holderCheck {
 	holders := make([]holderCheck, len(volume.Holders))
-	c.Roster.Read(func(table *roster.Table) {
+	c.PeerTable.Read(func(table *peertable.Table) {
 		for index := range holders {
 			holders[index].class = newClassifier(table)(&volume.Holders[index])
 		}
@@ -292,7 +292,7 @@ func (c *checkService) listFindings(check volumeCheck, generations seqset.Set, m
 			VolumeId: check.volume.ID, File: file,
 			Problems: slices.DeleteFunc(slices.Clone(names), func(problem string) bool { return !check.problems[problem].Contains(file.Generation) }),
 		}
-		c.Roster.Read(func(table *roster.Table) {
+		c.PeerTable.Read(func(table *peertable.Table) {
 			for index, holder := range check.volume.Holders {
 				switch {
 				case check.holders[index].bad.Contains(file.Generation):
@@ -327,7 +327,7 @@ func (c *checkService) verifyHolder(ctx context.Context, volume *catalog.Volume,
 
 // isAbsenceRoutine reports whether the holders that have all of files are only absent as in an ordinary night.
 func (c *checkService) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck, files seqset.Set) (isRoutine bool) {
-	c.Roster.Read(func(table *roster.Table) {
+	c.PeerTable.Read(func(table *peertable.Table) {
 		description := policy.Volume{Target: c.getMaintainedCopyCount(volume.ID)}
 		for index, holder := range volume.Holders {
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(holders[index].bad)
@@ -345,7 +345,7 @@ func (c *checkService) classifyFiles(volume *catalog.Volume, holders []holderChe
 	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
 	copiesByGroup := groupCopies{}
 	var withGoodCopy, withBadCopy, withUnreadCopy seqset.Set
-	c.Roster.Read(func(table *roster.Table) {
+	c.PeerTable.Read(func(table *peertable.Table) {
 		for index, holder := range volume.Holders {
 			check := holders[index]
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(check.bad)

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -40,8 +40,8 @@ const (
 	classReliable = classWritable | classReachable
 )
 
-// classifyHolder is the one function that combines a holder's state in the catalog with its peer's state in the roster.
-func classifyHolder(holder *catalog.Holder, peer *roster.Peer) (class holderClass) {
+// classifyHolder is the one function that combines a holder's state in the catalog with its peer's state in the peer table.
+func classifyHolder(holder *catalog.Holder, peer *peertable.Peer) (class holderClass) {
 	if peer.IsOnline() {
 		class |= classOnline
 	}
@@ -70,18 +70,18 @@ const minServingRate = crypt.SealedChunkSize / int64(readProbeTimeout/time.Secon
 
 // isTooSlow needs a failed probe, or both reported rates to be low: a peer with a monthly cap sends faster than it
 // declares, and a measurement can be older than a raised limit.
-func isTooSlow(peer *roster.Peer) bool {
+func isTooSlow(peer *peertable.Peer) bool {
 	declared, measured := peer.Spec.GetUplinkBytesPerSecond(), peer.Spec.GetMeasuredUplinkBytesPerSecond()
 	return peer.IsSlow || min(declared, measured) > 0 && max(declared, measured) < minServingRate
 }
 
 func (c holderClass) includes(required holderClass) bool { return c&required == required }
 
-// classifier returns a holder's class in one view of the roster.
+// classifier returns a holder's class in one view of the peer table.
 type classifier func(*catalog.Holder) holderClass
 
-// newClassifier returns the classifier for a caller that has locked the roster.
-func newClassifier(table *roster.Table) classifier {
+// newClassifier returns the classifier for a caller that has locked the peer table.
+func newClassifier(table *peertable.Table) classifier {
 	return func(holder *catalog.Holder) holderClass { return classifyHolder(holder, table.Find(holder.PeerID)) }
 }
 

@@ -174,7 +174,7 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	if copied.Count() < int64(len(files)) {
 		// Like a timeout, an overload shows nothing about a peer or its copies, until audits have found that it lasts.
-		isBusy := job.isSourceOverloaded && (job.isSourceServing || !c.Roster.GetPeer(job.sourcePeerIDs[0]).Distrusted)
+		isBusy := job.isSourceOverloaded && (job.isSourceServing || !c.PeerTable.GetPeer(job.sourcePeerIDs[0]).Distrusted)
 		job.hasPeerFailed, job.isDestinationFull = job.hasPeerFailed || !isBusy, response.IsDestinationFull
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -19,15 +19,15 @@ import (
 type slotManager struct {
 	*shardAccess
 
-	// absentPeers maps peer IDs to the roster.Peer that was current when the gateways confirmed their absence.
+	// absentPeers maps peer IDs to the peertable.Peer that was current when the gateways confirmed their absence.
 	absentPeers sync.Map
-	// unwrittenSlots is locked after placer.mutex and the roster.
+	// unwrittenSlots is locked after placer.mutex and the peer table.
 	unwrittenSlots unwrittenSlotTable
 	restoredWrites restoredWrites
 }
 
 // listUnwritableFiles returns the files that have an excess, or will have one once the returning holders have rejoined.
-func (s *slotManager) listUnwritableFiles(table *roster.Table, volume *catalog.Volume) seqset.Set {
+func (s *slotManager) listUnwritableFiles(table *peertable.Table, volume *catalog.Volume) seqset.Set {
 	return volume.ListExcess(s.Settings.GetCopyLimit(), func(holder *catalog.Holder) seqset.Set {
 		if s.mayHaveReturned(holder, table.Find(holder.PeerID)) {
 			return volume.ListReturningSlots(holder)
@@ -36,13 +36,13 @@ func (s *slotManager) listUnwritableFiles(table *roster.Table, volume *catalog.V
 	})
 }
 
-// selectWritableFiles returns those of files that may be written to a placement now. It locks the roster.
+// selectWritableFiles returns those of files that may be written to a placement now. It locks the peer table.
 func (s *slotManager) selectWritableFiles(volume *catalog.Volume, placement uint32, files seqset.Set) seqset.Set {
 	holder := volume.FindPlacement(placement)
 	if holder == nil || s.isOutdated(holder.PeerID) {
 		return ""
 	}
-	s.Roster.Read(func(table *roster.Table) { files = files.Subtract(s.listUnwritableFiles(table, volume)) })
+	s.PeerTable.Read(func(table *peertable.Table) { files = files.Subtract(s.listUnwritableFiles(table, volume)) })
 	return holder.SelectReserved(files)
 }
 
@@ -82,7 +82,7 @@ func (s *slotManager) expireHolders(ctx context.Context, volumeID uint64, files 
 			return nil
 		}
 		index := slices.IndexFunc(volume.Holders, func(holder catalog.Holder) bool {
-			return s.getClass(&holder).includes(classExpirable) && !s.Roster.HasRecentGap() && s.confirmAbsence(ctx, holder.PeerID)
+			return s.getClass(&holder).includes(classExpirable) && !s.PeerTable.HasRecentGap() && s.confirmAbsence(ctx, holder.PeerID)
 		})
 		if index < 0 {
 			return ctx.Err()
@@ -104,12 +104,12 @@ func ignoreConflict(err error) error {
 // confirmAbsence reports whether no gateway has seen a peer within the departure timeout.
 func (s *slotManager) confirmAbsence(ctx context.Context, peerID uint64) bool {
 	timeout := s.Settings.GetDepartureTimeout()
-	return s.confirmAbsenceFor(ctx, peerID, s.Roster.ConvertToRealTime(timeout, timeout))
+	return s.confirmAbsenceFor(ctx, peerID, s.PeerTable.ConvertToRealTime(timeout, timeout))
 }
 
 // confirmAbsenceFor is confirmAbsence for a duration in real time.
 func (s *slotManager) confirmAbsenceFor(ctx context.Context, peerID uint64, absence time.Duration) bool {
-	peer := s.Roster.GetPeer(peerID)
+	peer := s.PeerTable.GetPeer(peerID)
 	if peer.IsOnline() || s.Network.ConfirmAbsence(ctx, peerID, absence) != nil || ctx.Err() != nil {
 		return false
 	}
@@ -118,7 +118,7 @@ func (s *slotManager) confirmAbsenceFor(ctx context.Context, peerID uint64, abse
 }
 
 // mayHaveReturned reports whether a holder is expired, and its peer's row changed since confirmAbsence last succeeded.
-func (s *slotManager) mayHaveReturned(holder *catalog.Holder, peer *roster.Peer) bool {
+func (s *slotManager) mayHaveReturned(holder *catalog.Holder, peer *peertable.Peer) bool {
 	if holder.State != catalog.HolderExpired {
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -77,7 +77,7 @@ func (w *copyWriter) activate(ctx context.Context, job *copyJob) error {
 		return err
 	}
 	// A destination that left would keep its slot for the whole departure timeout without having a copy.
-	if peer := w.Roster.GetPeer(job.destination.PeerID); !peer.IsOnline() {
+	if peer := w.PeerTable.GetPeer(job.destination.PeerID); !peer.IsOnline() {
 		return fmt.Errorf("destination %016x of volume %016x went offline", peer.ID, job.volumeID)
 	}
 	volume, needed := w.getVolume(job.volumeID), job.listNeededFiles()
@@ -144,7 +144,7 @@ func (w *copyWriter) freeUnwrittenSlots(ctx context.Context, job *copyJob) {
 		return
 	}
 	// An upload may have chosen a slot before the eviction. It has noted that once it releases the planner.
-	w.placer.plan(func(*roster.Table) {
+	w.placer.plan(func(*peertable.Table) {
 		w.slots.unwrittenSlots.editEntry(makeHolderKey(volume, holder), func(entry *unwrittenSlots) { files = files.Intersect(entry.files).Subtract(entry.inFlight) })
 	})
 	w.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{

@@ -46,7 +46,7 @@ func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes
 // recheckCopies reads back the copies that failed a read and that their peer lists as intact, and records those that pass.
 // A failed read causes an inventory, so after a failure it waits for a change of the peer or for the periodic inventory.
 func (r *reconciler) recheckCopies(ctx context.Context, peerID uint64, rechecks []*catalogpb.CopyUpdate) error {
-	peer := r.Roster.GetPeer(peerID)
+	peer := r.PeerTable.GetPeer(peerID)
 	if value, _ := r.failedRechecks.Load(peerID); value != nil {
 		last := value.(failedRecheck)
 		if last.connectionID == peer.ConnectionID && last.inventoryVersion == peer.InventoryVersion && time.Since(last.time) < inventoryInterval/2 {

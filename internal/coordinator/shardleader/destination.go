@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -226,7 +226,7 @@ func (t *transferScheduler) planTransfer(state *volumeState, holders []remaining
 	if !job.files.IsEmpty() {
 		return job
 	}
-	t.placer.plan(func(table *roster.Table) {
+	t.placer.plan(func(table *peertable.Table) {
 		listFiles := func(index policy.PeerIndex) seqset.Set { return listUseful(table.Population.GetFactors(index).Group) }
 		index, isFound := t.placer.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
 			peerID := table.Peers[index].ID

@@ -150,7 +150,7 @@ func TestFileOnThreeDistrustedHoldersIsRepaired(t *testing.T) {
 	runSimulation(t, layout{8, 8, 3, 4}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		for _, peerID := range s.listDiskCopies(file) {
-			defer s.roster.Distrust(peerID)()
+			defer s.peerTable.Distrust(peerID)()
 		}
 		time.Sleep(policyDay)
 		s.requireReadable(6, file)

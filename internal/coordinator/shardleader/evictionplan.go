@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -19,7 +19,7 @@ type evictionPlan map[evictionKey]seqset.Set
 
 // fileSlot is one holder's slot of one file.
 type fileSlot struct {
-	peer *roster.Peer
+	peer *peertable.Peer
 	// isReadable is a copy that may justify the eviction of another.
 	hasCopy, isReadable, isEvictable bool
 	// isSuspect is set if the peer is too slow, or fails audits, the upload or a read of the file. isCorrupt is such a failure on record.
@@ -44,7 +44,7 @@ func (s fileSlot) getValue() (value int) {
 func compareSlotValues(left, right fileSlot) int { return left.getValue() - right.getValue() }
 
 // planEvictions decides once for each set of files that have the same slots and copies.
-func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, excess seqset.Set) evictionPlan {
+func (j *trimJob) planEvictions(table *peertable.Table, volume *catalog.Volume, excess seqset.Set) evictionPlan {
 	plan := evictionPlan{}
 	for !excess.IsEmpty() {
 		files, slots := j.describeFirstFile(table, volume, excess)
@@ -59,7 +59,7 @@ func (j *trimJob) planEvictions(table *roster.Table, volume *catalog.Volume, exc
 }
 
 // describeFirstFile returns the slots of the first of files, and those of files that have equal slots.
-func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume, files seqset.Set) (seqset.Set, []fileSlot) {
+func (j *trimJob) describeFirstFile(table *peertable.Table, volume *catalog.Volume, files seqset.Set) (seqset.Set, []fileSlot) {
 	generation := files.GetMinimum()
 	// splitBy reports whether set has the generation, and keeps the files for which the answer is the same.
 	splitBy := func(set seqset.Set) (isMember bool) {
@@ -89,7 +89,7 @@ func (j *trimJob) describeFirstFile(table *roster.Table, volume *catalog.Volume,
 }
 
 // selectEvictedSlots returns the slots that one file loses, and the remaining holder whose copy justifies that.
-func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot) (evicted []fileSlot, remainingPeerID uint64) {
+func (j *trimJob) selectEvictedSlots(table *peertable.Table, slots []fileSlot) (evicted []fileSlot, remainingPeerID uint64) {
 	listReadable := func() []fileSlot { return filterSlots(slots, func(slot fileSlot) bool { return slot.isReadable }) }
 	for len(slots) > j.slotCount {
 		candidates := filterSlots(slots, func(slot fileSlot) bool { return j.canEvict(table, slots, slot) })
@@ -110,7 +110,7 @@ func (j *trimJob) selectEvictedSlots(table *roster.Table, slots []fileSlot) (evi
 	return evicted, remainingPeerID
 }
 
-func (j *trimJob) canEvict(table *roster.Table, slots []fileSlot, slot fileSlot) bool {
+func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSlot) bool {
 	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
 	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted && !slot.isCorrupt ||
 		slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
@@ -129,7 +129,7 @@ func (s fileSlot) mayBeFilled() bool { return !s.isUnwritten }
 // canReplaceCopy reports whether an upload, which may still fail, can evict the copy that slots has and others lacks.
 // If readable copies in three groups remain, the upload needs an eviction only for an excess.
 // Otherwise three groups must not fit in the copy limit, and the eviction must bring them closer.
-func (j *trimJob) canReplaceCopy(table *roster.Table, evicted fileSlot, slots, others []fileSlot) bool {
+func (j *trimJob) canReplaceCopy(table *peertable.Table, evicted fileSlot, slots, others []fileSlot) bool {
 	// A holder that failed the upload but returned its copy has not lost its group.
 	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
 	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
@@ -150,7 +150,7 @@ func (j *trimJob) isUploadTarget(slot fileSlot) bool {
 }
 
 // countSlotGroups counts the churn groups of the included slots, up to the number that an acknowledgement needs.
-func countSlotGroups(table *roster.Table, slots []fileSlot, isIncluded func(fileSlot) bool) int {
+func countSlotGroups(table *peertable.Table, slots []fileSlot, isIncluded func(fileSlot) bool) int {
 	var factors []policy.Factors
 	for _, slot := range filterSlots(slots, isIncluded) {
 		factors = append(factors, table.Population.GetFactors(slot.peer.Index))
@@ -159,7 +159,7 @@ func countSlotGroups(table *roster.Table, slots []fileSlot, isIncluded func(file
 }
 
 // selectWorstSlot asks the policy to choose among the candidates of the lowest value.
-func selectWorstSlot(table *roster.Table, slots, candidates []fileSlot) fileSlot {
+func selectWorstSlot(table *peertable.Table, slots, candidates []fileSlot) fileSlot {
 	value := slices.MinFunc(candidates, compareSlotValues).getValue()
 	listIndexes := func(slots []fileSlot, isIncluded func(fileSlot) bool) (indexes []policy.PeerIndex) {
 		for _, slot := range filterSlots(slots, isIncluded) {

@@ -21,7 +21,7 @@ func TestSlowHolderWithoutLimitStopsCounting(t *testing.T) {
 		}
 		s.editPeers(func(peer *mockPeer) { peer.uplink = 0 }, slowID)
 		time.Sleep(2 * policyDay)
-		if peer := s.roster.GetPeer(slowID); peer.IsSlow || !peer.Accepting {
+		if peer := s.peerTable.GetPeer(slowID); peer.IsSlow || !peer.Accepting {
 			s.t.Errorf("the peer is %+v after its link has recovered; expected it to accept and not to be slow", peer)
 		}
 	})

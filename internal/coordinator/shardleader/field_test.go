@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -25,7 +25,9 @@ func (s *simulation) replayHours(hourCount int, isOnline func(peerIndex, hour in
 }
 
 func (s *simulation) getAvailability(peerID uint64) (availability float64) {
-	s.roster.Read(func(table *roster.Table) { availability = table.Population.GetAvailability(table.Find(peerID).Index) })
+	s.peerTable.Read(func(table *peertable.Table) {
+		availability = table.Population.GetAvailability(table.Find(peerID).Index)
+	})
 	return availability
 }
 

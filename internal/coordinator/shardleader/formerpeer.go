@@ -12,14 +12,14 @@ import (
 //
 // No bytes are removed. If the former ID is in use on another disk, its next inventory adds it again.
 func (s *slotManager) forgetFormerHolder(ctx context.Context, volumeID, peerID uint64) error {
-	spec := s.Roster.GetPeer(peerID).Spec
+	spec := s.PeerTable.GetPeer(peerID).Spec
 	formerID := spec.GetFormerPeerId()
 	volume := s.getVolume(volumeID)
 	holder := volume.FindPeer(formerID)
 	if holder == nil {
 		return nil
 	}
-	former := s.Roster.GetPeer(formerID)
+	former := s.PeerTable.GetPeer(formerID)
 	if former.IsOnline() || hasEnrolledAgain(former.Spec, spec.GetFormerInvitationTag()) {
 		return nil
 	}

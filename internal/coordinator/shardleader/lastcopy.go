@@ -96,7 +96,7 @@ type removalGuard struct {
 
 // noteRemainingCopies records that remainingPeerID's copies of files were just verified for a removal from the holder key.
 func (g *removalGuard) noteRemainingCopies(key holderKey, remainingPeerID uint64, files seqset.Set) {
-	copies := remainingCopies{remainingPeerID, g.Roster.GetPeer(remainingPeerID).ConnectionID, files, time.Now()}
+	copies := remainingCopies{remainingPeerID, g.PeerTable.GetPeer(remainingPeerID).ConnectionID, files, time.Now()}
 	g.evidence.editEntry(key, func(entry *removalEvidence) { entry.copies = append(entry.copies, copies) })
 }
 
@@ -107,7 +107,7 @@ func (g *removalGuard) listRedundantFiles(key holderKey) (files seqset.Set) {
 	g.evidence.editEntry(key, func(entry *removalEvidence) { verified = slices.Clone(entry.copies) })
 	volume := g.getVolume(key.volumeID)
 	for _, copies := range verified {
-		holder, peer := volume.FindPeer(copies.peerID), g.Roster.GetPeer(copies.peerID)
+		holder, peer := volume.FindPeer(copies.peerID), g.PeerTable.GetPeer(copies.peerID)
 		if holder != nil && holder.IsWritable() && peer.IsOnline() && peer.ConnectionID == copies.connectionID {
 			files = files.Union(copies.files.Intersect(volume.ListCopies(holder)))
 		}

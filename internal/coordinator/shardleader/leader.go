@@ -6,7 +6,7 @@
 //
 // Request handlers run concurrently. One goroutine owns the maintenance state and starts a task for each piece of
 // I/O. Each part has only the dependencies that parts.go gives it, and none refers back to the Leader.
-// The lock order is placer.mutex, then the roster, then the shard.
+// The lock order is placer.mutex, then the peer table, then the shard.
 package shardleader
 
 import (
@@ -21,7 +21,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -48,12 +48,12 @@ type Network interface {
 
 // Config is what a Leader depends on.
 type Config struct {
-	Group    Group
-	Shard    *catalog.Shard
-	Roster   *roster.Roster
-	Network  Network
-	Settings *wire.Settings
-	Logger   *slog.Logger
+	Group     Group
+	Shard     *catalog.Shard
+	PeerTable *peertable.PeerTable
+	Network   Network
+	Settings  *wire.Settings
+	Logger    *slog.Logger
 	// ReleaseReferences, if not nil, has the shard's released references removed from their files. It may fail silently.
 	ReleaseReferences func(ctx context.Context)
 	// AdvanceTakedown, if not nil, has a gateway take the next steps of a file's takedown. It may fail silently.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 )
 
 // maxLoadingDelay bounds the time for which a new leader's requests wait for maintenance, which takes 20 µs for each volume.
@@ -15,7 +15,7 @@ const maxLoadingDelay = 100 * time.Millisecond
 func (m *maintenance) startLoading() <-chan struct{} {
 	// Requests rely on a row for every holder.
 	for _, peerID := range m.listHoldersWithoutRow() {
-		m.Roster.AddPeer(peerID)
+		m.PeerTable.AddPeer(peerID)
 	}
 	isLoaded := make(chan struct{})
 	go func() {
@@ -32,7 +32,7 @@ func (m *maintenance) startLoading() <-chan struct{} {
 
 func (m *maintenance) listHoldersWithoutRow() (peerIDs []uint64) {
 	hasRow := map[uint64]bool{}
-	m.Roster.Read(func(table *roster.Table) {
+	m.PeerTable.Read(func(table *peertable.Table) {
 		for index := range table.Peers {
 			hasRow[table.Peers[index].ID] = true
 		}

@@ -23,10 +23,10 @@ func TestNewLeaderTakesUploadsWhileItLoads(t *testing.T) {
 		files := s.uploadFiles(10, smallFileSize)
 		absentID := s.listDiskCopies(files[0])[0]
 		s.stopLeader()
-		s.stopRoster()
-		// The new roster has no history, and so no row for this holder.
+		s.stopPeerTable()
+		// The new peer table has no history, and so no row for this holder.
 		s.setOnline(false, absentID)
-		s.startRoster()
+		s.startPeerTable()
 		gate := make(loadingGate)
 		s.configureTerm = func(_ context.Context, config *Config) {
 			config.Logger = slog.New(slog.NewTextHandler(gate, &slog.HandlerOptions{Level: slog.LevelDebug}))

@@ -10,7 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -46,7 +46,7 @@ type maintenance struct {
 
 	status        atomic.Pointer[wire.ShardStatus]
 	volumeChanges *changeset.Set[uint64, *catalog.Volume]
-	peerChanges   *roster.Changes
+	peerChanges   *peertable.Changes
 	// suspects holds the holders that failed a read.
 	suspects     *changeset.Set[holderKey, wire.CopyReport_Kind]
 	stopWatching func()
@@ -59,7 +59,7 @@ type maintenance struct {
 // watchChanges loads the volumes and peers, and subscribes to their changes until run returns.
 func (m *maintenance) watchChanges() {
 	volumes, stopVolumes := m.Shard.WatchVolumes(m.volumeChanges.Put)
-	peerChanges, stopPeers := m.Roster.Subscribe()
+	peerChanges, stopPeers := m.PeerTable.Subscribe()
 	m.peerChanges, m.stopWatching = peerChanges, func() { stopVolumes(); stopPeers() }
 	for _, volume := range volumes {
 		m.index.putVolume(volume)
@@ -137,12 +137,12 @@ func (m *maintenance) applyChanges() {
 	for key, kind := range m.suspects.Take() {
 		m.auditor.suspectHolder(key, kind)
 	}
-	m.Roster.Read(func(table *roster.Table) {
+	m.PeerTable.Read(func(table *peertable.Table) {
 		m.runner.onlineCount, m.index.policyTime = table.Population.CountOnline(), table.Now
 	})
 	m.markDueVolumes()
 	for len(m.index.dirty) > 0 {
-		m.placer.plan(func(*roster.Table) {
+		m.placer.plan(func(*peertable.Table) {
 			count := 0
 			for state := range m.index.dirty {
 				m.assessVolume(state)

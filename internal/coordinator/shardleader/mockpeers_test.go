@@ -180,7 +180,7 @@ func (noObserver) observeRequest(*mockPeer)                         {}
 func (noObserver) observeRead(*mockPeer, generationKey)             {}
 func (noObserver) observeReservation(uint64, generationKey, uint32) {}
 
-// mockNetwork stands for the gateways and the peers. It implements Network and roster.Source.
+// mockNetwork stands for the gateways and the peers. It implements Network and peertable.Source.
 type mockNetwork struct {
 	// gatewayLossTime is zero unless a gateway is silent.
 	gatewayLossTime time.Time

@@ -76,7 +76,7 @@ func handleOnLatestLeader[Request, Response any](c *nameCluster, method link.Met
 func (c *nameCluster) startTerm() {
 	c.stopTerm()
 	leader := New(Config{
-		Group: delayedGroup{c.group, c}, Shard: c.group.shard, Roster: c.roster, Network: c.mockNetwork, Settings: c.settings,
+		Group: delayedGroup{c.group, c}, Shard: c.group.shard, PeerTable: c.peerTable, Network: c.mockNetwork, Settings: c.settings,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	c.leader.Store(leader)

@@ -18,10 +18,10 @@ func TestFailingHolderInheritsNoTimeFromAnother(t *testing.T) {
 					holders := s.listDiskCopies(file)
 					time.Sleep(policyHour) // The first inventories end.
 					first, second := holders[firstIndex], holders[1-firstIndex]
-					restoreFirst := s.roster.Distrust(first)
+					restoreFirst := s.peerTable.Distrust(first)
 					time.Sleep(obstructionTime * 4 / 5)
 					start := time.Now()
-					if s.roster.Distrust(second); recoversFirst {
+					if s.peerTable.Distrust(second); recoversFirst {
 						restoreFirst()
 					}
 					time.Sleep(obstructionTime - time.Millisecond)

@@ -3,7 +3,7 @@ package shardleader
 import (
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -47,7 +47,7 @@ func (v *openVolume) isBusy() bool {
 }
 
 // isUsable reports whether a new volume would be no better than this one.
-func (p *placer) isUsable(table *roster.Table, volume *openVolume) bool {
+func (p *placer) isUsable(table *peertable.Table, volume *openVolume) bool {
 	factors := make([]policy.Factors, 0, len(volume.peerIDs))
 	for _, peerID := range volume.peerIDs {
 		peer := table.Find(peerID)
@@ -63,7 +63,7 @@ func (p *placer) isUsable(table *roster.Table, volume *openVolume) bool {
 }
 
 // reserveVolume returns the volume for a new file.
-func (p *placer) reserveVolume(table *roster.Table, request *wire.BeginUploadRequest) (*openVolume, error) {
+func (p *placer) reserveVolume(table *peertable.Table, request *wire.BeginUploadRequest) (*openVolume, error) {
 	fileID, sealedSize := request.FileId, request.SealedSize
 	storedBytes := p.sealedBytes.Load() * int64(p.Settings.ShardCount)
 	limit := min(p.Settings.MaxVolumeBytes, max(minVolumeLimit, storedBytes/int64(volumesPerPeer*len(table.Peers)+1)))
@@ -99,7 +99,7 @@ func (p *placer) reserveVolume(table *roster.Table, request *wire.BeginUploadReq
 	return volume, nil
 }
 
-func (p *placer) createVolume(table *roster.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
+func (p *placer) createVolume(table *peertable.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
 	meta := p.Shard.GetMeta()
 	p.nextVolumeCounter = max(p.nextVolumeCounter, meta.NextVolumeCounter)
 	if p.nextVolumeCounter > wire.MaxVolumeCounter {
@@ -135,7 +135,7 @@ type provisionalLoad struct {
 	bytes   int64
 }
 
-func (p *placer) beginProvisionalLoad(table *roster.Table, volume *openVolume, bytes int64) {
+func (p *placer) beginProvisionalLoad(table *peertable.Table, volume *openVolume, bytes int64) {
 	load := provisionalLoad{bytes: bytes}
 	for _, peerID := range volume.peerIDs {
 		index := table.Find(peerID).Index

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -57,7 +57,7 @@ func TestConcurrentLargeUploadsSpreadOverThePeers(t *testing.T) {
 			s.t.Errorf("the peers are targets of %v uploads; expected about %d each", counts, meanCount)
 		}
 		time.Sleep(5 * time.Minute)
-		s.leader.Load().placer.plan(func(*roster.Table) {
+		s.leader.Load().placer.plan(func(*peertable.Table) {
 			if count := len(s.leader.Load().placer.provisionalLoads); count > 0 {
 				s.t.Errorf("%d provisional loads outlived their aborted uploads", count)
 			}

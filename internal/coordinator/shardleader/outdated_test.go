@@ -100,7 +100,7 @@ func TestExpiredOutdatedPeerRejoinsOnlyAfterUpgrade(t *testing.T) {
 	})
 }
 
-// A peer that was downgraded since the roster's last row issues no fencing token.
+// A peer that was downgraded since the peer table's last row issues no fencing token.
 func TestRemovalNeedsFencingToken(t *testing.T) {
 	runSimulation(t, layout{4, 4, 4, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, volumeFileSize)[0]

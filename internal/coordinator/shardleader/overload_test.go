@@ -55,7 +55,7 @@ func runOverloadSimulation(t *testing.T, isServing bool, test func(s *simulation
 }
 
 func (s *simulation) isOverloadedPeerDistrusted() bool {
-	return s.leader.Load().Roster.GetPeer(overloadedPeerID).Distrusted
+	return s.leader.Load().PeerTable.GetPeer(overloadedPeerID).Distrusted
 }
 
 func (s *simulation) requireDistrustDuring(duration time.Duration, expected bool) {

@@ -151,7 +151,7 @@ func (c *peerClient) compareProofs(ctx context.Context, key evictionKey, request
 	return nil
 }
 
-// fetchFencingToken fails for an outdated peer, whatever the roster says, so no request can wait there and then remove a last copy.
+// fetchFencingToken fails for an outdated peer, whatever the peer table says, so no request can wait there and then remove a last copy.
 func (c *peerClient) fetchFencingToken(ctx context.Context, key holderKey) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()

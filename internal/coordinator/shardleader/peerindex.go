@@ -3,7 +3,7 @@ package shardleader
 import (
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 )
 
 // minPeerScan is the least number of peers that a periodic scan visits. It visits more only to cover all in
@@ -19,8 +19,8 @@ const maxPromptPeers = 2048
 // peerState is what maintenance knows about a peer. A coordinator has one for each peer and each shard that it leads,
 // so it is small.
 type peerState struct {
-	// Peer is the roster's immutable row, which the coordinator's leaders share.
-	*roster.Peer
+	// Peer is the peer table's immutable row, which the coordinator's leaders share.
+	*peertable.Peer
 	volumes []*volumeState
 	// inventory is nil unless one is running or has failed, and trustProbe before the first.
 	inventory, trustProbe *taskSlot
@@ -53,9 +53,9 @@ func newPeerIndex() peerIndex {
 func (x *peerIndex) getUptime() time.Duration { return time.Since(x.startTime) }
 
 // setRow makes row the peer's current one. The previous row of a new peer is empty.
-func (x *peerIndex) setRow(row *roster.Peer) (state *peerState, previous *roster.Peer) {
+func (x *peerIndex) setRow(row *peertable.Peer) (state *peerState, previous *peertable.Peer) {
 	if state = x.peers[row.ID]; state == nil {
-		state = &peerState{Peer: &roster.Peer{}}
+		state = &peerState{Peer: &peertable.Peer{}}
 		x.peers[row.ID], x.peerList = state, append(x.peerList, state)
 	}
 	if previous, state.Peer = state.Peer, row; row.Releasing {

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
 
 func newOnlinePeerIndex(peerCount int) *peerIndex {
 	index := newPeerIndex()
 	for id := range uint64(peerCount) {
-		index.setRow(&roster.Peer{ID: id + 1, State: policy.StateOnline})
+		index.setRow(&peertable.Peer{ID: id + 1, State: policy.StateOnline})
 	}
 	return &index
 }
@@ -37,7 +37,7 @@ func TestInventoryQueuePassesFailedAndDepartedPeers(t *testing.T) {
 		index.queueInventory(peer)
 	}
 	failed.inventory = &taskSlot{retryTime: time.Now().Add(time.Hour)}
-	index.setRow(&roster.Peer{ID: departed.ID, State: policy.StateDeparted})
+	index.setRow(&peertable.Peer{ID: departed.ID, State: policy.StateDeparted})
 	index.queueInventory(departed)
 	if first, second := index.takeInventoryPeer(), index.takeInventoryPeer(); first != ready || second != nil {
 		t.Fatalf("the queue returned %+v and %+v; expected only peer %d", first, second, ready.ID)
@@ -51,7 +51,7 @@ func TestInventoryQueuePassesFailedAndDepartedPeers(t *testing.T) {
 func TestLargeClusterSpreadsOnlyRoutineInventories(t *testing.T) {
 	const peerCount = 3 * maxPromptPeers
 	index := &stateIndex{peerIndex: newPeerIndex()}
-	putPeers := func(row roster.Peer) {
+	putPeers := func(row peertable.Peer) {
 		for id := range uint64(peerCount) {
 			row.ID = id + 1
 			index.putPeer(new(row))
@@ -65,15 +65,15 @@ func TestLargeClusterSpreadsOnlyRoutineInventories(t *testing.T) {
 	}
 	for _, step := range []struct {
 		event               string
-		rows                []roster.Peer
+		rows                []peertable.Peer
 		expectedPromptCount int
 	}{
-		{"an election", []roster.Peer{{State: policy.StateOnline}}, maxPromptPeers},
-		{"the loss of a gateway", []roster.Peer{{State: policy.StateOnline, ConnectionID: 1}}, 0},
-		{"a restart of all gateways", []roster.Peer{{State: policy.StateUnknown}, {State: policy.StateOnline, ConnectionID: 2}}, 0},
-		{"an absence", []roster.Peer{{State: policy.StateDeparted}, {State: policy.StateOnline, ConnectionID: 3}}, peerCount},
-		{"a restart of the peers", []roster.Peer{{State: policy.StateOnline, BootID: 1}}, peerCount},
-		{"a report of damage", []roster.Peer{{State: policy.StateOnline, BootID: 1, InventoryVersion: 1}}, peerCount},
+		{"an election", []peertable.Peer{{State: policy.StateOnline}}, maxPromptPeers},
+		{"the loss of a gateway", []peertable.Peer{{State: policy.StateOnline, ConnectionID: 1}}, 0},
+		{"a restart of all gateways", []peertable.Peer{{State: policy.StateUnknown}, {State: policy.StateOnline, ConnectionID: 2}}, 0},
+		{"an absence", []peertable.Peer{{State: policy.StateDeparted}, {State: policy.StateOnline, ConnectionID: 3}}, peerCount},
+		{"a restart of the peers", []peertable.Peer{{State: policy.StateOnline, BootID: 1}}, peerCount},
+		{"a report of damage", []peertable.Peer{{State: policy.StateOnline, BootID: 1, InventoryVersion: 1}}, peerCount},
 	} {
 		for _, row := range step.rows {
 			putPeers(row)

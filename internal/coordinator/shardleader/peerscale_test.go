@@ -17,7 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -47,7 +47,7 @@ func BenchmarkPeersOfALeader(b *testing.B) {
 		network.peers = append(network.peers, &mockPeer{id: uint64(index + 1), isOnline: true, spec: spec})
 	}
 	root := catalog.RootState{Directory: &wire.Directory{Settings: settings}, Meta: &catalogpb.RootMeta{}}
-	table, err := roster.Load(roster.History{Reader: db, Root: root}, func() *wire.Clock { return nil }, network)
+	table, err := peertable.Load(peertable.History{Reader: db, Root: root}, func() *wire.Clock { return nil }, network)
 	testutil.RequireNoError(b, err)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -55,7 +55,7 @@ func BenchmarkPeersOfALeader(b *testing.B) {
 	defer cancel()
 	tasks.Go(func() { table.Run(ctx, network.changedPeers) })
 	sleep := func() { time.Sleep(idleSeconds * time.Second) }
-	rosterCPU, initialHeap := measureCPU(sleep), measureHeap()
+	peerTableCPU, initialHeap := measureCPU(sleep), measureHeap()
 
 	var leaders []*Leader
 	startCPU := measureCPU(func() {
@@ -63,7 +63,7 @@ func BenchmarkPeersOfALeader(b *testing.B) {
 			group := &memoryGroup{shard: catalog.NewShard(), batch: db.NewIndexedBatch()}
 			testutil.RequireNoError(b, catalog.SeedShard(group.batch, 0, &wire.Directory{Epoch: 1, Settings: settings, CatalogVersion: wire.CurrentCatalogVersion}))
 			testutil.RequireNoError(b, group.shard.Load(group.batch))
-			leader := New(Config{Group: group, Shard: group.shard, Roster: table, Network: network, Settings: settings, Logger: slog.New(slog.DiscardHandler)})
+			leader := New(Config{Group: group, Shard: group.shard, PeerTable: table, Network: network, Settings: settings, Logger: slog.New(slog.DiscardHandler)})
 			leaders = append(leaders, leader)
 			tasks.Go(func() { leader.Run(ctx) })
 		}
@@ -76,12 +76,12 @@ func BenchmarkPeersOfALeader(b *testing.B) {
 			}
 		}
 	})
-	heapBytes, idleCPU := measureHeap()-initialHeap, measureCPU(sleep)-rosterCPU
+	heapBytes, idleCPU := measureHeap()-initialHeap, measureCPU(sleep)-peerTableCPU
 	for b.Loop() {
 		_, err := leaders[0].GetStatus(ctx, nil)
 		testutil.RequireNoError(b, err)
 	}
-	b.ReportMetric(rosterCPU/idleSeconds/peerCount, "roster-ns/s/peer")
+	b.ReportMetric(peerTableCPU/idleSeconds/peerCount, "peer-table-ns/s/peer")
 	b.ReportMetric(startCPU/leaderCount/peerCount, "start-ns/peer")
 	b.ReportMetric(idleCPU/idleSeconds/leaderCount/peerCount, "idle-ns/s/peer")
 	b.ReportMetric(heapBytes/leaderCount/peerCount, "B/peer")

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
@@ -35,17 +35,17 @@ func newPlacer(access *shardAccess, term *leaderTerm) *placer {
 		shardAccess: access, term: term, uploads: map[uploadKey]time.Time{}, growingVolumes: map[uint64]int{},
 		nextVolumeCounter: access.Shard.GetMeta().NextVolumeCounter,
 	}
-	p.Roster.Read(func(table *roster.Table) {
+	p.PeerTable.Read(func(table *peertable.Table) {
 		p.planner = policy.NewPlanner(table.Population, p.random.Uint64(), int(p.Settings.ShardCount))
 	})
 	return p
 }
 
 // plan calls visit with exclusive use of the planner, the open volumes and the pending uploads.
-func (p *placer) plan(visit func(*roster.Table)) {
+func (p *placer) plan(visit func(*peertable.Table)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.Roster.Read(visit)
+	p.PeerTable.Read(visit)
 }
 
 // trackUploads starts the timeout of pending generations that no request of this term has named.

@@ -134,7 +134,7 @@ func (r *faultRun) logSlots(file *content) {
 	r.require(err)
 	volume := r.leader.Load().getVolume(record.VolumeId)
 	for _, holder := range volume.Holders {
-		if peer := r.roster.GetPeer(holder.PeerID); volume.ListSlots(&holder).Contains(record.Generation) {
+		if peer := r.peerTable.GetPeer(holder.PeerID); volume.ListSlots(&holder).Contains(record.Generation) {
 			r.logEvent("file %d: peer %d has a slot; state=%v distrusted=%t recorded=%t writable=%t",
 				file.index, peer.ID, peer.State, peer.Distrusted, holder.HasFile(record.Generation), holder.CanStore(record.Generation))
 		}

@@ -291,7 +291,7 @@ func (r *faultRun) raiseSettings(random *rand.Rand) {
 	settings.Floor = min(settings.Target, settings.Floor+random.Uint32N(2))
 	r.logEvent("the settings become {%v}", settings)
 	r.withLock(func() { r.settings, r.oracle.copyLimit = settings, settings.GetCopyLimit() })
-	r.roster.SetRedundancy(settings)
+	r.peerTable.SetRedundancy(settings)
 	r.changeLeader(random)
 }
 

@@ -113,7 +113,7 @@ func (r *progressRun) changeTrust(random *rand.Rand) {
 		delete(r.restoreTrust, peerID)
 	} else {
 		r.logEvent("peer %d is distrusted", peerID)
-		r.restoreTrust[peerID] = r.roster.Distrust(peerID)
+		r.restoreTrust[peerID] = r.peerTable.Distrust(peerID)
 	}
 }
 

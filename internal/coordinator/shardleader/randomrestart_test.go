@@ -27,18 +27,18 @@ func (r *progressRun) listFurtherFaults() []func(*rand.Rand) {
 	return []func(*rand.Rand){r.restartServers, r.deleteDuringTransfer, r.deleteDuringTransfer, r.failReads, r.changeRefusal, r.hideSlowUplink, r.failHolders}
 }
 
-// restartServers restarts the coordinators and the gateways together. The new roster knows no absence and no mark, and
+// restartServers restarts the coordinators and the gateways together. The new peer table knows no absence and no mark, and
 // the peers reconnect after the new leader has started.
 func (r *progressRun) restartServers(random *rand.Rand) {
 	r.logEvent("the coordinators and the gateways stop")
 	r.hasLeader.Store(false)
 	r.stopLeader()
-	r.stopRoster()
+	r.stopPeerTable()
 	r.setUnobserved(true)
 	time.Sleep(drawDuration(random, policyHour))
-	r.startRoster()
+	r.startPeerTable()
 	for peerID := range r.restoreTrust {
-		r.restoreTrust[peerID] = r.roster.Distrust(peerID)
+		r.restoreTrust[peerID] = r.peerTable.Distrust(peerID)
 	}
 	r.replaceLeader(time.Microsecond)
 	time.Sleep(drawDuration(random, policyHour))
@@ -102,7 +102,7 @@ func (r *progressRun) failHolders(random *rand.Rand) {
 		switch {
 		case kind == 0 && r.restoreTrust[peerID] == nil:
 			r.logEvent("peer %d is distrusted", peerID)
-			r.restoreTrust[peerID] = r.roster.Distrust(peerID)
+			r.restoreTrust[peerID] = r.peerTable.Distrust(peerID)
 		case (kind == 1 || kind == 2) && index > 0:
 			r.editPeers(func(peer *mockPeer) {
 				r.oracle.logEvent("peer %d loses file %d, and accepts no write", peerID, file.index)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -146,7 +146,7 @@ func (l *Leader) countAwaitedPeers() (count int64, err error) {
 		isInventoried, err = catalog.ReadInventoriedPeers(reader)
 		return err
 	})
-	l.Roster.Read(func(table *roster.Table) {
+	l.PeerTable.Read(func(table *peertable.Table) {
 		for _, peer := range table.Peers {
 			if !isInventoried[peer.ID] {
 				count++

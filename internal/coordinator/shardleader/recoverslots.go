@@ -94,5 +94,5 @@ func (s *slotManager) confirmAbsenceSinceLoss(ctx context.Context, peerID uint64
 	lossTimeMs := s.Shard.GetMeta().History.GetRollbackTimeMs()
 	absence := time.Since(time.UnixMilli(lossTimeMs))
 	timeout := s.Settings.GetDepartureTimeout()
-	return lossTimeMs != 0 && absence > 0 && absence < s.Roster.ConvertToRealTime(timeout, timeout) && s.confirmAbsenceFor(ctx, peerID, absence)
+	return lossTimeMs != 0 && absence > 0 && absence < s.PeerTable.ConvertToRealTime(timeout, timeout) && s.confirmAbsenceFor(ctx, peerID, absence)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
@@ -46,7 +46,7 @@ func (r *repairScheduler) startRepairs(ctx context.Context) {
 	var volumes []policy.Volume
 	// generations holds the file that each of volumes describes.
 	var generations []uint64
-	r.placer.plan(func(table *roster.Table) {
+	r.placer.plan(func(table *peertable.Table) {
 		if r.placer.planner.IsAtTransferLimit() {
 			return
 		}
@@ -201,7 +201,7 @@ func (r *repairScheduler) startRepair(ctx context.Context, transfer policy.Trans
 	job.abandonsSlowDestination = r.transfers.canAbandonDestination(state, job)
 	isStarted := r.transfers.startTransfer(ctx, taskRepair, state, &work.transfer, job, func(ctx context.Context) error { return r.writer.repair(ctx, job) }, func(error) {
 		work.repair = nil
-		r.placer.plan(func(*roster.Table) { r.placer.planner.FinishTransfer(transfer) })
+		r.placer.plan(func(*peertable.Table) { r.placer.planner.FinishTransfer(transfer) })
 	})
 	if isStarted {
 		work.repair = job

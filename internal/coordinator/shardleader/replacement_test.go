@@ -43,7 +43,7 @@ func TestOverwriteInFlightIsVisibleAfterLeaderIsReplacedInTerm(t *testing.T) {
 			c.stopTerm()
 			c.goroutines.Wait()
 			leader := New(Config{
-				Group: group, RaftTerm: s.t.Context(), Shard: c.group.shard, Roster: c.roster, Network: c.mockNetwork,
+				Group: group, RaftTerm: s.t.Context(), Shard: c.group.shard, PeerTable: c.peerTable, Network: c.mockNetwork,
 				Settings: c.settings, Logger: slog.New(slog.DiscardHandler),
 			})
 			c.leader.Store(leader)

@@ -17,7 +17,7 @@ func TestLeaderWithOldSettingsKeepsCopiesOfRaisedLimit(t *testing.T) {
 		s.withLock(func() { s.settings = raised })
 		for _, settings := range []*wire.Settings{raised, original} {
 			s.stopLeader()
-			s.roster.SetRedundancy(settings)
+			s.peerTable.SetRedundancy(settings)
 			s.configureTerm = func(_ context.Context, config *Config) { config.Settings = settings }
 			s.startLeader()
 			time.Sleep(policyDay)
@@ -33,7 +33,7 @@ func TestRaisedTargetAppliesOnlyToLaterUploads(t *testing.T) {
 		raised.Target = 9
 		s.stopLeader()
 		s.withLock(func() { s.settings = raised })
-		s.roster.SetRedundancy(raised)
+		s.peerTable.SetRedundancy(raised)
 		s.startLeader()
 		later := s.uploadFiles(1, volumeFileSize)[0]
 		for file, target := range map[*simulatedFile]int{earlier: 6, later: 9} {

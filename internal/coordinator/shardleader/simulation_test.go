@@ -19,7 +19,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -69,19 +69,19 @@ func (g *memoryGroup) View(visit func(pebble.Reader) error) error {
 	return visit(g.batch)
 }
 
-// simulation runs the real leader, catalog, roster and policy against mock peers, on a fake clock.
+// simulation runs the real leader, catalog, peer table and policy against mock peers, on a fake clock.
 type simulation struct {
 	termCount int
 	*mockNetwork
-	t                      *testing.T
-	db                     *pebble.DB
-	settings               *wire.Settings
-	group                  *memoryGroup
-	roster                 *roster.Roster
-	leader                 atomic.Pointer[Leader]
-	stopLeader, stopRoster func()
-	clock                  *wire.Clock
-	fileCount              uint64
+	t                         *testing.T
+	db                        *pebble.DB
+	settings                  *wire.Settings
+	group                     *memoryGroup
+	peerTable                 *peertable.PeerTable
+	leader                    atomic.Pointer[Leader]
+	stopLeader, stopPeerTable func()
+	clock                     *wire.Clock
+	fileCount                 uint64
 	// configureTerm, if not nil, edits the configuration of each new leader. term ends when that leader is stopped.
 	configureTerm func(term context.Context, config *Config)
 }
@@ -127,7 +127,7 @@ func runSimulation(t *testing.T, cluster layout, run func(*simulation)) {
 			})
 		}
 		s.clock = &wire.Clock{RealMs: time.Now().UnixMilli(), Scale: float64(time.Hour / policyHour)}
-		s.startRoster()
+		s.startPeerTable()
 		s.createShard()
 		s.startLeader()
 		defer func() { s.stopLeader() }()
@@ -142,15 +142,15 @@ func (s *simulation) require(err error) {
 	}
 }
 
-// startRoster starts one without history.
-func (s *simulation) startRoster() {
+// startPeerTable starts one without history.
+func (s *simulation) startPeerTable() {
 	root := catalog.RootState{Directory: &wire.Directory{Settings: s.settings}, Meta: &catalogpb.RootMeta{}}
-	loaded, err := roster.Load(roster.History{Reader: s.db, Root: root}, func() *wire.Clock { return s.clock }, s.mockNetwork)
+	loaded, err := peertable.Load(peertable.History{Reader: s.db, Root: root}, func() *wire.Clock { return s.clock }, s.mockNetwork)
 	s.require(err)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	stopped := make(chan struct{})
 	go func() { defer close(stopped); loaded.Run(ctx, s.changedPeers) }()
-	s.roster, s.stopRoster = loaded, func() { cancel(); <-stopped }
+	s.peerTable, s.stopPeerTable = loaded, func() { cancel(); <-stopped }
 }
 
 func (s *simulation) createShard() {
@@ -162,7 +162,7 @@ func (s *simulation) createShard() {
 func (s *simulation) startLeader() {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	config := Config{
-		Group: s.group, Shard: s.group.shard, Roster: s.roster, Network: s.mockNetwork, Settings: s.settings, Logger: slog.New(slog.DiscardHandler),
+		Group: s.group, Shard: s.group.shard, PeerTable: s.peerTable, Network: s.mockNetwork, Settings: s.settings, Logger: slog.New(slog.DiscardHandler),
 		Seed: sha256.Sum256(fmt.Append(nil, s.t.Name(), s.termCount)),
 	}
 	if s.configureTerm != nil {

@@ -50,7 +50,7 @@ func (a *auditor) startUplinkProbe(ctx context.Context, peer *peerState, key hol
 		}
 		if record.markTime = time.Now(); record.restore == nil {
 			a.Logger.Warn("peer is too slow to read; its copies do not count and it gets no new ones", "peer_id", fmt.Sprintf("%016x", peer.ID))
-			record.restore = a.Roster.MarkSlow(peer.ID)
+			record.restore = a.PeerTable.MarkSlow(peer.ID)
 		}
 	})
 }

@@ -3,7 +3,7 @@ package shardleader
 import (
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -20,7 +20,7 @@ func countSpread(factors []policy.Factors) (result spread) {
 }
 
 // getRequiredSpread returns the spread that new content needs with the peers that are online now.
-func getRequiredSpread(table *roster.Table) spread {
+func getRequiredSpread(table *peertable.Table) spread {
 	required := groupSpread
 	required.zones, required.networks = table.Population.GetRequiredSpread()
 	return required

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
@@ -102,15 +102,15 @@ func (x *stateIndex) listArrivingFiles(state *volumeState, holder *catalog.Holde
 	return holder.SelectReserved(holder.Undelivered)
 }
 
-// getPeer returns a peer's state, and adds the peer to the roster if necessary.
+// getPeer returns a peer's state, and adds the peer to the peer table if necessary.
 func (x *stateIndex) getPeer(peerID uint64) *peerState {
 	if x.peers[peerID] == nil {
-		x.putPeer(x.Roster.AddPeer(peerID))
+		x.putPeer(x.PeerTable.AddPeer(peerID))
 	}
 	return x.peers[peerID]
 }
 
-func (x *stateIndex) putPeer(peer *roster.Peer) {
+func (x *stateIndex) putPeer(peer *peertable.Peer) {
 	state, previous := x.setRow(peer)
 	if peer.Accepting && (!previous.Accepting || previous.BootID != peer.BootID || previous.Spec.GetQuotaBytes() != peer.Spec.GetQuotaBytes()) {
 		for _, volume := range state.volumes {
@@ -253,7 +253,7 @@ func (x *stateIndex) listReadableFiles(volume *catalog.Volume) seqset.Set {
 // listRemainingHolders returns the holders that are presumed reachable and not behind a partition, in random order.
 // Those that release the volume are omitted unless includesLeaving is set.
 func (x *stateIndex) listRemainingHolders(volume *catalog.Volume, includesLeaving bool) (holders []remainingHolder) {
-	x.Roster.Read(func(table *roster.Table) {
+	x.PeerTable.Read(func(table *peertable.Table) {
 		for _, index := range x.random.Perm(len(volume.Holders)) {
 			holder := &volume.Holders[index]
 			peer := x.peers[holder.PeerID]

@@ -11,7 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -29,7 +29,7 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	status.RepairBytesTotal, status.CompletionBytesTotal = meta.RepairBytes, meta.CompletionBytes
 	status.WrittenBytesTotal = meta.WrittenBytes
 	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()
-	l.Roster.Read(func(table *roster.Table) {
+	l.PeerTable.Read(func(table *peertable.Table) {
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
 		outdated := slices.Sorted(maps.Keys(table.Summary.OutdatedPeers))
 		status.OutdatedPeerCount = int64(len(outdated))
@@ -100,7 +100,7 @@ func (l *Leader) ListCopies(ctx context.Context, request *wire.LookupRequest) (*
 		}
 	}
 	response.Found, response.NameCount = true, uint64(file.NameReferenceCount)
-	l.Roster.Read(func(table *roster.Table) {
+	l.PeerTable.Read(func(table *peertable.Table) {
 		for _, holder := range l.getVolume(file.VolumeId).Holders {
 			if holder.HasFile(file.Generation) {
 				response.Copies = append(response.Copies, describeCopy(table, &holder))
@@ -110,7 +110,7 @@ func (l *Leader) ListCopies(ctx context.Context, request *wire.LookupRequest) (*
 	return response, nil
 }
 
-func describeCopy(table *roster.Table, holder *catalog.Holder) *wire.Copy {
+func describeCopy(table *peertable.Table, holder *catalog.Holder) *wire.Copy {
 	peer := table.Find(holder.PeerID)
 	result := &wire.Copy{PeerId: peer.ID, PeerName: getPeerName(peer), State: formatState(holder, classifyHolder(holder, peer))}
 	if peer.Index >= 0 {
@@ -119,6 +119,6 @@ func describeCopy(table *roster.Table, holder *catalog.Holder) *wire.Copy {
 	return result
 }
 
-func getPeerName(peer *roster.Peer) string {
+func getPeerName(peer *peertable.Peer) string {
 	return cmp.Or(peer.Spec.GetName(), fmt.Sprintf("%016x", peer.ID))
 }

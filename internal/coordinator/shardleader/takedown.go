@@ -12,7 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -92,7 +92,7 @@ func (s *takedownService) describeTakedown(reader pebble.Reader, fileID []byte) 
 
 // listPendingCopies returns the holders that have not confirmed the removal of a blocked file.
 func (s *takedownService) listPendingCopies(record *wire.TakedownRecord) (copies []*wire.Copy) {
-	s.Roster.Read(func(table *roster.Table) {
+	s.PeerTable.Read(func(table *peertable.Table) {
 		volume := s.getVolume(record.VolumeId)
 		// The record can be a batch ahead of the volume in memory.
 		isLive := volume.ListFiles().Contains(record.Generation)

@@ -71,7 +71,7 @@ type taskRunner struct {
 	stopped    chan struct{}
 	tasks      sync.WaitGroup
 	taskCounts [taskKindCount]int
-	// onlineCount is the number of online peers, and policyTime the roster's time, at the last call of applyChanges.
+	// onlineCount is the number of online peers, and policyTime the peer table's time, at the last call of applyChanges.
 	onlineCount int
 }
 

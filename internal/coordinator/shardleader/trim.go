@@ -10,7 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -101,7 +101,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		}
 	}
 	var plan evictionPlan
-	j.Roster.Read(func(table *roster.Table) { plan = j.planEvictions(table, volume, excess) })
+	j.PeerTable.Read(func(table *peertable.Table) { plan = j.planEvictions(table, volume, excess) })
 	switch {
 	case len(plan) == 0:
 		return errNoSurplusCopy

@@ -68,7 +68,7 @@ func (w *copyWriter) runTrustProbe(ctx context.Context, job *copyJob) error {
 		err = w.copier.runCopyJob(ctx, readBack)
 	}
 	if job.copied = readBack.copied; !job.copied.IsEmpty() {
-		w.Roster.NotePassedProbe(peerID)
+		w.PeerTable.NotePassedProbe(peerID)
 	}
 	w.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes + readBack.transferredBytes})
 	return cmp.Or(writeErr, err)

@@ -12,7 +12,7 @@ func (s *simulation) distrustOnlyDestination() *simulatedFile {
 	file := s.uploadFiles(1, volumeFileSize)[0]
 	s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, 1)
 	s.waitForCondition("peer 1 is distrusted and has no copy", policyDay, func() bool {
-		return s.roster.GetPeer(1).Distrusted && len(s.listDiskCopies(file)) == 2
+		return s.peerTable.GetPeer(1).Distrusted && len(s.listDiskCopies(file)) == 2
 	})
 	return file
 }
@@ -22,7 +22,7 @@ func TestDistrustedPeerWithoutCopiesDelaysNoRepair(t *testing.T) {
 		file := s.distrustOnlyDestination()
 		s.editPeers(func(peer *mockPeer) { peer.readCode = 0 }, 1)
 		s.waitForCondition("the file is at floor", 2*time.Minute, func() bool {
-			return len(s.listRecordedCopies(file)) == 3 && !s.roster.GetPeer(1).Distrusted
+			return len(s.listRecordedCopies(file)) == 3 && !s.peerTable.GetPeer(1).Distrusted
 		})
 		s.requireReadable(3, file)
 	})

@@ -3,7 +3,7 @@ package shardleader
 import (
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
 
@@ -13,7 +13,7 @@ const maxUnknownHolderAbsence = time.Minute
 
 // selectUnknownHolders returns up to count peers that cannot be observed, and were online until then. They complete a
 // volume that is opened while the peers reconnect after an outage. They get no slot, and get its files later.
-func (p *placer) selectUnknownHolders(table *roster.Table, count int) (selectedIDs []uint64) {
+func (p *placer) selectUnknownHolders(table *peertable.Table, count int) (selectedIDs []uint64) {
 	if count <= 0 {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -57,7 +57,7 @@ func (u *uploadService) BeginUpload(ctx context.Context, request *wire.BeginUplo
 
 // planIntent chooses the targets of a file's generation.
 func (u *uploadService) planIntent(file *catalogpb.FileRecord, failedPeerIDs []uint64) (plan *uploadPlan) {
-	u.placer.plan(func(table *roster.Table) {
+	u.placer.plan(func(table *peertable.Table) {
 		if len(failedPeerIDs) > 0 {
 			u.placer.closeVolume(file.VolumeId)
 		}
@@ -69,7 +69,7 @@ func (u *uploadService) planIntent(file *catalogpb.FileRecord, failedPeerIDs []u
 // checkCapacity implements wire.BeginUploadRequest.RequiresCapacity. Its result does not depend on the file's ID.
 func (u *uploadService) checkCapacity(request *wire.BeginUploadRequest) (err error) {
 	if request.RequiresCapacity {
-		u.placer.plan(func(*roster.Table) { _, err = u.placer.planner.SelectHolders(request.SealedSize) })
+		u.placer.plan(func(*peertable.Table) { _, err = u.placer.planner.SelectHolders(request.SealedSize) })
 	}
 	if err != nil {
 		return link.Errorf(link.CodeUnavailable, "%v", err)
@@ -101,7 +101,7 @@ func (u *uploadService) prepareGeneration(
 	request *wire.BeginUploadRequest, file *catalogpb.FileRecord, refused *wire.FileVersion, respond func(*catalogpb.FileRecord) (*wire.ShardWriteResult, error),
 ) (_ preparedWrite, err error) {
 	var volume *openVolume
-	u.placer.plan(func(table *roster.Table) { volume, err = u.placer.reserveVolume(table, request) })
+	u.placer.plan(func(table *peertable.Table) { volume, err = u.placer.reserveVolume(table, request) })
 	if err != nil {
 		return preparedWrite{}, err
 	}
@@ -114,7 +114,7 @@ func (u *uploadService) prepareGeneration(
 	command.OfflinePeerIds = u.appendOfflinePeers(command.OfflinePeerIds, volume.unknownPeerIDs)
 	finish := func(result catalog.Result) (*wire.ShardWriteResult, error) {
 		if result.Err != nil || result.File.VolumeId != volume.id || result.File.State != catalogpb.FileRecord_STATE_PENDING {
-			u.placer.plan(func(*roster.Table) { u.placer.releaseVolume(volume.id, request.FileId) })
+			u.placer.plan(func(*peertable.Table) { u.placer.releaseVolume(volume.id, request.FileId) })
 		}
 		if result.Err != nil {
 			return nil, result.Err
@@ -136,7 +136,7 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration, IncludesUnwritableHolders: true,
 	}
 	var onlinePlacements, offlinePlacements, unreservedPlacements, unwritablePlacements []uint32
-	u.placer.plan(func(table *roster.Table) {
+	u.placer.plan(func(table *peertable.Table) {
 		u.placer.releaseVolume(volume.ID, request.FileId)
 		for _, holder := range volume.Holders {
 			peer := table.Find(holder.PeerID)
@@ -195,7 +195,7 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 // appendOfflinePeers adds those of candidateIDs that are not online, and are not in peerIDs.
 func (u *uploadService) appendOfflinePeers(peerIDs, candidateIDs []uint64) []uint64 {
 	for _, peerID := range candidateIDs {
-		if peer := u.Roster.GetPeer(peerID); !peer.IsOnline() && !slices.Contains(peerIDs, peerID) {
+		if peer := u.PeerTable.GetPeer(peerID); !peer.IsOnline() && !slices.Contains(peerIDs, peerID) {
 			peerIDs = append(peerIDs, peerID)
 		}
 	}

@@ -33,7 +33,7 @@ func TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups(t *testing.T) {
 				holders := s.listRecordedCopies(file)
 				s.editPeers(func(peer *mockPeer) { peer.readCode = readCode }, holders[1])
 				s.setOnline(false, holders[2])
-				time.Sleep(100 * time.Millisecond) // The roster has the departure, and no repair has finished.
+				time.Sleep(100 * time.Millisecond) // The peer table has the departure, and no repair has finished.
 				request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders}
 				_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
 				s.requireDiskCopies(file, holders...)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -47,7 +47,7 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 
 // planUpload chooses the holders that have the file, then those that the spread needs, and for new content others up
 // to the target count. It starts or renews the generation's timeout.
-func (u *uploadService) planUpload(table *roster.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
+func (u *uploadService) planUpload(table *peertable.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
 	volume, getClass, plan := u.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
 	// file can be older than a delete. A dead generation has no slots, so nothing would count or remove a copy of it.
@@ -169,7 +169,7 @@ func (u *uploadService) addTargets(ctx context.Context, file *catalogpb.FileReco
 	}
 	for {
 		var peerIDs []uint64
-		u.placer.plan(func(table *roster.Table) {
+		u.placer.plan(func(table *peertable.Table) {
 			plan = u.planUpload(table, file, failedPeerIDs)
 			peerIDs = u.selectNewHolders(table, file, plan, failedPeerIDs)
 		})
@@ -203,7 +203,7 @@ func (u *uploadService) replaceCopies(ctx context.Context, file *catalogpb.FileR
 		defer u.placer.countGrowingUpload(file.VolumeId, -1)
 		term, volume := u.term.waitForTerm(), u.getVolume(file.VolumeId)
 		for _, holder := range volume.Holders {
-			if peer := u.Roster.GetPeer(holder.PeerID); u.slots.mayHaveReturned(&holder, &peer) {
+			if peer := u.PeerTable.GetPeer(holder.PeerID); u.slots.mayHaveReturned(&holder, &peer) {
 				if err := u.slots.rejoinHolder(term, volume, &holder); err != nil {
 					return nil, err
 				}
@@ -225,7 +225,7 @@ func (u *uploadService) replaceCopies(ctx context.Context, file *catalogpb.FileR
 
 // selectNewHolders returns peers that would improve a plan's spread or fill its vacancies. It returns none if
 // they would still not reach three groups, so that a refused upload uses no slot.
-func (u *uploadService) selectNewHolders(table *roster.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
+func (u *uploadService) selectNewHolders(table *peertable.Table, file *catalogpb.FileRecord, plan *uploadPlan, failedPeerIDs []uint64) (peerIDs []uint64) {
 	volume, factors := u.getVolume(file.VolumeId), slices.Clone(plan.factors)
 	var indexes []policy.PeerIndex
 	for _, target := range plan.targets {
@@ -256,7 +256,7 @@ func (u *uploadService) selectNewHolders(table *roster.Table, file *catalogpb.Fi
 }
 
 // findHolderWithoutSlot returns a useful peer that holds other files of the volume, so that the volume keeps few holders.
-func findHolderWithoutSlot(table *roster.Table, volume *catalog.Volume, generation uint64, isUseful func(policy.PeerIndex) bool) (policy.PeerIndex, bool) {
+func findHolderWithoutSlot(table *peertable.Table, volume *catalog.Volume, generation uint64, isUseful func(policy.PeerIndex) bool) (policy.PeerIndex, bool) {
 	for _, holder := range volume.Holders {
 		peer := table.Find(holder.PeerID)
 		if holder.Unreserved.Subtract(holder.Refused).Contains(generation) && classifyHolder(&holder, peer).includes(classReliable) && peer.Accepting && isUseful(peer.Index) {

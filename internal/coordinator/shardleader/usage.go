@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -37,7 +37,7 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 		return nil, err
 	}
 	usage := &wire.ShardUsage{Status: status, StoredBytes: map[uint64]int64{}, FilesAtRisk: map[uint64]int64{}, UnreachableFiles: map[uint64]int64{}}
-	l.Roster.Read(func(table *roster.Table) { usage.PolicyMs = table.Now.Milliseconds() })
+	l.PeerTable.Read(func(table *peertable.Table) { usage.PolicyMs = table.Now.Milliseconds() })
 	err = l.maintenance.runner.inspectState(ctx, func() {
 		if l.maintenance.index.departures.incarnation == 0 {
 			l.maintenance.index.departures.incarnation = l.random.Uint64() | 1

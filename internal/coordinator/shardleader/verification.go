@@ -182,7 +182,7 @@ func (c *peerVerification) verifyVolume(ctx context.Context, volumeID uint64) (i
 // readBatches reads copies until the call must end. A copy is bad only on evidence of its damage.
 func (c *peerVerification) readBatches(ctx context.Context, volumeID uint64, copies seqset.Set) (verified, bad, failed seqset.Set, err error) {
 	for ; !copies.IsEmpty() && c.mayStartBatch(); copies = copies.Intersect(c.getVolume(volumeID).Live) {
-		job, before, start := &copyJob{volumeID: volumeID, sourcePeerIDs: []uint64{c.request.PeerId}}, c.Roster.GetPeer(c.request.PeerId), time.Now()
+		job, before, start := &copyJob{volumeID: volumeID, sourcePeerIDs: []uint64{c.request.PeerId}}, c.PeerTable.GetPeer(c.request.PeerId), time.Now()
 		files, batch, err := c.readManifest(volumeID, copies, maxBatchFiles, maxBatchBytes)
 		if err != nil || len(files) == 0 {
 			return verified, bad, failed, err
@@ -190,7 +190,7 @@ func (c *peerVerification) readBatches(ctx context.Context, volumeID uint64, cop
 		_ = c.copier.copyBatch(ctx, job, files) // job has the outcome.
 		c.response.TransferredBytes += job.transferredBytes
 		verified, bad = verified.Union(job.copied), bad.Union(job.damaged)
-		unfinished, after := batch.Subtract(job.copied).Subtract(job.damaged), c.Roster.GetPeer(c.request.PeerId)
+		unfinished, after := batch.Subtract(job.copied).Subtract(job.damaged), c.PeerTable.GetPeer(c.request.PeerId)
 		hasTimedOut := time.Since(start) > peerCallTimeout && !job.isSourceOverloaded
 		isPeerAtFault := (job.hasPeerFailed || hasTimedOut) && after.IsOnline() && after.ConnectionID == before.ConnectionID
 		switch {

@@ -35,7 +35,7 @@ func (j *jobSimulation) startController() {
 	wire.GetVerificationProgress.Handle(mux, leader.GetVerificationProgress)
 	wire.VerifyPeerCopies.Handle(mux, leader.VerifyPeerCopies)
 	controller := verifyjob.NewController(verifyjob.Config{
-		Store: leader, ConnectShards: func() ([]link.Caller, func()) { return []link.Caller{mux}, func() {} }, GetPeer: j.roster.GetPeer,
+		Store: leader, ConnectShards: func() ([]link.Caller, func()) { return []link.Caller{mux}, func() {} }, GetPeer: j.peerTable.GetPeer,
 		CountGateways: func() int { return 1 }, HeartbeatInterval: j.settings.GetHeartbeatInterval(), Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(j.t.Context())

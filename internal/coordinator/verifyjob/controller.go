@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -42,7 +42,7 @@ type Config struct {
 	Store Store
 	// ConnectShards returns a caller for each shard's leader, and a function that ends their use.
 	ConnectShards func() (leaders []link.Caller, disconnect func())
-	GetPeer       func(peerID uint64) roster.Peer
+	GetPeer       func(peerID uint64) peertable.Peer
 	CountGateways func() int
 	// HeartbeatInterval is the cluster's, which determines how soon a peer is online again after a server's failure.
 	HeartbeatInterval time.Duration

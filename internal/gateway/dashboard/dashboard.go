@@ -1,6 +1,6 @@
 // Package dashboard serves the operators' dashboard, its JSON API and the metrics derived from the same data.
 //
-// A gateway does all aggregation. It copies pages of the roster and the uptime history from a coordinator, asks shard
+// A gateway does all aggregation. It copies pages of the peer table and the uptime history from a coordinator, asks shard
 // leaders and gateways for per-peer totals, and caches the results, so the number of viewers does not change the load on
 // coordinators. Until somebody asks, it only samples its own counters and a few per shard.
 // README.md defines every figure.

@@ -28,7 +28,7 @@ const fixtureStart = 20_000*daySeconds + 1234
 type mockCluster struct {
 	mux          *link.Mux
 	directory    *wire.Directory
-	rows         []*wire.RosterRow
+	rows         []*wire.PeerTableRow
 	observations [][]byte
 	endSecond    int64
 	version      uint64
@@ -65,7 +65,7 @@ func newMockCluster(t testing.TB, peerCount int) *mockCluster {
 	}
 	for index := range peerCount {
 		zone, network := int32(index%24-11)*60, fmt.Sprint("isp-", index/24%200)
-		c.rows = append(c.rows, &wire.RosterRow{
+		c.rows = append(c.rows, &wire.PeerTableRow{
 			PeerId: uint64(index + 1), State: "online", ChurnGroup: fmt.Sprint(zone, "/", network), Availability: float32(index%11) / 10,
 			Spec: &wire.PeerSpec{Name: fmt.Sprintf("Peer-%05d", index), TimeZoneMinutes: &zone, Network: network, QuotaBytes: 1000},
 		})
@@ -84,9 +84,9 @@ func newMockCluster(t testing.TB, peerCount int) *mockCluster {
 
 func (c *mockCluster) registerHandlers() {
 	const pageLength = 1000
-	wire.ReadRosterPage.Handle(c.mux, func(_ context.Context, request *wire.RosterPageRequest) (*wire.RosterPage, error) {
+	wire.ReadPeerTablePage.Handle(c.mux, func(_ context.Context, request *wire.PeerTablePageRequest) (*wire.PeerTablePage, error) {
 		rows := c.rows[request.StartIndex:]
-		return &wire.RosterPage{Rows: rows[:min(len(rows), pageLength)], HasMore: len(rows) > pageLength, PolicyMs: 1000 * c.endSecond}, nil
+		return &wire.PeerTablePage{Rows: rows[:min(len(rows), pageLength)], HasMore: len(rows) > pageLength, PolicyMs: 1000 * c.endSecond}, nil
 	})
 	wire.ReadHistoryPage.Handle(c.mux, func(_ context.Context, request *wire.HistoryPageRequest) (*wire.HistoryPage, error) {
 		cursor, _ := binary.Uvarint(request.Cursor)

@@ -80,11 +80,11 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	coordinatorErrors := make([]error, len(coordinators))
 	for index, address := range coordinators {
 		group.Go(func() {
-			_, coordinatorErrors[index] = call(ctx, wire.ReadRosterPage, d.config.GetCoordinator(address), &wire.RosterPageRequest{})
+			_, coordinatorErrors[index] = call(ctx, wire.ReadPeerTablePage, d.config.GetCoordinator(address), &wire.PeerTablePageRequest{})
 		})
 	}
 	s := &snapshot{}
-	err := d.tryCoordinators(func(coordinator link.Caller) error { return s.readRoster(ctx, coordinator) })
+	err := d.tryCoordinators(func(coordinator link.Caller) error { return s.readPeerTable(ctx, coordinator) })
 	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("no coordinator returned the peer table: %w", err)
@@ -114,15 +114,15 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	return s, nil
 }
 
-func (s *snapshot) readRoster(ctx context.Context, coordinator link.Caller) error {
+func (s *snapshot) readPeerTable(ctx context.Context, coordinator link.Caller) error {
 	s.peers, s.peersByID = nil, map[uint64]*Peer{}
 	for index, hasMore := 0, true; hasMore; {
-		page, err := call(ctx, wire.ReadRosterPage, coordinator, &wire.RosterPageRequest{StartIndex: uint32(index)})
+		page, err := call(ctx, wire.ReadPeerTablePage, coordinator, &wire.PeerTablePageRequest{StartIndex: uint32(index)})
 		if err != nil {
 			return err
 		}
 		for _, row := range page.Rows {
-			// A roster that is rebuilt between two pages can repeat a row.
+			// A peer table that is rebuilt between two pages can repeat a row.
 			if s.peersByID[row.PeerId] == nil {
 				peer := convertRow(row)
 				s.peers, s.peersByID[row.PeerId] = append(s.peers, peer), peer
@@ -134,7 +134,7 @@ func (s *snapshot) readRoster(ctx context.Context, coordinator link.Caller) erro
 	return nil
 }
 
-func convertRow(row *wire.RosterRow) *Peer {
+func convertRow(row *wire.PeerTableRow) *Peer {
 	peer := &Peer{
 		id: row.PeerId, ID: formatID(row.PeerId), State: row.State, ChurnGroup: row.ChurnGroup, TimeZone: undeclaredLabel,
 		Network: cmp.Or(row.Spec.GetNetwork(), undeclaredLabel), Availability: row.Availability, QuotaBytes: row.Spec.GetQuotaBytes(),

@@ -94,7 +94,7 @@ var (
 
 var raisedLimitEdits = []SourceEdit{
 	{"internal/protocol/wire/settings.go", "int(s.GetTarget()) + int(s.GetSpare())", "int(s.GetTarget()) + int(s.GetSpare()) + 3"},
-	{"internal/coordinator/roster/roster.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
+	{"internal/coordinator/peertable/peertable.go", "Spare: int(settings.Spare),", "Spare: int(settings.Spare) + 3,"},
 }
 
 var ignoredIdempotencyKeyEdits = []SourceEdit{{"internal/gateway/changeguard/changeguard.go", "actor.AccessKey, actor.IdempotencyKey}", "actor.AccessKey, time.Now()}"}}
@@ -306,7 +306,7 @@ var plantedBugs = []struct {
 	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
 		{"internal/policy/policy.go", "return min(s.Floor, RequiredGroupCount)", "return s.Floor"},
 		{"internal/coordinator/shardleader/maintenance.go", "expected.listBelow(int(m.Settings.Floor))", "expected.listBelow(int(m.Settings.Target))"},
-		{"internal/coordinator/roster/roster.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
+		{"internal/coordinator/peertable/peertable.go", "Floor: int(settings.Floor),", "Floor: int(settings.Target),"},
 	}},
 	{"GatewayLossIsDeparture", RuleRepairStorm, spareSlotsCluster, stopGateway, []SourceEdit{
 		{"internal/cluster/presence/view.go", "GetPeer(peerID uint64) (State, *wire.PeerPresence) {", `GetPeer(peerID uint64) (State, *wire.PeerPresence) {

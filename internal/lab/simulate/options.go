@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -67,7 +67,7 @@ type Options struct {
 // NewDefaultOptions returns the product's settings and the archive's load.
 func NewDefaultOptions() Options {
 	defaults := wire.NewDefaultSettings()
-	settings := roster.ConvertSettings(defaults)
+	settings := peertable.ConvertSettings(defaults)
 	settings.Name = policy.NameHoldfast
 	return Options{
 		Settings: settings, Seed: 1, WarmupDays: 7,

@@ -14,7 +14,7 @@ import (
 
 	"gonum.org/v1/gonum/stat"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/roster"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/lab/mainjob"
 	"github.com/selwyn-commons/holdfast/internal/lab/replay"
 	"github.com/selwyn-commons/holdfast/internal/lab/simulate"
@@ -150,7 +150,7 @@ func selectPeers(source *trace.Trace, options *replay.Options) (*trace.Trace, er
 // a transfer takes the same trace time. Half of a replay's departures are silent.
 func convertOptions(options *replay.Options, volumeCount int, seed uint64) simulate.Options {
 	result := simulate.NewDefaultOptions()
-	result.Settings, result.Seed, result.WarmupDays = roster.ConvertSettings(options.Settings), seed, options.WarmupDays
+	result.Settings, result.Seed, result.WarmupDays = peertable.ConvertSettings(options.Settings), seed, options.WarmupDays
 	result.ShardCount, result.ReadBytesPerSecond, result.PreloadedVolumeCount = int(options.Settings.ShardCount), 0, volumeCount
 	result.VolumeBytes = int64(FileBytes * FilesPerVolume * options.TimeScale / options.UplinkScale)
 	result.DetectionDelay = time.Duration(float64(options.GetDetectionTime()) * options.TimeScale)

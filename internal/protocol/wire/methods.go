@@ -97,11 +97,11 @@ var (
 
 // Methods for monitoring. Any coordinator serves the pages, a gateway GetPeerReads and GetGatewayStatus, and a shard's leader the rest.
 var (
-	ReadRosterPage   = link.Method[RosterPageRequest, RosterPage]{ID: 190, Name: "ReadRosterPage"}
-	ReadHistoryPage  = link.Method[HistoryPageRequest, HistoryPage]{ID: 191, Name: "ReadHistoryPage"}
-	GetShardUsage    = link.Method[ShardUsageRequest, ShardUsage]{ID: 192, Name: "GetShardUsage"}
-	GetPeerReads     = link.Method[Empty, PeerReads]{ID: 193, Name: "GetPeerReads"}
-	GetGatewayStatus = link.Method[Empty, GatewayStatus]{ID: 194, Name: "GetGatewayStatus"}
-	FindNames        = link.Method[FindNamesRequest, FindNamesResponse]{ID: 195, Name: "FindNames"}
-	CheckFiles       = link.Method[CheckFilesRequest, CheckFilesResponse]{ID: 196, Name: "CheckFiles"}
+	ReadPeerTablePage = link.Method[PeerTablePageRequest, PeerTablePage]{ID: 190, Name: "ReadPeerTablePage"}
+	ReadHistoryPage   = link.Method[HistoryPageRequest, HistoryPage]{ID: 191, Name: "ReadHistoryPage"}
+	GetShardUsage     = link.Method[ShardUsageRequest, ShardUsage]{ID: 192, Name: "GetShardUsage"}
+	GetPeerReads      = link.Method[Empty, PeerReads]{ID: 193, Name: "GetPeerReads"}
+	GetGatewayStatus  = link.Method[Empty, GatewayStatus]{ID: 194, Name: "GetGatewayStatus"}
+	FindNames         = link.Method[FindNamesRequest, FindNamesResponse]{ID: 195, Name: "FindNames"}
+	CheckFiles        = link.Method[CheckFilesRequest, CheckFilesResponse]{ID: 196, Name: "CheckFiles"}
 )

@@ -23,28 +23,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RosterPageRequest reads rows of one coordinator's roster. Indexes differ between coordinators.
-type RosterPageRequest struct {
+// PeerTablePageRequest reads rows of one coordinator's peer table. Indexes differ between coordinators.
+type PeerTablePageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartIndex    uint32                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RosterPageRequest) Reset() {
-	*x = RosterPageRequest{}
+func (x *PeerTablePageRequest) Reset() {
+	*x = PeerTablePageRequest{}
 	mi := &file_wire_monitor_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RosterPageRequest) String() string {
+func (x *PeerTablePageRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RosterPageRequest) ProtoMessage() {}
+func (*PeerTablePageRequest) ProtoMessage() {}
 
-func (x *RosterPageRequest) ProtoReflect() protoreflect.Message {
+func (x *PeerTablePageRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_monitor_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -56,41 +56,41 @@ func (x *RosterPageRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RosterPageRequest.ProtoReflect.Descriptor instead.
-func (*RosterPageRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerTablePageRequest.ProtoReflect.Descriptor instead.
+func (*PeerTablePageRequest) Descriptor() ([]byte, []int) {
 	return file_wire_monitor_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *RosterPageRequest) GetStartIndex() uint32 {
+func (x *PeerTablePageRequest) GetStartIndex() uint32 {
 	if x != nil {
 		return x.StartIndex
 	}
 	return 0
 }
 
-type RosterPage struct {
+type PeerTablePage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*RosterRow           `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rows          []*PeerTableRow        `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	PolicyMs      int64                  `protobuf:"varint,3,opt,name=policy_ms,json=policyMs,proto3" json:"policy_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RosterPage) Reset() {
-	*x = RosterPage{}
+func (x *PeerTablePage) Reset() {
+	*x = PeerTablePage{}
 	mi := &file_wire_monitor_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RosterPage) String() string {
+func (x *PeerTablePage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RosterPage) ProtoMessage() {}
+func (*PeerTablePage) ProtoMessage() {}
 
-func (x *RosterPage) ProtoReflect() protoreflect.Message {
+func (x *PeerTablePage) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_monitor_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -102,33 +102,33 @@ func (x *RosterPage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RosterPage.ProtoReflect.Descriptor instead.
-func (*RosterPage) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerTablePage.ProtoReflect.Descriptor instead.
+func (*PeerTablePage) Descriptor() ([]byte, []int) {
 	return file_wire_monitor_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RosterPage) GetRows() []*RosterRow {
+func (x *PeerTablePage) GetRows() []*PeerTableRow {
 	if x != nil {
 		return x.Rows
 	}
 	return nil
 }
 
-func (x *RosterPage) GetHasMore() bool {
+func (x *PeerTablePage) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
 	}
 	return false
 }
 
-func (x *RosterPage) GetPolicyMs() int64 {
+func (x *PeerTablePage) GetPolicyMs() int64 {
 	if x != nil {
 		return x.PolicyMs
 	}
 	return 0
 }
 
-type RosterRow struct {
+type PeerTableRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PeerId uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
 	Spec   *PeerSpec              `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -141,20 +141,20 @@ type RosterRow struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RosterRow) Reset() {
-	*x = RosterRow{}
+func (x *PeerTableRow) Reset() {
+	*x = PeerTableRow{}
 	mi := &file_wire_monitor_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RosterRow) String() string {
+func (x *PeerTableRow) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RosterRow) ProtoMessage() {}
+func (*PeerTableRow) ProtoMessage() {}
 
-func (x *RosterRow) ProtoReflect() protoreflect.Message {
+func (x *PeerTableRow) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_monitor_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -166,40 +166,40 @@ func (x *RosterRow) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RosterRow.ProtoReflect.Descriptor instead.
-func (*RosterRow) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerTableRow.ProtoReflect.Descriptor instead.
+func (*PeerTableRow) Descriptor() ([]byte, []int) {
 	return file_wire_monitor_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RosterRow) GetPeerId() uint64 {
+func (x *PeerTableRow) GetPeerId() uint64 {
 	if x != nil {
 		return x.PeerId
 	}
 	return 0
 }
 
-func (x *RosterRow) GetSpec() *PeerSpec {
+func (x *PeerTableRow) GetSpec() *PeerSpec {
 	if x != nil {
 		return x.Spec
 	}
 	return nil
 }
 
-func (x *RosterRow) GetState() string {
+func (x *PeerTableRow) GetState() string {
 	if x != nil {
 		return x.State
 	}
 	return ""
 }
 
-func (x *RosterRow) GetChurnGroup() string {
+func (x *PeerTableRow) GetChurnGroup() string {
 	if x != nil {
 		return x.ChurnGroup
 	}
 	return ""
 }
 
-func (x *RosterRow) GetAvailability() float32 {
+func (x *PeerTableRow) GetAvailability() float32 {
 	if x != nil {
 		return x.Availability
 	}
@@ -1054,16 +1054,15 @@ var File_wire_monitor_proto protoreflect.FileDescriptor
 
 const file_wire_monitor_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/monitor.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"4\n" +
-	"\x11RosterPageRequest\x12\x1f\n" +
+	"\x12wire/monitor.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"7\n" +
+	"\x14PeerTablePageRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\rR\n" +
-	"startIndex\"r\n" +
-	"\n" +
-	"RosterPage\x12,\n" +
-	"\x04rows\x18\x01 \x03(\v2\x18.holdfast.wire.RosterRowR\x04rows\x12\x19\n" +
+	"startIndex\"x\n" +
+	"\rPeerTablePage\x12/\n" +
+	"\x04rows\x18\x01 \x03(\v2\x1b.holdfast.wire.PeerTableRowR\x04rows\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1b\n" +
-	"\tpolicy_ms\x18\x03 \x01(\x03R\bpolicyMs\"\xac\x01\n" +
-	"\tRosterRow\x12\x17\n" +
+	"\tpolicy_ms\x18\x03 \x01(\x03R\bpolicyMs\"\xaf\x01\n" +
+	"\fPeerTableRow\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1f\n" +
@@ -1171,32 +1170,32 @@ func file_wire_monitor_proto_rawDescGZIP() []byte {
 
 var file_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_monitor_proto_goTypes = []any{
-	(*RosterPageRequest)(nil),  // 0: holdfast.wire.RosterPageRequest
-	(*RosterPage)(nil),         // 1: holdfast.wire.RosterPage
-	(*RosterRow)(nil),          // 2: holdfast.wire.RosterRow
-	(*HistoryPageRequest)(nil), // 3: holdfast.wire.HistoryPageRequest
-	(*HistoryPage)(nil),        // 4: holdfast.wire.HistoryPage
-	(*ShardUsageRequest)(nil),  // 5: holdfast.wire.ShardUsageRequest
-	(*ShardUsage)(nil),         // 6: holdfast.wire.ShardUsage
-	(*VolumeAtRisk)(nil),       // 7: holdfast.wire.VolumeAtRisk
-	(*FileAtRisk)(nil),         // 8: holdfast.wire.FileAtRisk
-	(*FindNamesRequest)(nil),   // 9: holdfast.wire.FindNamesRequest
-	(*FindNamesResponse)(nil),  // 10: holdfast.wire.FindNamesResponse
-	(*FoundNames)(nil),         // 11: holdfast.wire.FoundNames
-	(*PeerReads)(nil),          // 12: holdfast.wire.PeerReads
-	(*ReadTotals)(nil),         // 13: holdfast.wire.ReadTotals
-	(*GatewayStatus)(nil),      // 14: holdfast.wire.GatewayStatus
-	nil,                        // 15: holdfast.wire.ShardUsage.StoredBytesEntry
-	nil,                        // 16: holdfast.wire.ShardUsage.FilesAtRiskEntry
-	nil,                        // 17: holdfast.wire.ShardUsage.UnreachableFilesEntry
-	nil,                        // 18: holdfast.wire.FindNamesResponse.FilesEntry
-	nil,                        // 19: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
-	(*PeerSpec)(nil),           // 20: holdfast.wire.PeerSpec
-	(*ShardStatus)(nil),        // 21: holdfast.wire.ShardStatus
+	(*PeerTablePageRequest)(nil), // 0: holdfast.wire.PeerTablePageRequest
+	(*PeerTablePage)(nil),        // 1: holdfast.wire.PeerTablePage
+	(*PeerTableRow)(nil),         // 2: holdfast.wire.PeerTableRow
+	(*HistoryPageRequest)(nil),   // 3: holdfast.wire.HistoryPageRequest
+	(*HistoryPage)(nil),          // 4: holdfast.wire.HistoryPage
+	(*ShardUsageRequest)(nil),    // 5: holdfast.wire.ShardUsageRequest
+	(*ShardUsage)(nil),           // 6: holdfast.wire.ShardUsage
+	(*VolumeAtRisk)(nil),         // 7: holdfast.wire.VolumeAtRisk
+	(*FileAtRisk)(nil),           // 8: holdfast.wire.FileAtRisk
+	(*FindNamesRequest)(nil),     // 9: holdfast.wire.FindNamesRequest
+	(*FindNamesResponse)(nil),    // 10: holdfast.wire.FindNamesResponse
+	(*FoundNames)(nil),           // 11: holdfast.wire.FoundNames
+	(*PeerReads)(nil),            // 12: holdfast.wire.PeerReads
+	(*ReadTotals)(nil),           // 13: holdfast.wire.ReadTotals
+	(*GatewayStatus)(nil),        // 14: holdfast.wire.GatewayStatus
+	nil,                          // 15: holdfast.wire.ShardUsage.StoredBytesEntry
+	nil,                          // 16: holdfast.wire.ShardUsage.FilesAtRiskEntry
+	nil,                          // 17: holdfast.wire.ShardUsage.UnreachableFilesEntry
+	nil,                          // 18: holdfast.wire.FindNamesResponse.FilesEntry
+	nil,                          // 19: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	(*PeerSpec)(nil),             // 20: holdfast.wire.PeerSpec
+	(*ShardStatus)(nil),          // 21: holdfast.wire.ShardStatus
 }
 var file_wire_monitor_proto_depIdxs = []int32{
-	2,  // 0: holdfast.wire.RosterPage.rows:type_name -> holdfast.wire.RosterRow
-	20, // 1: holdfast.wire.RosterRow.spec:type_name -> holdfast.wire.PeerSpec
+	2,  // 0: holdfast.wire.PeerTablePage.rows:type_name -> holdfast.wire.PeerTableRow
+	20, // 1: holdfast.wire.PeerTableRow.spec:type_name -> holdfast.wire.PeerSpec
 	21, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
 	15, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
 	7,  // 4: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk

@@ -1578,7 +1578,7 @@ func (x *MissingReference) GetHasFile() bool {
 type CoordinatorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False while the coordinator replays uptime history, during which it cannot serve as leader.
-	HasRoster bool `protobuf:"varint,3,opt,name=has_roster,json=hasRoster,proto3" json:"has_roster,omitempty"`
+	HasPeerTable bool `protobuf:"varint,3,opt,name=has_peer_table,json=hasPeerTable,proto3" json:"has_peer_table,omitempty"`
 	// The most registered gateways that the coordinator did not reach at any time in the last seconds. Earlier releases omit it.
 	UnreachedGatewayCount *uint32          `protobuf:"varint,4,opt,name=unreached_gateway_count,json=unreachedGatewayCount,proto3,oneof" json:"unreached_gateway_count,omitempty"`
 	Replicas              []*ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1621,9 +1621,9 @@ func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
 	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *CoordinatorStatus) GetHasRoster() bool {
+func (x *CoordinatorStatus) GetHasPeerTable() bool {
 	if x != nil {
-		return x.HasRoster
+		return x.HasPeerTable
 	}
 	return false
 }
@@ -1998,10 +1998,9 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xc2\x02\n" +
-	"\x11CoordinatorStatus\x12\x1d\n" +
-	"\n" +
-	"has_roster\x18\x03 \x01(\bR\thasRoster\x12;\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xc9\x02\n" +
+	"\x11CoordinatorStatus\x12$\n" +
+	"\x0ehas_peer_table\x18\x03 \x01(\bR\fhasPeerTable\x12;\n" +
 	"\x17unreached_gateway_count\x18\x04 \x01(\rH\x00R\x15unreachedGatewayCount\x88\x01\x01\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.holdfast.wire.ReplicaStatusR\breplicas\x12(\n" +
 	"\x0fstore_addresses\x18\x82\x01 \x03(\tR\x0estoreAddresses\x12 \n" +

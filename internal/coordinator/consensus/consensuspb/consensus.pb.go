@@ -358,8 +358,8 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_consensus_consensus_proto_rawDescGZIP(), []int{3}
 }
 
-// SurveyRequest asks a host for the state of its replica of a group. At most one of fence_term, ballot and decision is set.
-type SurveyRequest struct {
+// StateQueryRequest asks a host for the state of its replica of a group. At most one of fence_term, ballot and decision is set.
+type StateQueryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// A replica of this term's ballot advances to at least this term before it answers.
@@ -372,20 +372,20 @@ type SurveyRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyRequest) Reset() {
-	*x = SurveyRequest{}
+func (x *StateQueryRequest) Reset() {
+	*x = StateQueryRequest{}
 	mi := &file_consensus_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyRequest) String() string {
+func (x *StateQueryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyRequest) ProtoMessage() {}
+func (*StateQueryRequest) ProtoMessage() {}
 
-func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+func (x *StateQueryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_consensus_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -397,40 +397,40 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
-func (*SurveyRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use StateQueryRequest.ProtoReflect.Descriptor instead.
+func (*StateQueryRequest) Descriptor() ([]byte, []int) {
 	return file_consensus_consensus_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SurveyRequest) GetGroupId() uint32 {
+func (x *StateQueryRequest) GetGroupId() uint32 {
 	if x != nil {
 		return x.GroupId
 	}
 	return 0
 }
 
-func (x *SurveyRequest) GetFenceTerm() uint64 {
+func (x *StateQueryRequest) GetFenceTerm() uint64 {
 	if x != nil {
 		return x.FenceTerm
 	}
 	return 0
 }
 
-func (x *SurveyRequest) GetAsker() string {
+func (x *StateQueryRequest) GetAsker() string {
 	if x != nil {
 		return x.Asker
 	}
 	return ""
 }
 
-func (x *SurveyRequest) GetBallot() uint64 {
+func (x *StateQueryRequest) GetBallot() uint64 {
 	if x != nil {
 		return x.Ballot
 	}
 	return 0
 }
 
-func (x *SurveyRequest) GetDecision() *Decision {
+func (x *StateQueryRequest) GetDecision() *Decision {
 	if x != nil {
 		return x.Decision
 	}
@@ -501,8 +501,8 @@ func (x *Decision) GetCandidate() string {
 	return ""
 }
 
-// SurveyResponse is empty from a host that has never had a replica of the group.
-type SurveyResponse struct {
+// StateQueryResponse is empty from a host that has never had a replica of the group.
+type StateQueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if the replica is known to lack nothing that it has acknowledged.
 	Recovered bool   `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
@@ -520,7 +520,7 @@ type SurveyResponse struct {
 	// True if the request's ballot was higher than the replica's, and is now synced.
 	IsFenced bool `protobuf:"varint,101,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// True if the replica takes part in Raft.
-	IsSurveyed bool `protobuf:"varint,102,opt,name=is_surveyed,json=isSurveyed,proto3" json:"is_surveyed,omitempty"`
+	IsQueried bool `protobuf:"varint,102,opt,name=is_queried,json=isQueried,proto3" json:"is_queried,omitempty"`
 	// True if the replica leads, or has heard its leader within an election timeout.
 	HasActiveLeader bool `protobuf:"varint,103,opt,name=has_active_leader,json=hasActiveLeader,proto3" json:"has_active_leader,omitempty"`
 	// True while the replica runs a cold start of its own.
@@ -531,20 +531,20 @@ type SurveyResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyResponse) Reset() {
-	*x = SurveyResponse{}
+func (x *StateQueryResponse) Reset() {
+	*x = StateQueryResponse{}
 	mi := &file_consensus_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyResponse) String() string {
+func (x *StateQueryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyResponse) ProtoMessage() {}
+func (*StateQueryResponse) ProtoMessage() {}
 
-func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
+func (x *StateQueryResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_consensus_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -556,103 +556,103 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
-func (*SurveyResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use StateQueryResponse.ProtoReflect.Descriptor instead.
+func (*StateQueryResponse) Descriptor() ([]byte, []int) {
 	return file_consensus_consensus_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *SurveyResponse) GetRecovered() bool {
+func (x *StateQueryResponse) GetRecovered() bool {
 	if x != nil {
 		return x.Recovered
 	}
 	return false
 }
 
-func (x *SurveyResponse) GetIsLeader() bool {
+func (x *StateQueryResponse) GetIsLeader() bool {
 	if x != nil {
 		return x.IsLeader
 	}
 	return false
 }
 
-func (x *SurveyResponse) GetTerm() uint64 {
+func (x *StateQueryResponse) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *SurveyResponse) GetCampaignTerm() uint64 {
+func (x *StateQueryResponse) GetCampaignTerm() uint64 {
 	if x != nil {
 		return x.CampaignTerm
 	}
 	return 0
 }
 
-func (x *SurveyResponse) GetLastEntry() *logstorepb.Position {
+func (x *StateQueryResponse) GetLastEntry() *logstorepb.Position {
 	if x != nil {
 		return x.LastEntry
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetAppliedEntry() *logstorepb.Position {
+func (x *StateQueryResponse) GetAppliedEntry() *logstorepb.Position {
 	if x != nil {
 		return x.AppliedEntry
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetMembership() *logstorepb.Configuration {
+func (x *StateQueryResponse) GetMembership() *logstorepb.Configuration {
 	if x != nil {
 		return x.Membership
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetPendingMemberships() []*logstorepb.Configuration {
+func (x *StateQueryResponse) GetPendingMemberships() []*logstorepb.Configuration {
 	if x != nil {
 		return x.PendingMemberships
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetIncarnation() uint64 {
+func (x *StateQueryResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *SurveyResponse) GetIsFenced() bool {
+func (x *StateQueryResponse) GetIsFenced() bool {
 	if x != nil {
 		return x.IsFenced
 	}
 	return false
 }
 
-func (x *SurveyResponse) GetIsSurveyed() bool {
+func (x *StateQueryResponse) GetIsQueried() bool {
 	if x != nil {
-		return x.IsSurveyed
+		return x.IsQueried
 	}
 	return false
 }
 
-func (x *SurveyResponse) GetHasActiveLeader() bool {
+func (x *StateQueryResponse) GetHasActiveLeader() bool {
 	if x != nil {
 		return x.HasActiveLeader
 	}
 	return false
 }
 
-func (x *SurveyResponse) GetIsColdStarting() bool {
+func (x *StateQueryResponse) GetIsColdStarting() bool {
 	if x != nil {
 		return x.IsColdStarting
 	}
 	return false
 }
 
-func (x *SurveyResponse) GetIsNew() bool {
+func (x *StateQueryResponse) GetIsNew() bool {
 	if x != nil {
 		return x.IsNew
 	}
@@ -861,8 +861,8 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\x0eDeliverRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12:\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x1c.holdfast.consensus.EnvelopeR\tenvelopes\"\a\n" +
-	"\x05Empty\"\xbd\x01\n" +
-	"\rSurveyRequest\x12\x19\n" +
+	"\x05Empty\"\xc1\x01\n" +
+	"\x11StateQueryRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12\x14\n" +
@@ -872,8 +872,8 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\bDecision\x121\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\x05floor\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12\x1c\n" +
-	"\tcandidate\x18\x03 \x01(\tR\tcandidate\"\xf0\x04\n" +
-	"\x0eSurveyResponse\x12\x1c\n" +
+	"\tcandidate\x18\x03 \x01(\tR\tcandidate\"\xf2\x04\n" +
+	"\x12StateQueryResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
@@ -886,9 +886,9 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"membership\x12Q\n" +
 	"\x13pending_memberships\x18\b \x03(\v2 .holdfast.logstore.ConfigurationR\x12pendingMemberships\x12 \n" +
 	"\vincarnation\x18d \x01(\x06R\vincarnation\x12\x1b\n" +
-	"\tis_fenced\x18e \x01(\bR\bisFenced\x12\x1f\n" +
-	"\vis_surveyed\x18f \x01(\bR\n" +
-	"isSurveyed\x12*\n" +
+	"\tis_fenced\x18e \x01(\bR\bisFenced\x12\x1d\n" +
+	"\n" +
+	"is_queried\x18f \x01(\bR\tisQueried\x12*\n" +
 	"\x11has_active_leader\x18g \x01(\bR\x0fhasActiveLeader\x12(\n" +
 	"\x10is_cold_starting\x18h \x01(\bR\x0eisColdStarting\x12\x15\n" +
 	"\x06is_new\x18i \x01(\bR\x05isNewJ\x04\b\t\x10\n" +
@@ -935,9 +935,9 @@ var file_consensus_consensus_proto_goTypes = []any{
 	(*Envelope)(nil),                 // 2: holdfast.consensus.Envelope
 	(*DeliverRequest)(nil),           // 3: holdfast.consensus.DeliverRequest
 	(*Empty)(nil),                    // 4: holdfast.consensus.Empty
-	(*SurveyRequest)(nil),            // 5: holdfast.consensus.SurveyRequest
+	(*StateQueryRequest)(nil),        // 5: holdfast.consensus.StateQueryRequest
 	(*Decision)(nil),                 // 6: holdfast.consensus.Decision
-	(*SurveyResponse)(nil),           // 7: holdfast.consensus.SurveyResponse
+	(*StateQueryResponse)(nil),       // 7: holdfast.consensus.StateQueryResponse
 	(*HaltRequest)(nil),              // 8: holdfast.consensus.HaltRequest
 	(*SnapshotChunk)(nil),            // 9: holdfast.consensus.SnapshotChunk
 	(*logstorepb.Position)(nil),      // 10: holdfast.logstore.Position
@@ -949,12 +949,12 @@ var file_consensus_consensus_proto_depIdxs = []int32{
 	10, // 2: holdfast.consensus.AppliedState.ballot_starts:type_name -> holdfast.logstore.Position
 	0,  // 3: holdfast.consensus.Envelope.store_access:type_name -> holdfast.consensus.StoreAccess
 	2,  // 4: holdfast.consensus.DeliverRequest.envelopes:type_name -> holdfast.consensus.Envelope
-	6,  // 5: holdfast.consensus.SurveyRequest.decision:type_name -> holdfast.consensus.Decision
+	6,  // 5: holdfast.consensus.StateQueryRequest.decision:type_name -> holdfast.consensus.Decision
 	10, // 6: holdfast.consensus.Decision.floor:type_name -> holdfast.logstore.Position
-	10, // 7: holdfast.consensus.SurveyResponse.last_entry:type_name -> holdfast.logstore.Position
-	10, // 8: holdfast.consensus.SurveyResponse.applied_entry:type_name -> holdfast.logstore.Position
-	11, // 9: holdfast.consensus.SurveyResponse.membership:type_name -> holdfast.logstore.Configuration
-	11, // 10: holdfast.consensus.SurveyResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
+	10, // 7: holdfast.consensus.StateQueryResponse.last_entry:type_name -> holdfast.logstore.Position
+	10, // 8: holdfast.consensus.StateQueryResponse.applied_entry:type_name -> holdfast.logstore.Position
+	11, // 9: holdfast.consensus.StateQueryResponse.membership:type_name -> holdfast.logstore.Configuration
+	11, // 10: holdfast.consensus.StateQueryResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
 	1,  // 11: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type

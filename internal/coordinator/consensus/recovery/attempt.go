@@ -52,12 +52,12 @@ func (o Options) isRestore() bool { return len(o.RestoreStores) > 0 }
 
 // Call is work that an Attempt needs. Exactly one of the pointers is set.
 type Call struct {
-	// Address is that of a host, possibly the attempt's own, for Survey, and otherwise that of a store.
-	Address string
-	Survey  *consensuspb.SurveyRequest
-	Report  *logstorepb.ReportRequest
-	Fence   *logstorepb.FenceRequest
-	Install *Install
+	// Address is that of a host, possibly the attempt's own, for StateQuery, and otherwise that of a store.
+	Address    string
+	StateQuery *consensuspb.StateQueryRequest
+	Report     *logstorepb.ReportRequest
+	Fence      *logstorepb.FenceRequest
+	Install    *Install
 }
 
 // Install gives the attempt's own replica the winning log, and syncs it. It fails once the replica has another incarnation.
@@ -73,13 +73,13 @@ type Install struct {
 type Reply struct {
 	Call Call
 	Err  error
-	// Answer is the response to Survey.
+	// Answer is the response to StateQuery.
 	Answer *Answer
 	// Store is the state after Report, or after a Fence that was accepted. It is empty, not nil, for an unknown group.
 	Store *logstorepb.State
 }
 
-// Attempt is one survey and, if that is insufficient, one cold start. A cold start changes nothing until the survey shows
+// Attempt is one state query and, if that is insufficient, one cold start. A cold start changes nothing until the state query shows
 // that it can succeed. It then fences voters, fences stores, installs the winning log and announces its decision.
 //
 // The caller makes the calls that Start and HandleReply return, in any order, and gives each one a reply until IsDone.
@@ -91,7 +91,7 @@ type Attempt struct {
 
 	askedReplicas, askedStores []string
 	fenceTerm                  uint64
-	surveyed                   reports
+	queried                    reports
 
 	ballot uint64
 	fenced reports
@@ -99,15 +99,15 @@ type Attempt struct {
 	// isFencingStores is set during that round.
 	isFencingStores bool
 
-	// Survey is set once IsDone. If it is insufficient, Err says why no cold start succeeded.
-	Survey Survey
-	Err    error
+	// StateQuery is set once IsDone. If it is insufficient, Err says why no cold start succeeded.
+	StateQuery StateQuery
+	Err        error
 }
 
 // Start begins an attempt and returns its first calls.
 func Start(options Options) (*Attempt, []Call) {
 	a := &Attempt{options: options, fenced: newReports()}
-	return a, a.advance(a.beginSurvey(0))
+	return a, a.advance(a.beginStateQuery(0))
 }
 
 // IsDone reports whether the attempt has ended. Calls may still be outstanding; their replies are not needed.
@@ -128,7 +128,7 @@ func (a *Attempt) HasFencedQuorum() bool {
 // HandleReply returns the calls that follow from reply.
 func (a *Attempt) HandleReply(reply Reply) []Call {
 	a.pendingCount--
-	round := a.surveyed
+	round := a.queried
 	if a.IsColdStarting() {
 		round = a.fenced
 	}
@@ -144,7 +144,7 @@ func (a *Attempt) HandleReply(reply Reply) []Call {
 	if a.IsColdStarting() {
 		return a.advance(nil)
 	}
-	return a.advance(a.continueSurvey())
+	return a.advance(a.continueStateQuery())
 }
 
 // advance finishes rounds until one has outstanding calls.
@@ -157,52 +157,52 @@ func (a *Attempt) advance(calls []Call) []Call {
 	return calls
 }
 
-func (a *Attempt) makeSurveyCalls(addresses []string, request *consensuspb.SurveyRequest) (calls []Call) {
+func (a *Attempt) makeStateQueryCalls(addresses []string, request *consensuspb.StateQueryRequest) (calls []Call) {
 	request.GroupId, request.Asker = a.options.GroupID, a.options.Address
 	for _, address := range addresses {
-		calls = append(calls, Call{Address: address, Survey: request})
+		calls = append(calls, Call{Address: address, StateQuery: request})
 	}
 	return calls
 }
 
-func (a *Attempt) beginSurvey(fenceTerm uint64) []Call {
-	a.fenceTerm, a.surveyed, a.finishRound = fenceTerm, newReports(), a.finishSurvey
+func (a *Attempt) beginStateQuery(fenceTerm uint64) []Call {
+	a.fenceTerm, a.queried, a.finishRound = fenceTerm, newReports(), a.finishStateQuery
 	a.askedReplicas, a.askedStores = []string{a.options.Address}, nil
-	a.surveyed.replicas[a.options.Address] = a.options.Own
-	return a.continueSurvey()
+	a.queried.replicas[a.options.Address] = a.options.Own
+	return a.continueStateQuery()
 }
 
-// continueSurvey ends the attempt as soon as the survey is settled. Until then it asks every member that an answer names.
-func (a *Attempt) continueSurvey() []Call {
+// continueStateQuery ends the attempt as soon as the state query is settled. Until then it asks every member that an answer names.
+func (a *Attempt) continueStateQuery() []Call {
 	o := a.options
 	var replicas []string
-	log := o.selectWinner(a.surveyed)
+	log := o.selectWinner(a.queried)
 	winner := log.configuration
 	if !o.isRestore() {
-		a.Survey = evaluateSurvey(o.Address, a.surveyed.replicas)
-		if a.Survey.IsSufficient && (o.Own.Recovered || a.Survey.fenceTerm == 0 || GetBallot(a.fenceTerm) == GetBallot(a.Survey.Term)) {
+		a.StateQuery = evaluateStateQuery(o.Address, a.queried.replicas)
+		if a.StateQuery.IsSufficient && (o.Own.Recovered || a.StateQuery.fenceTerm == 0 || GetBallot(a.fenceTerm) == GetBallot(a.StateQuery.Term)) {
 			a.finishRound = nil
 			return nil
 		}
-		replicas = slices.Concat(o.Contacts, a.Survey.Applied.GetVoters(), a.Survey.Applied.GetLearners(), winner.GetVoters())
-		for _, membership := range a.Survey.Pending {
+		replicas = slices.Concat(o.Contacts, a.StateQuery.Applied.GetVoters(), a.StateQuery.Applied.GetLearners(), winner.GetVoters())
+		for _, membership := range a.StateQuery.Pending {
 			replicas = append(replicas, membership.Voters...)
 		}
 	}
-	known := cmp.Or(winner, a.Survey.Applied)
+	known := cmp.Or(winner, a.StateQuery.Applied)
 	stores := ListStores(known, o.RestoreStores...)
-	if o.mayHaveUnknownStores(a.surveyed, known) {
+	if o.mayHaveUnknownStores(a.queried, known) {
 		stores = slices.Concat(stores, o.PossibleStores, o.FilledStores)
-	} else if a.pendingCount == 0 && len(a.askedStores) > 0 && !a.surveyed.hasFilledQuorum(known.GetStores()) {
+	} else if a.pendingCount == 0 && len(a.askedStores) > 0 && !a.queried.hasFilledQuorum(known.GetStores()) {
 		stores = append(stores, o.FilledStores...)
 	}
 	// The stores of known usually have its entry, so these are asked last.
 	if a.pendingCount == 0 && len(a.askedStores) > 0 {
-		for _, previous := range a.surveyed.listStoreConfigurations(log)[1:] {
+		for _, previous := range a.queried.listStoreConfigurations(log)[1:] {
 			stores = slices.Concat(stores, ListStores(previous), o.PossibleStores, o.FilledStores)
 		}
 	}
-	calls := a.makeSurveyCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.SurveyRequest{FenceTerm: a.fenceTerm})
+	calls := a.makeStateQueryCalls(addMissing(&a.askedReplicas, replicas), &consensuspb.StateQueryRequest{FenceTerm: a.fenceTerm})
 	for _, address := range addMissing(&a.askedStores, stores) {
 		calls = append(calls, Call{Address: address, Report: &logstorepb.ReportRequest{GroupIds: []uint32{o.GroupID}}})
 	}
@@ -216,23 +216,23 @@ func addMissing(list *[]string, addresses []string) []string {
 	return (*list)[count:]
 }
 
-func (a *Attempt) finishSurvey() []Call {
+func (a *Attempt) finishStateQuery() []Call {
 	o := a.options
-	if a.Survey.IsSufficient && a.fenceTerm == 0 {
-		return a.beginSurvey(a.Survey.fenceTerm)
+	if a.StateQuery.IsSufficient && a.fenceTerm == 0 {
+		return a.beginStateQuery(a.StateQuery.fenceTerm)
 	}
-	a.Survey.IsSufficient = false
+	a.StateQuery.IsSufficient = false
 	reservationErr := a.dropReservedStores()
-	a.winner = o.selectWinner(a.surveyed)
+	a.winner = o.selectWinner(a.queried)
 	a.options.TrustsDisk = false
-	if o.TrustsDisk && (a.options.checkWinner(a.surveyed, a.winner) != nil || a.options.checkPossibleStores(a.surveyed, a.winner) != nil) {
+	if o.TrustsDisk && (a.options.checkWinner(a.queried, a.winner) != nil || a.options.checkPossibleStores(a.queried, a.winner) != nil) {
 		a.options.TrustsDisk, o.BallotSuffix = true, o.BallotSuffix|TrustedSuffix
 	}
-	if err := o.checkWinner(a.surveyed, a.winner); err != nil {
+	if err := o.checkWinner(a.queried, a.winner); err != nil {
 		a.Err = cmp.Or(reservationErr, err)
 		return nil
 	}
-	if a.Err = o.checkPossibleStores(a.surveyed, a.winner); a.Err != nil {
+	if a.Err = o.checkPossibleStores(a.queried, a.winner); a.Err != nil {
 		return nil
 	}
 	if !o.isRestore() && a.mustDefer() {
@@ -240,23 +240,23 @@ func (a *Attempt) finishSurvey() []Call {
 		return nil
 	}
 	a.dropFailedCandidates()
-	highestTerm := max(a.Survey.Term, o.Own.Term)
-	for _, state := range a.surveyed.stores {
+	highestTerm := max(a.StateQuery.Term, o.Own.Term)
+	for _, state := range a.queried.stores {
 		highestTerm = max(highestTerm, state.Ballot)
 	}
 	a.ballot, a.finishRound = MakeBallotAbove(highestTerm, o.BallotSuffix), a.fenceStores
 	// A voter that was silent would only delay this round.
-	needed := slices.Concat([]string{o.Address, a.winner.address}, a.winner.configuration.Voters, a.surveyed.listPreviousVoters(a.winner))
-	voters := filterAddresses(slices.Sorted(maps.Keys(a.surveyed.replicas)), func(address string) bool { return slices.Contains(needed, address) })
-	return a.makeSurveyCalls(voters, &consensuspb.SurveyRequest{Ballot: a.ballot})
+	needed := slices.Concat([]string{o.Address, a.winner.address}, a.winner.configuration.Voters, a.queried.listPreviousVoters(a.winner))
+	voters := filterAddresses(slices.Sorted(maps.Keys(a.queried.replicas)), func(address string) bool { return slices.Contains(needed, address) })
+	return a.makeStateQueryCalls(voters, &consensuspb.StateQueryRequest{Ballot: a.ballot})
 }
 
 // dropReservedStores forgets the stores that an unfinished restore has reserved for another voter, and describes one of them.
 func (a *Attempt) dropReservedStores() (err error) {
-	lastTerm := a.options.selectWinner(a.surveyed).last.Term
-	for _, address := range slices.Sorted(maps.Keys(a.surveyed.stores)) {
-		if state := a.surveyed.stores[address]; state.RestoreBallot > lastTerm && state.RestoreVoter != a.options.Address && !a.options.isRestore() {
-			delete(a.surveyed.stores, address)
+	lastTerm := a.options.selectWinner(a.queried).last.Term
+	for _, address := range slices.Sorted(maps.Keys(a.queried.stores)) {
+		if state := a.queried.stores[address]; state.RestoreBallot > lastTerm && state.RestoreVoter != a.options.Address && !a.options.isRestore() {
+			delete(a.queried.stores, address)
 			err = fmt.Errorf("the log store %s is reserved for a restore to %s that has not finished; repeat holdfast restore", address, state.RestoreVoter)
 		}
 	}
@@ -267,32 +267,32 @@ func (a *Attempt) dropReservedStores() (err error) {
 // A voter that answers calls but cannot send Raft messages would otherwise win each one, and leave the others below the floor.
 func (a *Attempt) dropFailedCandidates() {
 	o, winner := a.options, a.winner
-	remaining := reports{maps.Clone(a.surveyed.replicas), a.surveyed.stores}
+	remaining := reports{maps.Clone(a.queried.replicas), a.queried.stores}
 	for !winner.isStore && winner.address != o.Address && slices.Contains(o.FailedCandidates, winner.address) {
 		delete(remaining.replicas, winner.address)
 		winner = o.selectWinner(remaining)
 	}
 	// Without the stores' quorum, or against the evidence of a dropped answer, the longer log may have the only copy of an acknowledged entry.
-	if !o.TrustsDisk && o.checkWinner(remaining, winner) == nil && o.checkPossibleStores(remaining, winner) == nil && checkHistories(a.surveyed, winner) == nil {
-		a.surveyed, a.winner = remaining, winner
+	if !o.TrustsDisk && o.checkWinner(remaining, winner) == nil && o.checkPossibleStores(remaining, winner) == nil && checkHistories(a.queried, winner) == nil {
+		a.queried, a.winner = remaining, winner
 	}
 }
 
 // mustDefer keeps cold starts from interrupting each other, or a group that works. It matters only for availability.
 func (a *Attempt) mustDefer() bool {
-	if a.options.Own.IsSurveyed && !a.options.MayPreempt {
+	if a.options.Own.IsQueried && !a.options.MayPreempt {
 		return true
 	}
 	// A replica that is no voter starts only to lift a running group to the ballot of an abandoned cold start, which it has synced.
 	isEarlier, isOutranked := true, false
 	for _, address := range a.winner.configuration.Voters {
-		answer := a.surveyed.replicas[address]
+		answer := a.queried.replicas[address]
 		if isEarlier = isEarlier && address != a.options.Address; answer == nil || address == a.options.Address {
 			continue
 		}
-		isRunning := answer.IsSurveyed && answer.Term >= GetBallot(a.Survey.Term)
-		isOutranked = isOutranked || answer.IsSurveyed && answer.Term < GetBallot(a.options.Own.Term)
-		isLikelyToStart := isRunning || isEarlier && !answer.IsSurveyed && answer.LastEntry.GetIndex() > 0
+		isRunning := answer.IsQueried && answer.Term >= GetBallot(a.StateQuery.Term)
+		isOutranked = isOutranked || answer.IsQueried && answer.Term < GetBallot(a.options.Own.Term)
+		isLikelyToStart := isRunning || isEarlier && !answer.IsQueried && answer.LastEntry.GetIndex() > 0
 		if answer.IsColdStarting || isRunning && answer.HasActiveLeader || isLikelyToStart && !a.options.MayPreempt {
 			return true
 		}
@@ -307,8 +307,8 @@ func (a *Attempt) fenceStores() (calls []Call) {
 		a.Err = errSuperseded
 		return nil
 	}
-	// The voters' logs may have grown since the survey.
-	known := reports{a.fenced.replicas, a.surveyed.stores}
+	// The voters' logs may have grown since the state query.
+	known := reports{a.fenced.replicas, a.queried.stores}
 	a.winner = o.selectWinner(known)
 	if a.Err = o.checkWinner(known, a.winner); a.Err != nil {
 		return nil
@@ -321,9 +321,9 @@ func (a *Attempt) fenceStores() (calls []Call) {
 	for _, replacement := range a.winner.listStoreReplacements() {
 		needed = ListStores(replacement.next, needed...)
 	}
-	for _, address := range slices.Sorted(maps.Keys(a.surveyed.stores)) {
+	for _, address := range slices.Sorted(maps.Keys(a.queried.stores)) {
 		if slices.Contains(needed, address) {
-			state := a.surveyed.stores[address]
+			state := a.queried.stores[address]
 			request := &logstorepb.FenceRequest{GroupId: o.GroupID, Ballot: a.ballot, Voter: o.Address, IsRestore: o.isRestore(), ObservedBallot: state.Ballot}
 			if !o.isRestore() { // A store that is still reserved has only missed the end of its restore.
 				request.Voter = cmp.Or(state.RestoreVoter, o.Address)
@@ -379,5 +379,5 @@ func (a *Attempt) announceDecision() []Call {
 		decision.Incarnations = append(decision.Incarnations, a.fenced.replicas[address].Incarnation)
 	}
 	a.finishRound = func() []Call { return nil }
-	return a.makeSurveyCalls(voters, &consensuspb.SurveyRequest{Decision: decision})
+	return a.makeStateQueryCalls(voters, &consensuspb.StateQueryRequest{Decision: decision})
 }

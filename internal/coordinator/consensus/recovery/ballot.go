@@ -1,4 +1,4 @@
-// Package recovery has the rules that keep a Raft group's history from going back when disks are old or empty: the survey,
+// Package recovery has the rules that keep a Raft group's history from going back when disks are old or empty: the state query,
 // the cold start, and the gate that log stores put before the state machine. ../README.md gives their reasons.
 //
 // The package does no I/O and reads no clock or random number, so a replica and the simulation run the same code.

@@ -9,14 +9,14 @@ import (
 )
 
 // Answer describes a replica, and is empty from a host that has never had one.
-type Answer = consensuspb.SurveyResponse
+type Answer = consensuspb.StateQueryResponse
 
 // Member keeps a replica whose disk may be old from contradicting its earlier votes and acknowledgements.
 // A replica takes a new one, with a new incarnation, when it starts and whenever it leaves Raft for a higher ballot.
 type Member struct {
 	Ballot, Incarnation uint64
-	// Until IsSurveyed the replica ignores Raft messages. Until IsComplete it does not campaign.
-	IsSurveyed, IsComplete bool
+	// Until IsQueried the replica ignores Raft messages. Until IsComplete it does not campaign.
+	IsQueried, IsComplete bool
 	// CampaignTerm is the highest term in which the replica has allowed a campaign.
 	CampaignTerm uint64
 	// Candidate is the voter that a cold start has asked to campaign at once, or empty.
@@ -29,7 +29,7 @@ type Member struct {
 
 // isLogSufficient reports whether a log that ends at last has every commit that this replica may have contributed to.
 func (m *Member) isLogSufficient(last EntryID) bool {
-	return m.IsSurveyed && !last.IsBefore(m.logFloor) && !last.IsBefore(m.appliedFloor)
+	return m.IsQueried && !last.IsBefore(m.logFloor) && !last.IsBefore(m.appliedFloor)
 }
 
 // AllowsInbound reports whether Raft may be given message, which is not of a higher ballot.
@@ -43,7 +43,7 @@ func (m *Member) AllowsInbound(message *raftpb.Message) bool {
 	case raftpb.MsgTimeoutNow:
 		return m.IsComplete
 	default:
-		return m.IsSurveyed
+		return m.IsQueried
 	}
 }
 
@@ -83,24 +83,24 @@ func (m *Member) RecordOutbound(message *raftpb.Message) bool {
 	return true
 }
 
-// AcceptSurvey lets the replica follow a leader. The survey is sufficient, is of the member's ballot, and began in its
-// incarnation. The caller then advances Raft to survey.Term.
-func (m *Member) AcceptSurvey(survey Survey) {
-	// Any sufficient survey is enough by itself, so the lowest logFloor holds.
-	if !m.IsSurveyed {
-		m.logFloor, m.appliedFloor = survey.logFloor, survey.appliedFloor
-	} else if survey.logFloor.IsBefore(m.logFloor) {
-		m.logFloor = survey.logFloor
+// AcceptStateQuery lets the replica follow a leader. The state query is sufficient, is of the member's ballot, and began in its
+// incarnation. The caller then advances Raft to stateQuery.Term.
+func (m *Member) AcceptStateQuery(stateQuery StateQuery) {
+	// Any sufficient state query is enough by itself, so the lowest logFloor holds.
+	if !m.IsQueried {
+		m.logFloor, m.appliedFloor = stateQuery.logFloor, stateQuery.appliedFloor
+	} else if stateQuery.logFloor.IsBefore(m.logFloor) {
+		m.logFloor = stateQuery.logFloor
 	}
-	m.IsSurveyed, m.termFloor = true, max(m.termFloor, survey.Term)
+	m.IsQueried, m.termFloor = true, max(m.termFloor, stateQuery.Term)
 }
 
 // AcceptDecision lets the replica vote for the winning log of a cold start, and reports whether the decision is for it.
 func (m *Member) AcceptDecision(decision *consensuspb.Decision) bool {
-	if m.IsSurveyed || !slices.Contains(decision.Incarnations, m.Incarnation) {
+	if m.IsQueried || !slices.Contains(decision.Incarnations, m.Incarnation) {
 		return false
 	}
-	m.IsSurveyed, m.logFloor, m.Candidate = true, GetEntryID(decision.Floor), decision.Candidate
+	m.IsQueried, m.logFloor, m.Candidate = true, GetEntryID(decision.Floor), decision.Candidate
 	return true
 }
 

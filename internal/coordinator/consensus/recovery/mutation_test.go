@@ -53,8 +53,8 @@ var mutations = []struct {
 	{2756, "any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},
 	{0, "a decision has no floor", "member.go", "true, GetEntryID(decision.Floor),", "true, EntryID{},"},
 	{324, "pending configurations are never committed at a start", "member.go", "if !pending[i].IsForced {", "if false {"},
-	{427, "one recovered voter is a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount > 0"},
-	{2824, "half of the voters are a sufficient survey", "survey.go", "recoveredCount > len(voters)/2", "recoveredCount >= (len(voters)+1)/2"},
+	{427, "one recovered voter is a sufficient state query", "statequery.go", "recoveredCount > len(voters)/2", "recoveredCount > 0"},
+	{2824, "half of the voters are a sufficient state query", "statequery.go", "recoveredCount > len(voters)/2", "recoveredCount >= (len(voters)+1)/2"},
 }
 
 func TestSimulationOfRecordedSeeds(t *testing.T) {

@@ -17,7 +17,7 @@ func makeConfiguration(index uint64, voters, stores, oldStores string) *Configur
 	return &Configuration{Index: index, Voters: strings.Split(voters, ""), Stores: strings.Split(stores, ""), OldStores: strings.Split(oldStores, "")}
 }
 
-func TestSurveyEvaluation(t *testing.T) {
+func TestStateQueryEvaluation(t *testing.T) {
 	const term = FirstBallot + 5
 	last, later := &logstorepb.Position{Term: term, Index: 9}, []*Configuration{makeConfiguration(9, "abcd", "", "")}
 	recovered, leader := &Answer{Recovered: true, Term: term, LastEntry: last}, &Answer{Recovered: true, Term: term, LastEntry: last, IsLeader: true}
@@ -43,14 +43,14 @@ func TestSurveyEvaluation(t *testing.T) {
 		{"the asker is not a voter", "bcd", map[string]*Answer{"b": recovered, "c": recovered}, true, 0},
 	} {
 		test.answers["a"] = &Answer{Membership: makeConfiguration(1, test.voters, "", "")}
-		if survey := evaluateSurvey("a", test.answers); survey.IsSufficient != test.isSufficient || survey.IsSufficient && survey.fenceTerm != test.fenceTerm {
-			t.Errorf("%s: IsSufficient is %t and fenceTerm %d; expected %t and %d", test.name, survey.IsSufficient, survey.fenceTerm, test.isSufficient, test.fenceTerm)
+		if stateQuery := evaluateStateQuery("a", test.answers); stateQuery.IsSufficient != test.isSufficient || stateQuery.IsSufficient && stateQuery.fenceTerm != test.fenceTerm {
+			t.Errorf("%s: IsSufficient is %t and fenceTerm %d; expected %t and %d", test.name, stateQuery.IsSufficient, stateQuery.fenceTerm, test.isSufficient, test.fenceTerm)
 		}
 	}
 }
 
 func TestRecoveringReplicaLimitsVotes(t *testing.T) {
-	member := Member{IsSurveyed: true, termFloor: 5, logFloor: EntryID{4, 10}}
+	member := Member{IsQueried: true, termFloor: 5, logFloor: EntryID{4, 10}}
 	for _, test := range []struct {
 		term      uint64
 		last      EntryID
@@ -216,13 +216,13 @@ func TestFailedCandidateIsDroppedOnlyIfOtherAnswersSuffice(t *testing.T) {
 		}, "c:1"},
 	} {
 		configuration := &Configuration{Index: 1, Voters: []string{"a:1", "b:1", "c:1"}, Stores: []string{"x:2"}}
-		attempt := &Attempt{options: Options{Address: "a:1", FailedCandidates: []string{"c:1"}}, surveyed: newReports()}
+		attempt := &Attempt{options: Options{Address: "a:1", FailedCandidates: []string{"c:1"}}, queried: newReports()}
 		for address, position := range map[string]*logstorepb.Position{"a:1": first, "b:1": first, "c:1": last} {
-			attempt.surveyed.replicas[address] = &Answer{LastEntry: position, AppliedEntry: first, Membership: configuration}
+			attempt.queried.replicas[address] = &Answer{LastEntry: position, AppliedEntry: first, Membership: configuration}
 		}
-		attempt.surveyed.stores["x:2"] = &logstorepb.State{Last: first, Snapshots: []*logstorepb.Snapshot{{}}, Configurations: []*Configuration{configuration}}
-		test.edit(&attempt.options, attempt.surveyed)
-		attempt.winner = attempt.options.selectWinner(attempt.surveyed)
+		attempt.queried.stores["x:2"] = &logstorepb.State{Last: first, Snapshots: []*logstorepb.Snapshot{{}}, Configurations: []*Configuration{configuration}}
+		test.edit(&attempt.options, attempt.queried)
+		attempt.winner = attempt.options.selectWinner(attempt.queried)
 		if attempt.dropFailedCandidates(); attempt.winner.address != test.expectedWinner {
 			t.Errorf("%s: the winner is %s; expected %s", name, attempt.winner.address, test.expectedWinner)
 		}

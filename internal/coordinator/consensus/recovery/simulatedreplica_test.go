@@ -193,7 +193,7 @@ func (r *simulatedReplica) describeState() *Answer {
 			Recovered: r.member.IsComplete, IsLeader: r.leader != nil, Term: r.term, CampaignTerm: r.member.CampaignTerm,
 			LastEntry: r.log.getPosition(r.log.getLastIndex()), AppliedEntry: r.log.getPosition(r.appliedIndex),
 			Membership: r.log.getConfiguration(r.appliedIndex), PendingMemberships: r.listPending(),
-			Incarnation: r.member.Incarnation, IsSurveyed: r.member.IsSurveyed, HasActiveLeader: r.leader != nil || r.hasHeardLeader,
+			Incarnation: r.member.Incarnation, IsQueried: r.member.IsQueried, HasActiveLeader: r.leader != nil || r.hasHeardLeader,
 			IsColdStarting: r.attempt != nil && r.attempt.IsColdStarting(), IsNew: r.isNew,
 		}
 	}
@@ -357,7 +357,7 @@ func (r *simulatedReplica) applyEntries() {
 		r.appliedIndex++
 		r.world.recordApply(r, r.log[:r.appliedIndex])
 	}
-	if applied := r.log.getConfiguration(r.appliedIndex); !isMember(applied, r.address) && r.member.IsSurveyed {
+	if applied := r.log.getConfiguration(r.appliedIndex); !isMember(applied, r.address) && r.member.IsQueried {
 		r.deleteIfRemoved(applied, nil)
 	}
 }
@@ -369,7 +369,7 @@ func (r *simulatedReplica) deleteIfRemoved(applied *Configuration, pending []*Co
 	}
 }
 
-func (r *simulatedReplica) answerSurvey(request *consensuspb.SurveyRequest) *Answer {
+func (r *simulatedReplica) answerStateQuery(request *consensuspb.StateQueryRequest) *Answer {
 	isFenced := request.Ballot > r.term
 	switch {
 	case isFenced:
@@ -450,8 +450,8 @@ func (r *simulatedReplica) makeCalls(attempt *Attempt, calls []Call) {
 
 func (r *simulatedReplica) serveCall(reply *Reply) {
 	switch call, w := reply.Call, r.world; {
-	case call.Survey != nil:
-		reply.Answer = w.getReplica(call.Address).answerSurvey(call.Survey)
+	case call.StateQuery != nil:
+		reply.Answer = w.getReplica(call.Address).answerStateQuery(call.StateQuery)
 	case call.Report != nil:
 		reply.Store = cmp.Or(w.stores[call.Address].GetState(), &logstorepb.State{})
 	case call.Fence != nil:
@@ -501,10 +501,10 @@ func (r *simulatedReplica) installLog(address string, install *Install) bool {
 }
 
 func (r *simulatedReplica) finishAttempt(attempt *Attempt) {
-	survey := attempt.Survey
+	stateQuery := attempt.StateQuery
 	r.attempt = nil
 	r.failureCount++
-	r.world.trace("%s finishes an attempt: sufficient %t, ballot %x, winner %s, error %v", r.address, survey.IsSufficient, attempt.ballot, attempt.winner.address, attempt.Err)
+	r.world.trace("%s finishes an attempt: sufficient %t, ballot %x, winner %s, error %v", r.address, stateQuery.IsSufficient, attempt.ballot, attempt.winner.address, attempt.Err)
 	if attempt.Err != nil && strings.Contains(attempt.Err.Error(), refillAdvice) {
 		r.world.counts["waits for a confirmation"]++
 	}
@@ -512,16 +512,16 @@ func (r *simulatedReplica) finishAttempt(attempt *Attempt) {
 		r.world.counts["cold starts"]++
 		r.world.interruptAtRandom()
 	}
-	r.deleteIfRemoved(survey.Applied, survey.Pending)
-	if !survey.IsSufficient || attempt.options.Own.Incarnation != r.member.Incarnation || r.member.IsComplete {
+	r.deleteIfRemoved(stateQuery.Applied, stateQuery.Pending)
+	if !stateQuery.IsSufficient || attempt.options.Own.Incarnation != r.member.Incarnation || r.member.IsComplete {
 		return
 	}
-	if ballot := GetBallot(survey.Term); ballot > r.member.Ballot {
+	if ballot := GetBallot(stateQuery.Term); ballot > r.member.Ballot {
 		r.leaveRaft(ballot)
 		return
 	}
-	r.world.counts["sufficient surveys"]++
-	r.member.AcceptSurvey(survey)
-	r.advanceTerm(survey.Term)
+	r.world.counts["sufficient state queries"]++
+	r.member.AcceptStateQuery(stateQuery)
+	r.advanceTerm(stateQuery.Term)
 	r.processReady(nil)
 }

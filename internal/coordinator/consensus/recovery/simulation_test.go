@@ -211,7 +211,7 @@ func (w *world) runStep() {
 
 // runReplica lets r do one of the things that a real replica does on a timer or for a client.
 func (w *world) runReplica(r *simulatedReplica) {
-	if r == w.restorer && r.member.IsSurveyed && (r.hasHeardLeader || r.leader != nil && r.leader.isServing()) {
+	if r == w.restorer && r.member.IsQueried && (r.hasHeardLeader || r.leader != nil && r.leader.isServing()) {
 		w.restorer = nil
 		w.counts["restores"]++
 	} else if r == w.restorer && r.attempt == nil && !r.member.IsComplete {
@@ -233,7 +233,7 @@ func (w *world) runReplica(r *simulatedReplica) {
 		r.handleTimeout()
 	case r.leader != nil:
 		w.runLeader(r.leader)
-	case r.attempt == nil && (!r.member.IsSurveyed || !r.hasHeardLeader && action < 16):
+	case r.attempt == nil && (!r.member.IsQueried || !r.hasHeardLeader && action < 16):
 		r.startAttempt(nil)
 	}
 }
@@ -314,7 +314,7 @@ func (w *world) traceState() {
 	var line strings.Builder
 	for _, r := range w.replicas {
 		if last := r.log.getLast(); r.node != nil {
-			role := map[bool]string{true: "S"}[r.member.IsSurveyed] + map[bool]string{true: "C"}[r.member.IsComplete] + map[bool]string{true: "L"}[r.leader != nil]
+			role := map[bool]string{true: "S"}[r.member.IsQueried] + map[bool]string{true: "C"}[r.member.IsComplete] + map[bool]string{true: "L"}[r.leader != nil]
 			fmt.Fprintf(&line, "  %s%s %s [%d %d@%s]", r.address, role, formatTerm(r.term), r.appliedIndex, last.Index, formatTerm(last.Term))
 		}
 	}
@@ -453,7 +453,7 @@ func TestSimulation(t *testing.T) {
 	}
 	t.Log(counts)
 	for _, event := range []string{
-		"entries", "reads", "configurations", "cold starts", "sufficient surveys", "logs from stores", "snapshots from stores",
+		"entries", "reads", "configurations", "cold starts", "sufficient state queries", "logs from stores", "snapshots from stores",
 		"old voters", "empty voters", "old stores", "restores", "forced changes of stores", "recoveries beside blocked voters",
 	} {
 		if counts[event] < int(*seedCount/20) {

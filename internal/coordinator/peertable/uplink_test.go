@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"testing"
@@ -27,12 +27,12 @@ func TestMeasuredUplinkOutlastsDeparturesAndRestarts(t *testing.T) {
 		return &wire.PeerPresence{Spec: &wire.PeerSpec{Name: "a"}, Health: &wire.PeerHealth{MeasuredUplinkBytesPerSecond: measured}}
 	}
 	f, source := newHistoryFixture(t, 1, 1), &singlePeerSource{}
-	loadRoster := func() *Roster {
+	loadPeerTable := func() *PeerTable {
 		r, err := Load(f.getHistory(""), func() *wire.Clock { return nil }, source)
 		testutil.RequireNoError(t, err)
 		return r
 	}
-	r := loadRoster()
+	r := loadPeerTable()
 	for index, step := range []struct {
 		report   *wire.PeerPresence
 		expected float64
@@ -47,7 +47,7 @@ func TestMeasuredUplinkOutlastsDeparturesAndRestarts(t *testing.T) {
 		testutil.RequireNoError(t, writer.record(r.table.Now, map[uint64]*Peer{1: r.AddPeer(1)}, nil))
 		before := r.table.Population.GetUplink(0)
 		source.report = nil
-		r = loadRoster()
+		r = loadPeerTable()
 		if after := r.table.Population.GetUplink(0); before != step.expected || after != step.expected {
 			t.Errorf("step %d: the uplink is %v, and %v after a restart; expected %v", index, before, after, step.expected)
 		}

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"slices"
@@ -88,7 +88,7 @@ func (t *computerTable) hasRequiredGroups() bool {
 }
 
 // declarePeer passes a new declaration to the population, for the peer and for those whose labels it changes.
-func (r *Roster) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
+func (r *PeerTable) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
 	t := &r.computers
 	if t.peers == nil {
 		t.peers, t.boots = map[uint64][]policy.PeerIndex{}, map[uint64]computerBoot{}
@@ -111,7 +111,7 @@ func (r *Roster) declarePeer(index policy.PeerIndex, spec *wire.PeerSpec) {
 }
 
 // promoteOnlinePeer takes a computer's labels from one of its online peers, because any other may be gone for good.
-func (r *Roster) promoteOnlinePeer(computerID uint64) {
+func (r *PeerTable) promoteOnlinePeer(computerID uint64) {
 	peers := r.computers.peers[computerID]
 	if position := slices.IndexFunc(peers, func(index policy.PeerIndex) bool { return r.table.Peers[index].IsOnline() }); position > 0 {
 		peers[0], peers[position] = peers[position], peers[0]
@@ -124,7 +124,7 @@ func (r *Roster) promoteOnlinePeer(computerID uint64) {
 
 // promoteMissingGroup takes a computer's labels from an online peer whose group is the one that the computers lack.
 // Otherwise the order in which its peers went offline would decide whether they count as one computer.
-func (r *Roster) promoteMissingGroup(computerID uint64) {
+func (r *PeerTable) promoteMissingGroup(computerID uint64) {
 	t := &r.computers
 	peers, groups := t.peers[computerID], t.listGroups(computerID)
 	if len(groups) != policy.RequiredGroupCount-1 {
@@ -139,7 +139,7 @@ func (r *Roster) promoteMissingGroup(computerID uint64) {
 }
 
 // applyLabels passes to the population the labels of changed, and of every peer that they affect.
-func (r *Roster) applyLabels(changed []policy.PeerIndex) {
+func (r *PeerTable) applyLabels(changed []policy.PeerIndex) {
 	t := &r.computers
 	if isApplied := !t.isTrial || t.hasRequiredGroups(); isApplied != t.isApplied {
 		t.isApplied = isApplied

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"context"
@@ -25,7 +25,7 @@ func (onlineSource) GetPeer(uint64) (presence.State, *wire.PeerPresence) {
 
 func TestHistoryStaysOrderedWhenNewLeadersClockIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Roster{source: onlineSource{}, reports: map[uint64]*wire.PeerPresence{}, clock: newClock(func() *wire.Clock { return nil }, 0), table: Table{
+		r := &PeerTable{source: onlineSource{}, reports: map[uint64]*wire.PeerPresence{}, clock: newClock(func() *wire.Clock { return nil }, 0), table: Table{
 			Population: policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings())), indexes: map[uint64]policy.PeerIndex{},
 		}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

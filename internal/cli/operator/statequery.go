@@ -15,8 +15,8 @@ import (
 
 // What remains of a cluster whose catalog has no leader.
 
-// survey has the answers of the servers that a restore reached.
-type survey struct {
+// state query has the answers of the servers that a restore reached.
+type stateQuery struct {
 	coordinators Statuses
 	// stores has each log store's states, by group ID.
 	stores map[string]map[uint32]*logstorepb.State
@@ -26,9 +26,9 @@ type survey struct {
 	addresses []string
 }
 
-// takeSurvey asks the given servers, and those that an answer names.
-func (s *Session) takeSurvey(ctx context.Context, coordinatorAddresses, storeAddresses []string) *survey {
-	found := &survey{coordinators: Statuses{}, stores: map[string]map[uint32]*logstorepb.State{}}
+// takeStateQuery asks the given servers, and those that an answer names.
+func (s *Session) takeStateQuery(ctx context.Context, coordinatorAddresses, storeAddresses []string) *stateQuery {
+	found := &stateQuery{coordinators: Statuses{}, stores: map[string]map[uint32]*logstorepb.State{}}
 	askedCoordinators, askedStores := map[string]bool{}, map[string]bool{}
 	for len(coordinatorAddresses)+len(storeAddresses) > 0 {
 		var mutex sync.Mutex
@@ -90,7 +90,7 @@ func selectUnasked(addresses []string, isAsked map[string]bool) (unasked []strin
 
 // findLongestLog returns the store that has the most entries of a group, or a nil state. Stores have only committed
 // entries. The index decides, because servers that went back in time continue a shorter history in a higher term.
-func (v *survey) findLongestLog(groupID uint32) (address string, state *logstorepb.State) {
+func (v *stateQuery) findLongestLog(groupID uint32) (address string, state *logstorepb.State) {
 	for _, candidate := range v.addresses {
 		if other := v.stores[candidate][groupID]; logstore.IsFilled(other) && (state == nil || other.Last.GetIndex() > state.Last.GetIndex()) {
 			address, state = candidate, other
@@ -100,13 +100,13 @@ func (v *survey) findLongestLog(groupID uint32) (address string, state *logstore
 }
 
 // listStores returns the stores that have a log of a group.
-func (v *survey) listStores(groupID uint32) []string {
+func (v *stateQuery) listStores(groupID uint32) []string {
 	return slices.DeleteFunc(slices.Clone(v.addresses), func(address string) bool { return !logstore.IsFilled(v.stores[address][groupID]) })
 }
 
 // checkReadQuorum returns nil if the stores that answered have every applied entry of a group. An empty store does not
 // count, because the voters that would make up for its loss are gone too.
-func (v *survey) checkReadQuorum(groupID uint32) error {
+func (v *stateQuery) checkReadQuorum(groupID uint32) error {
 	address, state := v.findLongestLog(groupID)
 	if state == nil {
 		return fmt.Errorf("none of the servers %v has a log of group %d", v.addresses, groupID)

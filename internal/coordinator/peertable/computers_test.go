@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 
 func TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible(t *testing.T) {
 	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
-	r := &Roster{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	r := &PeerTable{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
 	for step, declaration := range []struct {
 		peerID, computerID uint64
 		expectedGroupCount int
@@ -37,7 +37,7 @@ func TestPeersOfOneComputerShareTheirGroupOnceUploadsRemainPossible(t *testing.T
 func TestComputerHasTheLabelsOfItsOnlinePeer(t *testing.T) {
 	for _, onlineID := range []uint64{1, 2} {
 		population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
-		r := &Roster{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+		r := &PeerTable{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
 		// Peers 3 and 4 declare what peers 1 and 2 of one computer do.
 		for index, label := range []int32{1, 2, 1, 2, 3, 4} {
 			spec := &wire.PeerSpec{ComputerId: uint64(max(index, 1)), Network: fmt.Sprint("isp-", label), TimeZoneMinutes: new(60 * label)}
@@ -54,7 +54,7 @@ func TestComputerHasTheLabelsOfItsOnlinePeer(t *testing.T) {
 
 func TestReturnOfPeerRestoresItsComputersGroup(t *testing.T) {
 	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
-	r := &Roster{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	r := &PeerTable{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
 	setPresence := func(peerID uint64, observed policy.Presence) {
 		peer := *r.table.Find(peerID)
 		population.Observe(peer.Index, observed, 0)
@@ -85,7 +85,7 @@ func TestReturnOfPeerRestoresItsComputersGroup(t *testing.T) {
 
 func TestComputerAtSeveralAddressesIsOneChurnGroup(t *testing.T) {
 	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
-	r := &Roster{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	r := &PeerTable{computers: computerTable{isTrial: true}, table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
 	for step, declaration := range []struct {
 		peerID, computerID, computerBootID uint64
 		expectedGroupCount                 int
@@ -117,7 +117,7 @@ func TestComputerAtSeveralAddressesIsOneChurnGroup(t *testing.T) {
 // A lying program sends what several computers would, so each identity that it has enrolled can count as a group.
 func TestFalseComputerIDsGiveAtMostOneGroupForEachIdentity(t *testing.T) {
 	population := policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings()))
-	r := &Roster{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
+	r := &PeerTable{table: Table{Population: population, indexes: map[uint64]policy.PeerIndex{}}}
 	const declarationsPerIdentity = 4
 	for step := range 3 * declarationsPerIdentity {
 		identityCount := 1 + step/declarationsPerIdentity

@@ -1,5 +1,5 @@
 //go:build race
 
-package roster
+package peertable
 
 import _ "github.com/selwyn-commons/holdfast/internal/base/testutil/singlethread"

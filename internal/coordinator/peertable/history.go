@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"errors"
@@ -58,8 +58,8 @@ func (h History) SaveModel() error {
 	return err
 }
 
-// replayObservations returns a roster that has only a table, as of the last observation.
-func (h History) replayObservations() (*Roster, error) {
+// replayObservations returns a peer table that has only a table, as of the last observation.
+func (h History) replayObservations() (*PeerTable, error) {
 	settings := ConvertSettings(h.Root.Directory.Settings)
 	origin := modelOrigin{modelVersion, h.Root.Directory.Epoch, h.Root.Meta.HistoryVersion, settings.DepartureTimeout, settings.Name}
 	model, err := h.readModel(origin)
@@ -70,7 +70,7 @@ func (h History) replayObservations() (*Roster, error) {
 		model = &savedModel{origin: origin, population: policy.NewPopulation(settings)}
 	}
 	model.population.SetRedundancy(settings.Target, settings.Spare, settings.Floor)
-	r := &Roster{table: Table{Population: model.population, Now: model.now, indexes: map[uint64]policy.PeerIndex{}}}
+	r := &PeerTable{table: Table{Population: model.population, Now: model.now, indexes: map[uint64]policy.PeerIndex{}}}
 	r.computers.isTrial = h.Root.Directory.Settings.GetIsTrial()
 	for _, peerID := range model.peerIDs {
 		r.addRow(peerID, policy.PeerIndex(len(r.table.Peers)))

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import "time"
 
@@ -11,7 +11,7 @@ const (
 
 // listOnlineTimes returns the peers that were not observed to leave, with the real time from which each has been
 // unknown. Every peer must be unknown.
-func (r *Roster) listOnlineTimes() map[uint64]time.Time {
+func (r *PeerTable) listOnlineTimes() map[uint64]time.Time {
 	onlineTimes, population := map[uint64]time.Time{}, r.table.Population
 	for _, peer := range r.table.Peers {
 		changeTime, hasBeenOnline := population.GetChangeTime(peer.Index)

@@ -1,15 +1,15 @@
-package roster
+package peertable
 
 // Distrust marks a peer that fails audits, for every shard that this coordinator leads, until each caller has called
 // its restore function once.
-func (r *Roster) Distrust(peerID uint64) (restore func()) {
+func (r *PeerTable) Distrust(peerID uint64) (restore func()) {
 	return r.markPeer(r.distrustCounts, peerID)
 }
 
 // MarkSlow is like Distrust for a peer whose uplink is too slow to serve reads.
-func (r *Roster) MarkSlow(peerID uint64) (restore func()) { return r.markPeer(r.slowCounts, peerID) }
+func (r *PeerTable) MarkSlow(peerID uint64) (restore func()) { return r.markPeer(r.slowCounts, peerID) }
 
-func (r *Roster) markPeer(counts map[uint64]int, peerID uint64) (restore func()) {
+func (r *PeerTable) markPeer(counts map[uint64]int, peerID uint64) (restore func()) {
 	addCount := func(delta int) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -23,7 +23,7 @@ func (r *Roster) markPeer(counts map[uint64]int, peerID uint64) (restore func())
 }
 
 // NotePassedProbe tells every subscriber that a distrusted or slow peer has stored a new copy, and returned it in time.
-func (r *Roster) NotePassedProbe(peerID uint64) {
+func (r *PeerTable) NotePassedProbe(peerID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer := r.putPeer(peerID, nil)

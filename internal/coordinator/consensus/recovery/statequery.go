@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// Survey is what the replicas' answers establish about the group as it runs in their highest ballot.
-type Survey struct {
+// StateQuery is what the replicas' answers establish about the group as it runs in their highest ballot.
+type StateQuery struct {
 	// Applied is the newest applied membership, and Pending has the later ones in any log.
 	Applied *Configuration
 	Pending []*Configuration
@@ -16,7 +16,7 @@ type Survey struct {
 	Term uint64
 
 	// fenceTerm is nonzero if a silent voter may still be counting the asker's earlier vote or acknowledgement.
-	// The survey must then be repeated with this term, which makes those that answer reject that voter's term.
+	// The state query must then be repeated with this term, which makes those that answer reject that voter's term.
 	fenceTerm uint64
 	// logFloor is the latest entry in any voter's log, and appliedFloor the latest that any member has applied.
 	// A learner cannot be elected, so an uncommitted entry that only it has is in neither.
@@ -29,49 +29,49 @@ func isRecovered(answer *Answer, ballot uint64) bool {
 	return answer.GetRecovered() && ballot >= FirstBallot && answer.LastEntry.GetTerm() >= ballot
 }
 
-// evaluateSurvey takes the answers by address. The asker's own state is among them.
-func evaluateSurvey(asker string, answers map[string]*Answer) Survey {
-	var survey Survey
+// evaluateStateQuery takes the answers by address. The asker's own state is among them.
+func evaluateStateQuery(asker string, answers map[string]*Answer) StateQuery {
+	var stateQuery StateQuery
 	var campaignTerm, leaderTerm uint64
 	addresses := slices.Sorted(maps.Keys(answers))
 	for _, address := range addresses {
 		answer := answers[address]
-		if answer.Membership.GetIndex() > survey.Applied.GetIndex() {
-			survey.Applied = answer.Membership
+		if answer.Membership.GetIndex() > stateQuery.Applied.GetIndex() {
+			stateQuery.Applied = answer.Membership
 		}
-		survey.Term, campaignTerm = max(survey.Term, answer.Term), max(campaignTerm, answer.Term, answer.CampaignTerm)
+		stateQuery.Term, campaignTerm = max(stateQuery.Term, answer.Term), max(campaignTerm, answer.Term, answer.CampaignTerm)
 		if answer.IsLeader {
 			leaderTerm = max(leaderTerm, answer.Term)
 		}
-		survey.appliedFloor = selectLater(survey.appliedFloor, GetEntryID(answer.AppliedEntry))
+		stateQuery.appliedFloor = selectLater(stateQuery.appliedFloor, GetEntryID(answer.AppliedEntry))
 	}
-	ballot, memberships := GetBallot(survey.Term), []*Configuration{survey.Applied}
+	ballot, memberships := GetBallot(stateQuery.Term), []*Configuration{stateQuery.Applied}
 	for _, address := range addresses {
 		for _, membership := range answers[address].PendingMemberships {
-			if membership.Index <= survey.Applied.GetIndex() {
+			if membership.Index <= stateQuery.Applied.GetIndex() {
 				continue
 			}
-			survey.Pending = append(survey.Pending, membership)
+			stateQuery.Pending = append(stateQuery.Pending, membership)
 			if isRecovered(answers[address], ballot) {
 				memberships = append(memberships, membership)
 			}
 		}
 	}
-	survey.IsSufficient = survey.Applied != nil
+	stateQuery.IsSufficient = stateQuery.Applied != nil
 	for _, membership := range memberships {
 		voters, recoveredCount := membership.GetVoters(), 0
 		for _, address := range voters {
 			answer := answers[address]
 			if answer == nil && leaderTerm < campaignTerm && slices.Contains(voters, asker) {
-				survey.fenceTerm = campaignTerm + 1
+				stateQuery.fenceTerm = campaignTerm + 1
 			}
 			if address != asker && isRecovered(answer, ballot) {
 				recoveredCount++
 			}
-			survey.logFloor = selectLater(survey.logFloor, GetEntryID(answer.GetLastEntry()))
+			stateQuery.logFloor = selectLater(stateQuery.logFloor, GetEntryID(answer.GetLastEntry()))
 		}
 		// Half of an even number is not enough: a voter that has since been removed may have completed the asker's quorum.
-		survey.IsSufficient = survey.IsSufficient && recoveredCount > len(voters)/2
+		stateQuery.IsSufficient = stateQuery.IsSufficient && recoveredCount > len(voters)/2
 	}
-	return survey
+	return stateQuery
 }

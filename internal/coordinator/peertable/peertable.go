@@ -1,7 +1,7 @@
-// Package roster is a coordinator's table of peers: who they are, whether they are online, and the policy's model of them.
+// Package peertable is a coordinator's table of peers: who they are, whether they are online, and the policy's model of them.
 //
-// A Roster starts from the root group's history and then follows the gateways directly, so it needs no root quorum.
-package roster
+// A PeerTable starts from the root group's history and then follows the gateways directly, so it needs no root quorum.
+package peertable
 
 import (
 	"cmp"
@@ -74,7 +74,7 @@ type Source interface {
 // Changes carries the latest row of each peer that changed. The subscribers share the rows, and must not modify them.
 type Changes = changeset.Set[uint64, *Peer]
 
-// Table is the roster's contents. It is valid only inside Roster.Read.
+// Table is the peer table's contents. It is valid only inside PeerTable.Read.
 type Table struct {
 	Population *policy.Population
 	// Peers is indexed by policy.PeerIndex.
@@ -95,8 +95,8 @@ func (t *Table) Find(peerID uint64) *Peer {
 	return &Peer{ID: peerID, Index: -1, State: policy.StateUnknown}
 }
 
-// Roster guards the table and keeps it current.
-type Roster struct {
+// PeerTable guards the table and keeps it current.
+type PeerTable struct {
 	source Source
 	clock  *clock
 
@@ -110,7 +110,7 @@ type Roster struct {
 	stablePeers atomic.Pointer[map[uint64]bool]
 	rankedAt    time.Duration
 	gap         gap
-	// onlineTimes has the policy time at which this roster last saw each peer online.
+	// onlineTimes has the policy time at which this peer table last saw each peer online.
 	onlineTimes map[uint64]time.Duration
 	// reports has the presence from which each online peer's row was last refreshed.
 	reports map[uint64]*wire.PeerPresence
@@ -122,8 +122,8 @@ type Roster struct {
 	earliestSilence time.Duration
 }
 
-// Load builds a roster from the root group's records. getClock returns the directory's current clock.
-func Load(history History, getClock func() *wire.Clock, source Source) (*Roster, error) {
+// Load builds a peer table from the root group's records. getClock returns the directory's current clock.
+func Load(history History, getClock func() *wire.Clock, source Source) (*PeerTable, error) {
 	r, err := history.replayObservations()
 	if err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func ConvertSettings(settings *wire.Settings) policy.Settings {
 }
 
 // Run follows the source until ctx ends. changedPeers names the peers whose presence changed.
-func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, struct{}]) {
+func (r *PeerTable) Run(ctx context.Context, changedPeers *changeset.Set[uint64, struct{}]) {
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
 	var observationVersion uint64
@@ -200,22 +200,22 @@ func (r *Roster) Run(ctx context.Context, changedPeers *changeset.Set[uint64, st
 	}
 }
 
-// Read calls visit with the table locked against changes. visit must not call the Roster.
-func (r *Roster) Read(visit func(*Table)) {
+// Read calls visit with the table locked against changes. visit must not call the PeerTable.
+func (r *PeerTable) Read(visit func(*Table)) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	visit(&r.table)
 }
 
 // GetPeer returns a copy of a peer's row.
-func (r *Roster) GetPeer(peerID uint64) Peer {
+func (r *PeerTable) GetPeer(peerID uint64) Peer {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return *r.table.Find(peerID)
 }
 
 // AddPeer makes sure that a peer has a row, and returns its shared copy. A shard can name a peer that the history lacks.
-func (r *Roster) AddPeer(peerID uint64) *Peer {
+func (r *PeerTable) AddPeer(peerID uint64) *Peer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if _, ok := r.table.indexes[peerID]; !ok {
@@ -225,7 +225,7 @@ func (r *Roster) AddPeer(peerID uint64) *Peer {
 }
 
 // Subscribe returns a set that holds every row at first, and then each row that changes, until cancel is called.
-func (r *Roster) Subscribe() (changes *Changes, cancel func()) {
+func (r *PeerTable) Subscribe() (changes *Changes, cancel func()) {
 	changes = changeset.New[uint64, *Peer]()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -241,26 +241,26 @@ func (r *Roster) Subscribe() (changes *Changes, cancel func()) {
 }
 
 // ConvertToRealTime returns how long a span of policy time lasts at the clock's current scale, at most limit.
-func (r *Roster) ConvertToRealTime(span, limit time.Duration) time.Duration {
+func (r *PeerTable) ConvertToRealTime(span, limit time.Duration) time.Duration {
 	if scale := r.clock.getScale(); float64(span) < scale*float64(limit) {
 		return time.Duration(float64(span) / scale)
 	}
 	return limit
 }
 
-func (r *Roster) advance(now time.Duration) {
+func (r *PeerTable) advance(now time.Duration) {
 	r.table.Now = max(r.table.Now, now)
 	r.table.Population.Advance(r.table.Now)
 }
 
 // delayExpiry keeps the slots of the peers that may be connected to a silent gateway.
-func (r *Roster) delayExpiry() {
+func (r *PeerTable) delayExpiry() {
 	silence := float64(r.source.GetGatewaySilence()) * r.clock.getScale()
 	r.table.Population.SetExpiryDelay(time.Duration(min(silence, float64(r.table.Now-r.earliestSilence))))
 }
 
 // putPeer adds a peer or, with a spec, updates its declaration. It returns the peer's row with that spec.
-func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
+func (r *PeerTable) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
 	index, ok := r.table.indexes[peerID]
 	if !ok {
 		index = r.table.Population.AddPeer(convertSpec(spec))
@@ -274,7 +274,7 @@ func (r *Roster) putPeer(peerID uint64, spec *wire.PeerSpec) Peer {
 	return peer
 }
 
-func (r *Roster) addRow(peerID uint64, index policy.PeerIndex) {
+func (r *PeerTable) addRow(peerID uint64, index policy.PeerIndex) {
 	r.table.indexes[peerID] = index
 	row := Peer{ID: peerID, Index: index, State: policy.StateUnknown}
 	r.table.Peers, r.table.sharedRows = append(r.table.Peers, row), append(r.table.sharedRows, &row)
@@ -288,13 +288,13 @@ func convertSpec(spec *wire.PeerSpec) policy.PeerSpec {
 	}
 }
 
-func (r *Roster) observeAll(peerIDs []uint64, observed policy.Presence) {
+func (r *PeerTable) observeAll(peerIDs []uint64, observed policy.Presence) {
 	for _, peerID := range peerIDs {
 		r.table.Population.Observe(r.putPeer(peerID, nil).Index, observed, r.table.Now)
 	}
 }
 
-func (r *Roster) refreshAll() {
+func (r *PeerTable) refreshAll() {
 	onlinePeerIDs := r.source.ListOnlinePeers()
 	if r.isBlind && len(onlinePeerIDs) > 0 {
 		r.openGap()
@@ -312,7 +312,7 @@ func (r *Roster) refreshAll() {
 }
 
 // refresh reads one peer's presence from the source. mayHaveVisited means that a whole connection may have been missed.
-func (r *Roster) refresh(peerID uint64, mayHaveVisited bool) {
+func (r *PeerTable) refresh(peerID uint64, mayHaveVisited bool) {
 	state, report := r.source.GetPeer(peerID)
 	peer, observed := r.putPeer(peerID, addMeasuredUplink(report, r.table.Find(peerID).Spec)), policy.Unknown
 	peer.Distrusted, peer.IsPartitioned = r.distrustCounts[peerID] > 0, state == presence.Unknown && r.source.IsBehindPartition(peerID)
@@ -351,7 +351,7 @@ func addMeasuredUplink(report *wire.PeerPresence, previous *wire.PeerSpec) *wire
 }
 
 // publish stores a row with its current state, and passes it to the subscribers if it changed.
-func (r *Roster) publish(peer Peer) {
+func (r *PeerTable) publish(peer Peer) {
 	peer.State = r.table.Population.Classify(peer.Index)
 	if peer == r.table.Peers[peer.Index] {
 		return

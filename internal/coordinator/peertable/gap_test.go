@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"context"
@@ -53,7 +53,7 @@ func TestAbsencesFollowHistoryOfUnobservedPeriod(t *testing.T) {
 
 func TestPauseIsNoAbsence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Roster{source: departedSource{}, reports: map[uint64]*wire.PeerPresence{}, clock: newClock(func() *wire.Clock { return nil }, 0), table: Table{
+		r := &PeerTable{source: departedSource{}, reports: map[uint64]*wire.PeerPresence{}, clock: newClock(func() *wire.Clock { return nil }, 0), table: Table{
 			Population: policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings())), indexes: map[uint64]policy.PeerIndex{},
 		}}
 		r.advance(r.clock.getTime())

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"context"
@@ -20,9 +20,9 @@ const (
 	maxPeersPerObservation = 4096
 )
 
-// Record passes the roster's changes to commit as observations, until ctx ends or commit fails.
+// Record passes the peer table's changes to commit as observations, until ctx ends or commit fails.
 // lastObservation is the end of the stored history; the time since then is recorded as unknown.
-func (r *Roster) Record(ctx context.Context, lastObservation time.Duration, commit func(*wire.Observation) error) error {
+func (r *PeerTable) Record(ctx context.Context, lastObservation time.Duration, commit func(*wire.Observation) error) error {
 	changes, cancel := r.Subscribe()
 	defer cancel()
 	recorder := recorder{commit: commit, specs: map[uint64]*wire.PeerSpec{}}

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 )
 
 func TestOnlyThePeersWithTheMostUptimeAreStable(t *testing.T) {
-	r := &Roster{table: Table{
+	r := &PeerTable{table: Table{
 		Population: policy.NewPopulation(ConvertSettings(wire.NewDefaultSettings())), indexes: map[uint64]policy.PeerIndex{},
 	}}
 	var peerIDs []uint64

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"time"
@@ -13,7 +13,7 @@ const (
 	maxGapWait = 3 * maxRecordInterval
 )
 
-// gap is a period that the roster did not observe, and that another coordinator may have recorded.
+// gap is a period that the peer table did not observe, and that another coordinator may have recorded.
 type gap struct {
 	// end is in policy time, and endedAt in real time. The zero value means that no gap is open.
 	end     time.Duration
@@ -21,10 +21,10 @@ type gap struct {
 }
 
 // openGap requires mutex.
-func (r *Roster) openGap() { r.gap = gap{r.table.Now, time.Now()} }
+func (r *PeerTable) openGap() { r.gap = gap{r.table.Now, time.Now()} }
 
 // skipPause marks the time since the last tick as unobserved. It requires mutex, and a following refreshAll.
-func (r *Roster) skipPause() {
+func (r *PeerTable) skipPause() {
 	for index := range r.table.Peers {
 		r.noteOnlineTime(&r.table.Peers[index])
 		r.table.Population.Observe(policy.PeerIndex(index), policy.Unknown, r.table.Now)
@@ -35,28 +35,28 @@ func (r *Roster) skipPause() {
 }
 
 // noteOnlineTime must be called before a row leaves the online state. It requires mutex.
-func (r *Roster) noteOnlineTime(peer *Peer) {
+func (r *PeerTable) noteOnlineTime(peer *Peer) {
 	if peer.IsOnline() && r.onlineTimes != nil {
 		r.onlineTimes[peer.ID] = r.table.Now
 	}
 }
 
 // HasRecentGap reports whether the absences may still lack what the history knows about an unobserved period.
-func (r *Roster) HasRecentGap() bool {
+func (r *PeerTable) HasRecentGap() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.gap != gap{} && time.Since(r.gap.endedAt) < maxGapWait
 }
 
 // CanCloseGap reports whether a history that ends at lastObservation covers an open gap.
-func (r *Roster) CanCloseGap(lastObservation time.Duration) bool {
+func (r *PeerTable) CanCloseGap(lastObservation time.Duration) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.gap != gap{} && lastObservation >= r.gap.end.Truncate(time.Millisecond)
 }
 
 // CloseGap takes the absences of the peers that are not online from a history for which CanCloseGap holds.
-func (r *Roster) CloseGap(history History) error {
+func (r *PeerTable) CloseGap(history History) error {
 	r.mutex.RLock()
 	closed := r.gap
 	r.mutex.RUnlock()

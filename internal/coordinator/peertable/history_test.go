@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"log/slog"
@@ -164,7 +164,7 @@ func TestUnusableModelIsIgnored(t *testing.T) {
 	}
 }
 
-// BenchmarkLoad starts a roster of 30,000 peers from eight weeks of history. Run it with -benchtime 1x.
+// BenchmarkLoad starts a peer table of 30,000 peers from eight weeks of history. Run it with -benchtime 1x.
 func BenchmarkLoad(b *testing.B) {
 	f := newHistoryFixture(b, 30_000, 56)
 	load := func(b *testing.B) {

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"github.com/selwyn-commons/holdfast/internal/policy"

@@ -1,4 +1,4 @@
-package roster
+package peertable
 
 import (
 	"maps"
@@ -13,10 +13,10 @@ const stableRankingInterval = time.Hour
 
 // IsStable reports whether a peer is among the 5% that are online most. These hold more than their share of the copies,
 // and are the only holders of many files at night. It takes no lock.
-func (r *Roster) IsStable(peerID uint64) bool { return (*r.stablePeers.Load())[peerID] }
+func (r *PeerTable) IsStable(peerID uint64) bool { return (*r.stablePeers.Load())[peerID] }
 
 // rankStablePeers requires the mutex.
-func (r *Roster) rankStablePeers() {
+func (r *PeerTable) rankStablePeers() {
 	availabilities := map[uint64]float64{}
 	for _, peer := range r.table.Peers {
 		if peer.State != policy.StateExpired {
