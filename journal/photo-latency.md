@@ -84,6 +84,24 @@ The read-ahead's target therefore lacks the 1 s.
 | BBR on the peers' sockets | | 623 ms | No: only Linux has it, and only if root has loaded its module. The lab would overstate the gain. |
 | No TCP window at all, as a bound | −45%; −61% | | |
 
+## Result
+
+**The target is missed.** The gateways before and after ran as consecutive phases of one cluster with new peers. All these runs had the window of one latency, which was then undone.
+
+| Run | Photos' p99 before, ms | After |
+| --- | --- | --- |
+| Small, slow uplinks, seed 1, on which the constants were chosen | 806 | 708 |
+| Small, slow, seed 6, without churn; read-ahead had the target of a photo | 1,870 | 1,565; 1,509 with the earlier hedges |
+| Small, slow, seed 6, an evening | 2,517; 2,753 | 2,505; 2,527 |
+| Small, tiered, seed 7, an evening | 1,121; 1,071 | 1,015; 1,014 |
+| The same, single photos only | 780; 768 | **823; 824** |
+| Full, with 1,800 files for 12 s, seeds 2, 3 and 4; the fetch alone | 903; 953; 964 | **971**; 889; 947 |
+
+So real runs gained 0 to 16%, and **at full size no gain in p99 is shown**, where the model had promised 14 to 27%. There, a request had 17 to 32% more bytes, and hedged bytes fell from 6 to 8% to 3 to 4%.
+Households' p95 delay was 13, 16 and 21 ms, against 11, 18 and 15. Separate clusters are no comparison: their placements differ, and seed 6 then gave 1,706 ms before and 1,967 after.
+
+The full runs give only the fetch because both builds missed 77 to 209 of about 4,500 reads in them, through [a stall of reads by name](bugs/leases-after-a-quick-return.md).
+
 ## What remains
 
 - Where the holders of the popular files are saturated, no order helps. In a small evening with seed 6, the 17 peers with the most files sent 62 to 89% of their links' rates, and the p99 fell only from 2.5 and 2.8 s to 2.5 s.
