@@ -134,6 +134,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [A history check of leases, bulk changes and the read path](history-check-of-leases-and-reads.md)
 - [Where the manual promised less than the requirements](promises-review.md)
 - [Review of the third release's known issues](review-of-known-issues.md)
+- [Review of the changes since `b350de86`](review-of-last-changes.md)
 - [The regression scripts after the catalog log](regressions-after-catalog-log.md)
 - [Second reading of the changed tests](second-reading-of-tests.md)
 - [Failures of `make test-race` at a load average of 100 to 140](race-failures.md)
