@@ -19,9 +19,15 @@ holdfast-lab reference --members 40 --files 300 --gateways 6 --gateway-cores 0 -
 | The same with a warm-up of 12 s | 0 of 703 |
 | `2042e6aa` and its parent, with 300 members | 77 to 209 of about 4,500, in all six phases |
 
-## What is known
+## Cause
 
 Every phase begins with a restart of all gateways, so the kill came 8 s after that. Six full-size runs with 9 s of warm-up and an outage of 7 s had no miss.
 
 A gateway that had run throughout and the one that had just returned got each lease in the same millisecond, and two shards of one coordinator were 2.7 s apart.
-That points to the new leader rather than to a gateway's delay before it dials again. The leader had logged its election and its file index at once. The cause was not found.
+That points to the new leader rather than to a gateway's delay before it dials again. The leader had logged its election and its file index at once.
+
+In its first 6 s, a coordinator that has restarted answers nothing for a shard until most of 32 peers have shown it their log positions (`waitForPeerPositions`), which reveals a loss of all servers' disks.
+The other coordinators hand its shards back without regard to that. In the one log that was examined, the coordinator confirmed its directory at 37.89 s, and the leases returned at 43.90 s: at that timeout.
+So most of those peers did not answer. Probably they had left just before, and still counted as reachable after the gateways' restart; that part was not checked.
+
+A fix that was not tried: a coordinator whose own 6 s have passed keeps its shards until those of the preferred one have passed too.
