@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,6 +35,7 @@ func TestDamagedReplicaFailsStartupWhileOtherGroupsLead(t *testing.T) {
 	defer groups.Close()
 	names, err := groups.Readdirnames(0)
 	testutil.RequireNoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "group-") })
 	damagedPath := filepath.Join(groups.Name(), names[len(names)-1])
 	manifests, err := filepath.Glob(filepath.Join(damagedPath, "MANIFEST-*"))
 	testutil.RequireNoError(t, err)
