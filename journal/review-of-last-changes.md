@@ -14,7 +14,7 @@ The first four were shown on the unchanged programs, twice or more, and passed w
 | 10,000 anonymous connections with an unfinished ClientHello took a gateway from 64 to 1,220 MB, against 281 MB in `b350de86`. | The limit of concurrent handshakes rose from 2,048 to 10,240, and each could buffer 64 KiB. | `6ad0c439`: a client may send 8 KiB. The same load now takes 252 MB. |
 | `TestOverloadedUplinksKeepTheirGoodputAndRecover` failed in 5 of 47 runs, and in none of 36 before `2042e6aa`. | That commit reduced a holder's window to one latency, which made a light client's large photo late. The first guess, the new order by targets, was wrong. | `11abcc44`: the window is two latencies again. The test then passed 104 of 104 runs. |
 | `TestWakeThresholdDelaysNoResponseOrMarker` failed about once in 300 runs, also in `b350de86`. | Its reference run varied with the order of two goroutines. The measured run had the same delay in 4,491 runs. | `35c88e19`: the test orders them, with the same bounds. |
-| `TestDamagedReplicaFailsStartupWhileOtherGroupsLead` timed out in every run on tmpfs, also in `b350de86`. | It damaged the last entry of a directory that also has the file `address`. The order of the entries depends on the file system. | The test must choose among the names that start with `group-`. With that, it passed 10 of 10 runs on tmpfs and on disk. |
+| `TestDamagedReplicaFailsStartupWhileOtherGroupsLead` timed out in every run on tmpfs, also in `b350de86`. | It damaged the last entry of a directory that also has the file `address`. The order of the entries depends on the file system. | `d3624d38`: it chooses among the names that start with `group-`, and then passed 10 of 10 runs on tmpfs and on disk. |
 
 An earlier test of private prefixes had tried every route, and found nothing. The three gaps were all in how the setting is made, and none in how it is enforced.
 
