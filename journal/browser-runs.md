@@ -1,4 +1,8 @@
-# The main job before the work on CPU time
+# Runs of the main job with browsers
+
+The current figures are those of [`51a8eebd`](#results-at-51a8eebd).
+
+## Before the work on CPU time
 
 These were the figures of [the main job](../docs/performance.md#the-main-job) for `75560598`, and for `bf7178ff` in the capped variant, beside the third release, `b2fc85d`.
 Each run had 4,000 files and about 17,900 reads in 45 s. Cells give seeds 2, 3 and 4, or their range. The rival ran once.
@@ -113,3 +117,52 @@ Cells give seed 2, seed 3 with slow uplinks, and seed 4, as far as they ran, or 
 | CPU time | A host with other tenants | Equal phases differ by up to 18%. |
 
 Placement at noon, no cache, scans and other gateway faults were not measured on this commit. The journal has them for [the second release](plain-http-runs.md).
+
+## Results at 51a8eebd
+
+```sh
+holdfast-lab reference --gateways 6 --first-hour 23 --hours 1 --seed 41 --uplinks tiered --directory /dev/shm --files 3000 \
+    --preload-delay 8s --warmup 9s --duration 21s --drain 5s --phase evening --phase evening,protocol=http
+```
+
+The runs with `--uplinks slow` had only the first phase. The third release ran in the same lab, with `--executable` and `--floor 3`, alternately with Holdfast on one virtual machine with 32 AMD EPYC cores.
+Cells give seeds 41, 42 and 43, which had 8,195, 8,662 and 8,200 reads and were not used for tuning. Every body was checked, and each phase killed a gateway and the leader of two shards.
+No run had a violation, or refused any of its 32 to 37 uploads.
+
+| HTTP/2 | Holdfast | Third release | Holdfast, slow uplinks | Third release, slow uplinks |
+| --- | --- | --- | --- | --- |
+| Misses | 0, 0, 0 | 1, 28, 3 | 2, 0, 0 | 8, 7, 7 |
+| Reads unfinished | 4, 13, 6 | 5, 19, 5 | 55, 14, 9 | 28, 19, 11 |
+| MB/s in time, of 464, 471 and 484 offered | 462, 435, 448 | 457, 415, 447 | 360, 438, 436 | 411, 414, 432 |
+| MB in time for each gateway CPU second | 182, 155, 180 | 125, 113, 122 | 146, 172, 174 | 118, 111, 114 |
+| Gateways' CPU seconds per GB | 5.5, 6.4, 5.6 | 8.0, 8.8, 8.2 | 6.8, 5.8, 5.7 | 8.4, 9.0, 8.7 |
+| Bytes between gateways for each byte read | 0.55, 0.57, 0.52 | 0.74, 0.70, 0.79 | 0.54, 0.55, 0.52 | 0.73, 0.78, 0.74 |
+| Byte hit rate, % | 55, 54, 56 | 50, 52, 54 | 51, 55, 58 | 59, 56, 59 |
+| Photos, p50, ms | 63, 86, 68 | 117, 300, 119 | 59, 65, 78 | 94, 197, 148 |
+| Photos, p99, s | 0.83, 1.17, 0.82 | 1.02, 2.54, 0.93 | 1.68, 1.33, 1.24 | 1.74, 2.11, 1.50 |
+| Players' slowest first byte, s | 0.41, 0.98, 0.57 | 6.6, 23, 16 | 0.44, 0.48, 0.51 | 22, 24, 19 |
+| Players' slowest seek, s | 0.25, 0.35, 0.69 | 0.78, 4.7, 0.69 | 0.83, 0.30, 0.66 | 2.0, 2.4, 0.31 |
+| Video downloads: first byte, p50, s | 1.9, 1.4, 0.7 | 0.8, 6.2, 1.1 | 11.8, 5.6, 0.8 | 2.2, 7.3, 5.8 |
+| Uploads, p50, ms | 174, 171, 155 | 273, 467, 304 | 184, 162, 182 | 258, 478, 281 |
+| Households' added delay, p95, ms | 11, 19, 16 | 12, 18, 14 | 19, 19, 18 | 18, 18, 17 |
+
+| Plain HTTP/1.1 | Holdfast | Third release |
+| --- | --- | --- |
+| Misses | 0, 0, 0 | 1, 2, 3 |
+| Reads unfinished | 5, 13, 6 | 6, 8, 5 |
+| MB in time for each gateway CPU second | 214, 165, 219 | 162, 137, 147 |
+| Gateways' CPU seconds per GB | 4.7, 6.1, 4.6 | 6.2, 7.3, 6.8 |
+| Bytes between gateways for each byte read | 0.54, 0.63, 0.54 | 0.75, 0.77, 0.78 |
+| Byte hit rate, % | 55, 51, 56 | 54, 56, 54 |
+| Photos, p50, ms | 84, 124, 99 | 84, 144, 109 |
+| Photos, p99, s | 1.95, 2.72, 1.59 | 1.88, 2.89, 1.68 |
+| Players' slowest first byte, s | 0.46, 0.71, 0.54 | 8.4, 9.2, 15 |
+| Video downloads: first byte, p50, s | 1.8, 3.2, 0.8 | 0.2, 2.1, 0.7 |
+| Uploads, p50, ms | 122, 156, 147 | 218, 248, 206 |
+| Households' added delay, p95, ms | 11, 18, 15 | 10, 17, 14 |
+
+- Holdfast's two misses were a photo and a video download by hash, both late around the kills, and neither at the killed gateway. That run is worse than the third release's in bytes in time, unfinished reads, hit rate and videos' first byte. The cause was not investigated.
+- Of the third release's 60 misses, 32 were Safari's ranges, 24 late photos, three refused photos and one a late video.
+- The virtual CPUs waited for the host's for 747 s during the third release's runs of seed 42, 229 s during those of seed 43, and 307 s during Holdfast's of seed 42. The others waited 33 to 38 s. This favors Holdfast, and only seed 41 is a quiet comparison: 1.46, 1.24 and 1.32 times the bytes for each CPU second. The only photo p99 under half of the third release's is from seed 42.
+- The runs were scaled [as above](#what-they-scaled), but the hour took 21 s and the drain 5 s, so a run has one kill in 8,400 reads, and the killed servers return after 7 s.
+- The rival and redirects did not run again. Their latest figures are [those beside `cfd084f0`](#their-results).
