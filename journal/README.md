@@ -132,6 +132,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [`make check` after takedowns, S3 versions and the new admission](make-check-with-new-features.md)
 - [A history check of takedowns, S3 versions and catalog outages](history-check-of-features.md)
 - [A history check of leases, bulk changes and the read path](history-check-of-leases-and-reads.md)
+- [The final check of the promises](final-check.md)
 - [Where the manual promised less than the requirements](promises-review.md)
 - [Review of the third release's known issues](review-of-known-issues.md)
 - [Review of the changes since `b350de86`](review-of-last-changes.md)
