@@ -33,3 +33,15 @@ and a model tester judged it as strict as before. So late evictions under CPU st
 | Commit | Clusters at once | Seeds | Requests | Violations | Time |
 | --- | --- | --- | --- | --- | --- |
 | `099ba888`, at a raised priority on a busy machine | 7 | 21 | 34.3 million | 0 | 20 minutes |
+| `51a8eebd`, on 16 cores of a busy machine whose host withheld up to 75% of the CPU time | 8 | 21 | 17.9 million | **289, in two seeds** | 20 minutes |
+| The same programs, on 32 cores of which the host withheld 23% | 11 | 21 | 20.0 million | **21, in one seed** | 10 minutes |
+
+## Open failures
+
+No run lost a file or returned wrong bytes, and each of these seeds passed in the other two runs. I did not repeat the check until it passed. Whether the changes after `099ba888` made them likelier is unknown.
+
+| Run | Seed | Violations | What the history and the logs show |
+| --- | --- | --- | --- |
+| Second | 15 | 281 of `copy-limit`, `rejoin-limit` and `no-deletion`, and a delete that took 10.8 s | A leader lost its quorum without any coordinator's fault, while the host withheld most of the CPU time and twelve peers returned. In the one file examined, a repair's copy arrived 7 s after that return, and was the fifth at a limit of four for about 3 s. Four copies remained. |
+| Second | 18 | 7 of `delete-visible` | A gateway's clock jumped by 48 hours, which it took for a suspension. It then did not confirm deletes for 1.7 s, so they answered 202. No deleted file was served. Why it did not confirm was not traced. |
+| Third | 2 | 21 of `repair-storm` | In the one file examined, a fourth copy was written at a `floor` of three and a limit of five, 12 s after a holder had returned, between faults of three coordinators. The cause was not found. |
