@@ -115,7 +115,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 ## Measurements
 
 - [Measuring browsers, busy gateways and failures](browser-workload.md)
-- [The main job before the work on CPU time](browser-runs.md)
+- [Runs of the main job with browsers](browser-runs.md)
 - [Measuring with full-size files over home links](reference-workload.md)
 - [Making the main job fit on one machine](main-job.md)
 - [The main job with plain HTTP clients](plain-http-runs.md)

@@ -161,8 +161,26 @@ No run had a violation, or refused any of its 32 to 37 uploads.
 | Uploads, p50, ms | 122, 156, 147 | 218, 248, 206 |
 | Households' added delay, p95, ms | 11, 18, 15 | 10, 17, 14 |
 
-- Holdfast's two misses were a photo and a video download by hash, both late around the kills, and neither at the killed gateway. That run is worse than the third release's in bytes in time, unfinished reads, hit rate and videos' first byte. The cause was not investigated.
-- Of the third release's 60 misses, 32 were Safari's ranges, 24 late photos, three refused photos and one a late video.
-- The virtual CPUs waited for the host's for 747 s during the third release's runs of seed 42, 229 s during those of seed 43, and 307 s during Holdfast's of seed 42. The others waited 33 to 38 s. This favors Holdfast, and only seed 41 is a quiet comparison: 1.46, 1.24 and 1.32 times the bytes for each CPU second. The only photo p99 under half of the third release's is from seed 42.
+| `--uplinks slow --capped 0.3 --cache 0.2`, HTTP/2 | Holdfast | Third release |
+| --- | --- | --- |
+| Misses | 0, 1, 0 | 1, 2, 4 |
+| Reads unfinished | 11, 13, 10 | 11, 5, 7 |
+| MB/s in time | 443, 435, 432 | 451, 456, 443 |
+| MB in time for each gateway CPU second | 186, 193, 174 | 129, 133, 137 |
+| Gateways' CPU seconds per GB | 5.4, 5.2, 5.7 | 7.8, 7.5, 7.3 |
+| Bytes between gateways for each byte read | 0.63, 0.62, 0.70 | 0.69, 0.71, 0.71 |
+| Byte hit rate, % | 72, 70, 67 | 70, 69, 72 |
+| Photos, p50, ms | 11, 15, 10 | 37, 60, 44 |
+| Photos, p99, s | 1.38, 1.29, 1.34 | 1.19, 1.35, 1.37 |
+| Players' slowest first byte, s | 0.44, 0.44, 0.75 | 9.7, 7.1, 19 |
+| Video downloads: first byte, p50, s | 2.9, 3.6, 10.3 | 0.2, 0.9, 1.5 |
+| Uploads, p50, ms | 209, 201, 230 | 282, 287, 260 |
+| Households' added delay, p95, ms | 17, 17, 17 | 17, 16, 16 |
+
+- The capped runs had a quiet host. Holdfast's miss was a photo by link, late at the killed servers' return. Five of the third release's seven were Safari's ranges. Holdfast's video downloads started later in all three, and its photos' p99 was no lower.
+- Holdfast's two other misses were a photo and a video download by hash, both late around the kills, and neither at the killed gateway. That run is worse than the third release's in bytes in time, unfinished reads, hit rate and videos' first byte. The cause was not investigated.
+- Of the third release's 60 misses without caps, 32 were Safari's ranges, 24 late photos, three refused photos and one a late video.
+- The virtual CPUs waited for the host's for 747 s during the third release's runs of seed 42, 229 s during those of seed 43, and 307 s during Holdfast's of seed 42. The others waited 33 to 38 s. This favors Holdfast, and without caps only seed 41 is a quiet comparison: 1.46, 1.24 and 1.32 times the bytes for each CPU second. The only photo p99 under half of the third release's is from seed 42.
 - The runs were scaled [as above](#what-they-scaled), but the hour took 21 s and the drain 5 s, so a run has one kill in 8,400 reads, and the killed servers return after 7 s.
 - The rival and redirects did not run again. Their latest figures are [those beside `cfd084f0`](#their-results).
+- The first version, `5713c71`, cannot run this workload: its gateway exits with `unknown flag: --s3-address`.
