@@ -38,3 +38,8 @@ goroutines of the gateway was reported that way, although its test passed.
 | A `-run` pattern in the Makefile | Rejected: a renamed test leaves the set unnoticed. |
 | A marker call in each test | Rejected: every other test would have to skip itself, also those that start their own processes. |
 | Function values passed to `clustertest.Main` | Chosen: the compiler checks them. |
+
+## Over ten minutes again
+
+With more tests, a whole run took 631 s on a fresh machine, and 742 s on a shared one. The simulation under the race detector still ends last, and fewer seeds would lose coverage.
+The stages that only compile now start before the installation of the tests' programs, which takes about a minute on a fresh machine. That gain was not measured, and a run with the programs installed still takes over ten minutes.
