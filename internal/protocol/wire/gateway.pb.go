@@ -392,14 +392,18 @@ type CopyFilesRequest struct {
 	ComputesSha256 bool `protobuf:"varint,40,opt,name=computes_sha256,json=computesSha256,proto3" json:"computes_sha256,omitempty"`
 	// Without a destination, true verifies one random chunk of each file. Release 1 verifies all.
 	SamplesChunk bool `protobuf:"varint,41,opt,name=samples_chunk,json=samplesChunk,proto3" json:"samples_chunk,omitempty"`
-	// Some of the files are below floor, so a slow destination gets them before those of other requests.
+	// The files are at risk, so they precede those of routine requests at their source and at a slow destination.
 	IsUrgent bool `protobuf:"varint,42,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// Another peer could take the files, so the gateway ends the request with is_destination_full if the destination is slow.
 	AbandonsSlowDestination bool `protobuf:"varint,43,opt,name=abandons_slow_destination,json=abandonsSlowDestination,proto3" json:"abandons_slow_destination,omitempty"`
 	// Earlier requests staged files whose activation follows this one, so the gateway does not wait for an unreachable source.
 	DelaysActivation bool `protobuf:"varint,44,opt,name=delays_activation,json=delaysActivation,proto3" json:"delays_activation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_urgent: the files have at most one reachable copy, so they precede all others.
+	IsLastCopy bool `protobuf:"varint,45,opt,name=is_last_copy,json=isLastCopy,proto3" json:"is_last_copy,omitempty"`
+	// The gateway may end the request with is_deferred.
+	IsDeferrable  bool `protobuf:"varint,46,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -509,6 +513,20 @@ func (x *CopyFilesRequest) GetDelaysActivation() bool {
 	return false
 }
 
+func (x *CopyFilesRequest) GetIsLastCopy() bool {
+	if x != nil {
+		return x.IsLastCopy
+	}
+	return false
+}
+
+func (x *CopyFilesRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
+}
+
 type CopyFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seqset.Set of the generations that were verified and, with a destination, synced there.
@@ -531,6 +549,8 @@ type CopyFilesResponse struct {
 	IsSourceServing bool `protobuf:"varint,53,opt,name=is_source_serving,json=isSourceServing,proto3" json:"is_source_serving,omitempty"`
 	// The size of the parts of unfinished files that the destination keeps for a later request.
 	ResumableBytes int64 `protobuf:"varint,185,opt,name=resumable_bytes,json=resumableBytes,proto3" json:"resumable_bytes,omitempty"`
+	// The other files did not begin, because the source was sending files at risk. That shows nothing about any peer.
+	IsDeferred bool `protobuf:"varint,54,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// By generation. Release 1 returns none.
 	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -628,6 +648,13 @@ func (x *CopyFilesResponse) GetResumableBytes() int64 {
 		return x.ResumableBytes
 	}
 	return 0
+}
+
+func (x *CopyFilesResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
@@ -1149,7 +1176,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xc1\x03\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x88\x04\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -1161,7 +1188,10 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\rsamples_chunk\x18) \x01(\bR\fsamplesChunk\x12\x1b\n" +
 	"\tis_urgent\x18* \x01(\bR\bisUrgent\x12:\n" +
 	"\x19abandons_slow_destination\x18+ \x01(\bR\x17abandonsSlowDestination\x12+\n" +
-	"\x11delays_activation\x18, \x01(\bR\x10delaysActivation\"\x95\x04\n" +
+	"\x11delays_activation\x18, \x01(\bR\x10delaysActivation\x12 \n" +
+	"\fis_last_copy\x18- \x01(\bR\n" +
+	"isLastCopy\x12#\n" +
+	"\ris_deferrable\x18. \x01(\bR\fisDeferrable\"\xb6\x04\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
@@ -1171,7 +1201,9 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x12unsent_generations\x183 \x01(\fR\x11unsentGenerations\x120\n" +
 	"\x14is_source_overloaded\x184 \x01(\bR\x12isSourceOverloaded\x12*\n" +
 	"\x11is_source_serving\x185 \x01(\bR\x0fisSourceServing\x12(\n" +
-	"\x0fresumable_bytes\x18\xb9\x01 \x01(\x03R\x0eresumableBytes\x12D\n" +
+	"\x0fresumable_bytes\x18\xb9\x01 \x01(\x03R\x0eresumableBytes\x12\x1f\n" +
+	"\vis_deferred\x186 \x01(\bR\n" +
+	"isDeferred\x12D\n" +
 	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

@@ -513,8 +513,10 @@ type PeerHealth struct {
 	Releasing bool `protobuf:"varint,10,opt,name=releasing,proto3" json:"releasing,omitempty"`
 	// What the peer's uplink can carry for the archive, as it has measured it; 0 while unknown.
 	MeasuredUplinkBytesPerSecond int64 `protobuf:"varint,11,opt,name=measured_uplink_bytes_per_second,json=measuredUplinkBytesPerSecond,proto3" json:"measured_uplink_bytes_per_second,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The bytes that the quota and the disk leave for further copies. The first four releases omit it.
+	FreeBytes     *int64 `protobuf:"varint,12,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHealth) Reset() {
@@ -585,6 +587,13 @@ func (x *PeerHealth) GetReleasing() bool {
 func (x *PeerHealth) GetMeasuredUplinkBytesPerSecond() int64 {
 	if x != nil {
 		return x.MeasuredUplinkBytesPerSecond
+	}
+	return 0
+}
+
+func (x *PeerHealth) GetFreeBytes() int64 {
+	if x != nil && x.FreeBytes != nil {
+		return *x.FreeBytes
 	}
 	return 0
 }
@@ -1921,7 +1930,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +
-	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\"\xf6\x01\n" +
+	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\"\xa9\x02\n" +
 	"\n" +
 	"PeerHealth\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1c\n" +
@@ -1931,7 +1940,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x11inventory_version\x18\x04 \x01(\x04R\x10inventoryVersion\x12\x1c\n" +
 	"\treleasing\x18\n" +
 	" \x01(\bR\treleasing\x12F\n" +
-	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\"\x9f\x01\n" +
+	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\x12\"\n" +
+	"\n" +
+	"free_bytes\x18\f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
+	"\v_free_bytes\"\x9f\x01\n" +
 	"\vPingRequest\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12/\n" +
@@ -2094,6 +2106,7 @@ func file_wire_peer_proto_init() {
 		return
 	}
 	file_wire_peer_proto_msgTypes[1].OneofWrappers = []any{}
+	file_wire_peer_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
