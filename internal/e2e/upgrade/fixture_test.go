@@ -72,6 +72,8 @@ var fixtures = map[string]*fixture{
 	killedFixtureName:   {catalogVersion: 3, ending: endingKilled, serverCount: 3, basePort: 9691},
 	"v3-recovering":     {catalogVersion: 3, ending: endingRestored, serverCount: 1, basePort: 9711},
 	restoredFixtureName: {catalogVersion: 3, ending: endingRecovered, serverCount: 3, basePort: 9731},
+	"v4-killed":         {catalogVersion: 4, ending: endingKilled, serverCount: 3, basePort: 9751},
+	"v4-restored":       {catalogVersion: 4, ending: endingRecovered, serverCount: 1, basePort: 9771},
 }
 
 // makeStoredFile returns the same content in every release.
@@ -191,10 +193,19 @@ func (c testCluster) restoreWithOldRelease(f *fixture) {
 		mustSucceed(c.API.SetBucketSettings(c.T.Context(), storedBucket, client.BucketSettings{}))(c.T)
 	}
 	c.DestroyNodes(c.listCoordinators()...)
-	mustSucceed(c.runOldCommand("restore", c.getPath(backupName)))(c.T)
+	restore, recovery := []string{"restore", c.getPath(backupName)}, []string{"recover"}
+	hasLogStores := f.catalogVersion >= wire.CatalogVersion4
+	if hasLogStores {
+		c.DestroyNodes(c.listGateways()...)
+		restore, recovery = append(restore, "--accept-loss"), append(recovery, "--finish")
+	}
+	mustSucceed(c.runOldCommand(restore...))(c.T)
+	if hasLogStores {
+		mustSucceed(c.runOldCommand("credentials", "resume", "--all"))(c.T)
+	}
 	c.waitForService()
 	if f.ending == endingRecovered {
-		mustSucceed(c.runOldCommand("recover"))(c.T)
+		mustSucceed(c.runOldCommand(recovery...))(c.T)
 		c.requireFiles(storedLateFile)
 		c.requireContent("/v1/files/"+storedDeletedFile.Hash, nil)
 	}

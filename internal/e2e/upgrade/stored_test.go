@@ -66,6 +66,9 @@ func TestStoredClustersOpen(t *testing.T) {
 			}
 			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify", "--names")
 			c.requireRetention()
+			if f.catalogVersion >= wire.CatalogVersion4 {
+				c.WaitUntil(c.checkCatalogVersion)
+			}
 			c.requireFiles(c.Upload(clustertest.MakeContent(100)))
 			// The peers find these files in the earlier release's packs.
 			c.ApplyToNodes(c.KillNode, c.listCoordinators()...)
@@ -76,7 +79,7 @@ func TestStoredClustersOpen(t *testing.T) {
 
 func TestStoredBackupsRestore(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"v1", "v2-restored", "v3-recovering"} {
+	for _, name := range []string{"v1", "v2-restored", "v3-recovering", "v4-restored"} {
 		t.Run(name, func(t *testing.T) {
 			c := openFixture(t, name)
 			c.ApplyToNodes(c.WipeNode, c.ListServers()...)
@@ -223,4 +226,13 @@ func (c testCluster) requireRetention() {
 	if _, err := c.API.Undelete(ctx, name, client.UndeleteOptions{}); !errors.Is(err, client.ErrNotFound) {
 		c.T.Fatalf("undelete after a purge returned %v; expected %v", err, client.ErrNotFound)
 	}
+}
+
+// checkCatalogVersion fails until every group has this program's catalog version.
+func (c testCluster) checkCatalogVersion() error {
+	directory, err := wire.ReadDirectory.Call(c.T.Context(), c.Client().GetLeader(wire.RootGroup), &wire.Empty{})
+	if err == nil && !directory.HasCatalogVersion(wire.CurrentCatalogVersion) {
+		return fmt.Errorf("the catalog has version %d; expected %d", directory.GetCatalogVersion(), wire.CurrentCatalogVersion)
+	}
+	return err
 }

@@ -19,10 +19,12 @@ const (
 	CatalogVersion3 uint32 = 3
 	// CatalogVersion4 has a log that never goes back, and so numbers no acknowledgement.
 	CatalogVersion4 uint32 = 4
+	// CatalogVersion5 has the commands and fields that a program of version 4 would reject or ignore.
+	CatalogVersion5 uint32 = 5
 	// MinCatalogVersion is the lowest version at which this program serves. It only replays the commands of lower ones.
 	MinCatalogVersion = CatalogVersion4
 	// CurrentCatalogVersion is the highest version that this program implements.
-	CurrentCatalogVersion = CatalogVersion4
+	CurrentCatalogVersion = CatalogVersion5
 )
 
 // HasCatalogVersion reports whether every coordinator implements version. The directory may be nil.
