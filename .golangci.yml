@@ -10,6 +10,7 @@ linters:
     - bodyclose
     - durationcheck
     - errorlint
+    - forbidigo
     - makezero
     - nilnesserr
     - reassign
@@ -22,6 +23,10 @@ linters:
     errorlint:
       # Formatting with %v keeps an error out of the chain on purpose.
       errorf: false
+    forbidigo:
+      forbid:
+        - pattern: \.NewIter$
+          msg: use pebbleutil.NewIterator, which keeps its error across seeks
   exclusions:
     generated: strict
     presets:

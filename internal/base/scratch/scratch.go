@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 )
 
 const (
@@ -100,7 +101,7 @@ func (t *Table) Scan(firstKey string) iter.Seq2[string, []byte] {
 		if t.database == nil || t.err != nil {
 			return
 		}
-		rows, err := t.database.NewIter(&pebble.IterOptions{LowerBound: append([]byte(nil), firstKey...)})
+		rows, err := pebbleutil.NewIterator(t.database, &pebble.IterOptions{LowerBound: append([]byte(nil), firstKey...)})
 		if t.err = err; err != nil {
 			return
 		}

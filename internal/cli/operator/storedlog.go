@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
@@ -72,7 +73,7 @@ func (r *replayedLog) applyEntries(entries []logstore.StoredEntry) error {
 
 // exportChunks passes every record to write, in key order.
 func (r *replayedLog) exportChunks(groupID uint32, write func(*wire.StateChunk) error) (err error) {
-	iterator, err := r.db.NewIter(nil)
+	iterator, err := pebbleutil.NewIterator(r.db, nil)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -140,7 +141,7 @@ func (t *shardTransaction) forgetFiles(command *wire.ForgetFilesRequest) (result
 
 func (t *shardTransaction) listReferenceKeys(fileID []byte) (keys [][]byte) {
 	prefix := makeReferenceKey(fileID, nil)
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: wire.ComputePrefixEnd(prefix)})
+	iterator, err := pebbleutil.NewIterator(t.batch, &pebble.IterOptions{LowerBound: prefix, UpperBound: wire.ComputePrefixEnd(prefix)})
 	if err != nil {
 		t.fail(err)
 		return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -47,7 +48,7 @@ func TestBulkShardHasTheRecordsOfUploads(t *testing.T) {
 		}
 	}
 	expected, actual := map[string]string{}, map[string]string{}
-	iterator, err := shard.db.NewIter(nil)
+	iterator, err := pebbleutil.NewIterator(shard.db, nil)
 	requireSuccess(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		addRecord(expected, iterator.Key(), iterator.Value())

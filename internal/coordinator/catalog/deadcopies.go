@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -95,7 +96,7 @@ func (s *Shard) listUnremoved(firstVolumeID uint64, limit int, page *wire.ListDe
 }
 
 func (s *Shard) listDeleteBounds(reader pebble.Reader, firstKey []byte, limit int, page *wire.ListDeadCopiesResponse) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: makeKey(prefixHashDelete + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: firstKey, UpperBound: makeKey(prefixHashDelete + 1)})
 	if err != nil {
 		return err
 	}

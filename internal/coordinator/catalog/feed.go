@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -67,7 +68,7 @@ func (t *shardTransaction) trimFeed(timeMs int64) {
 // ReadFeed returns the first changes under a prefix, which may be none although later ones exist.
 func ReadFeed(database pebble.Reader, request *wire.ReadFeedRequest) (response *wire.ReadFeedResponse, err error) {
 	// One iterator reads the range and the entries from the same state.
-	iterator, err := database.NewIter(nil)
+	iterator, err := pebbleutil.NewIterator(database, nil)
 	if err != nil {
 		return nil, err
 	}

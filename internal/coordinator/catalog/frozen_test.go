@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 )
 
@@ -26,7 +27,7 @@ type recordedStep struct {
 }
 
 func encodeState(t fataler, reader pebble.Reader) (state []byte) {
-	iterator, err := reader.NewIter(nil)
+	iterator, err := pebbleutil.NewIterator(reader, nil)
 	requireSuccess(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		state = protowire.AppendBytes(protowire.AppendBytes(state, iterator.Key()), iterator.Value())

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -152,7 +153,7 @@ func (x *FileIndex) Fill(ctx context.Context) error {
 
 // fillPage returns the first key of the next page, or nil after the last page.
 func (x *FileIndex) fillPage(reader pebble.Reader, start []byte) (next []byte, err error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: makeKey(prefixFile + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: start, UpperBound: makeKey(prefixFile + 1)})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -46,7 +47,7 @@ func ReadInvitationPage(reader pebble.Reader, afterID uint64, maxCount int) (*wi
 	if err := ScanPeers(reader, func(_ uint64, spec *wire.PeerSpec) { peerCounts[spec.InvitationTag]++ }); err != nil {
 		return nil, err
 	}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: append(makeKey(prefixInvitation, afterID), 0), UpperBound: makeKey(prefixInvitation + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: append(makeKey(prefixInvitation, afterID), 0), UpperBound: makeKey(prefixInvitation + 1)})
 	if err != nil {
 		return nil, err
 	}

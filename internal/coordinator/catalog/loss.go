@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -191,7 +192,7 @@ func isRecoverable(meta *catalogpb.ShardMeta, volumeID uint64) bool {
 
 // ListVolumeIDs returns the IDs of at most limit volumes, in ascending order from firstID.
 func ListVolumeIDs(reader pebble.Reader, firstID uint64, limit int) (volumeIDs []uint64, err error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: makeKey(prefixVolume, firstID), UpperBound: makeKey(prefixVolume + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: makeKey(prefixVolume, firstID), UpperBound: makeKey(prefixVolume + 1)})
 	if err != nil {
 		return nil, err
 	}

@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// nameIterator is the part of pebble.Iterator that ScanNames uses.
+// nameIterator is the part of pebbleutil.Iterator that ScanNames uses.
 type nameIterator interface {
 	SeekGE(key []byte) bool
 	Next() bool
@@ -30,13 +31,13 @@ func openNameIterator(reader pebble.Reader, request *wire.ScanNamesRequest) (nam
 	if request.IncludesObjects && request.Prefix[0] != byte(wire.NameTable_NAME_TABLE_VERSIONS) {
 		return nil, link.Errorf(link.CodeInvalid, "includes_objects is set, but the prefix %.40q is not in the table of versions", request.Prefix)
 	}
-	iterator, err := reader.NewIter(makePrefixBounds(request.Prefix))
+	iterator, err := pebbleutil.NewIterator(reader, makePrefixBounds(request.Prefix))
 	if err != nil || !request.IncludesObjects {
 		return iterator, err
 	}
 	// A clone sees the same state, so an object that becomes a version, or the reverse, is listed exactly once.
 	bounds := &pebble.IterOptions{LowerBound: convertToObjectKey(request.Prefix), UpperBound: wire.ComputePrefixEnd(replaceTable(request.Prefix, wire.NameTable_NAME_TABLE_OBJECTS))}
-	objects, err := iterator.Clone(pebble.CloneOptions{IterOptions: bounds})
+	objects, err := iterator.Clone(bounds)
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
 	}
@@ -55,7 +56,7 @@ func convertToObjectKey(versionKey []byte) []byte {
 
 // versionIterator implements wire.ScanNamesRequest.IncludesObjects.
 type versionIterator struct {
-	versions, objects *pebble.Iterator
+	versions, objects *pebbleutil.Iterator
 	prefix            []byte
 	// objectKey is the current object's key as a version, or nil after the last object.
 	objectKey []byte

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -89,7 +90,7 @@ func (t *shardTransaction) isNeededByRecovery(file *catalogpb.FileRecord) bool {
 
 // listManifestGenerations returns the first maxPurgedGenerations of generations that have a manifest entry.
 func (t *shardTransaction) listManifestGenerations(volumeID uint64, generations seqset.Set) (found []uint64) {
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: makeKey(prefixManifest, volumeID), UpperBound: makeKey(prefixManifest, volumeID+1)})
+	iterator, err := pebbleutil.NewIterator(t.batch, &pebble.IterOptions{LowerBound: makeKey(prefixManifest, volumeID), UpperBound: makeKey(prefixManifest, volumeID+1)})
 	if err != nil {
 		t.fail(err)
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -31,7 +32,7 @@ func (t *shardTransaction) forgetRecoveredHash(fileID []byte) {
 // ListRecoveredFiles returns the first limit committed files after afterFileID that a recovery has recorded.
 func ListRecoveredFiles(reader pebble.Reader, afterFileID []byte, limit int) (files []*wire.RecoveredFile, err error) {
 	firstKey := slices.Concat(makeIDKey(prefixRecovered, afterFileID), make([]byte, min(len(afterFileID), 1)))
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: makeKey(prefixRecovered + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: firstKey, UpperBound: makeKey(prefixRecovered + 1)})
 	if err != nil {
 		return nil, err
 	}

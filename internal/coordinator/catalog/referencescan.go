@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -87,7 +88,7 @@ func ScanReferences(reader pebble.Reader, request *wire.ScanReferencesRequest) (
 }
 
 func (s *referenceScan) scanTable(reader pebble.Reader, table byte, start []byte) (err error) {
-	iterator, err := reader.NewIter(makePrefixBounds([]byte{table}))
+	iterator, err := pebbleutil.NewIterator(reader, makePrefixBounds([]byte{table}))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -181,7 +182,7 @@ func (t *shardTransaction) dropVersion(name *wire.VersionName, version *wire.Obj
 func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult) {
 	state := t.raiseRetentionClock(clockMs)
 	// The lower bound skips the storage engine's tombstones of the versions that expired earlier.
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{
+	iterator, err := pebbleutil.NewIterator(t.batch, &pebble.IterOptions{
 		LowerBound: makeKey(prefixExpiry, uint64(state.NextExpiryClockMs)), UpperBound: makeKey(prefixExpiry + 1),
 	})
 	if t.fail(err); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -162,7 +163,7 @@ func ScanHistory(reader pebble.Reader, cursor []byte, visit func(*wire.Observati
 // ReadHistoryPage returns the encoded observations after cursor, until they reach maxBytes. An empty cursor is the start.
 func ReadHistoryPage(reader pebble.Reader, cursor []byte, maxBytes int) (*wire.HistoryPage, error) {
 	prefix := makeKey(prefixHistory)
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, cursor, []byte{0}), UpperBound: makeKey(prefixHistory + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: slices.Concat(prefix, cursor, []byte{0}), UpperBound: makeKey(prefixHistory + 1)})
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/glob"
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/base/words"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -30,7 +31,7 @@ func SearchObjects(reader pebble.Reader, request *wire.SearchObjectsRequest) (re
 	makeKey := func(key string) []byte {
 		return wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, request.Bucket, key)
 	}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: makeKey(request.Prefix), UpperBound: wire.ComputePrefixEnd(makeKey(request.Prefix))})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: makeKey(request.Prefix), UpperBound: wire.ComputePrefixEnd(makeKey(request.Prefix))})
 	if err != nil {
 		return nil, err
 	}

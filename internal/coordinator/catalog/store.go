@@ -20,6 +20,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 )
 
 // FormatVersion is the version of the records and commands that this package writes.
@@ -69,7 +71,7 @@ func scanRecords[Record any, Pointer interface {
 	proto.Message
 }](reader pebble.Reader, prefix byte, visit func(key []byte, record Pointer) error,
 ) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
 	if err != nil {
 		return err
 	}

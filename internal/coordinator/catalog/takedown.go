@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -38,7 +39,7 @@ func ReadTakedown(reader pebble.Reader, fileID []byte) (*wire.TakedownRecord, er
 
 // FindUnfinishedTakedown returns the first record with HasNames or NeedsGateway whose file ID is above afterFileID, or nil.
 func FindUnfinishedTakedown(reader pebble.Reader, afterFileID []byte) (record *wire.TakedownRecord, err error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{
 		LowerBound: append(makeIDKey(prefixUnfinishedTakedown, afterFileID), 0), UpperBound: makeKey(prefixUnfinishedTakedown + 1),
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -84,7 +85,7 @@ func describeVolume(volumeID uint64, volume *Volume, isStable func(peerID uint64
 // ListVolumeFiles returns the manifest entries of the requested generations, in the request's order, and at most limit.
 func (s *Shard) ListVolumeFiles(reader pebble.Reader, request *wire.ListVolumeFilesRequest, limit int) (*wire.ListVolumeFilesResponse, error) {
 	response := &wire.ListVolumeFilesResponse{Epoch: s.GetMeta().GetEpoch()}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: makeKey(prefixManifest), UpperBound: makeKey(prefixManifest + 1)})
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: makeKey(prefixManifest), UpperBound: makeKey(prefixManifest + 1)})
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func (s *Shard) ListVolumeFiles(reader pebble.Reader, request *wire.ListVolumeFi
 	return response, errors.Join(err, iterator.Close())
 }
 
-func appendVolumeFiles(iterator *pebble.Iterator, files *wire.VolumeFiles, encodedGenerations []byte, limit int) error {
+func appendVolumeFiles(iterator *pebbleutil.Iterator, files *wire.VolumeFiles, encodedGenerations []byte, limit int) error {
 	generations, err := seqset.Parse(encodedGenerations)
 	if err != nil {
 		return link.Errorf(link.CodeInvalid, "generations of volume %016x: %w", files.VolumeId, err)

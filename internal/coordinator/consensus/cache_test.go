@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
@@ -29,7 +30,7 @@ func TestMemoryTablesLeaveCacheToBlocks(t *testing.T) {
 		testutil.RequireNoError(t, opened.Flush())
 		db = opened
 	}
-	iterator, err := db.NewIter(nil)
+	iterator, err := pebbleutil.NewIterator(db, nil)
 	testutil.RequireNoError(t, err)
 	defer iterator.Close()
 	for iterator.First(); iterator.Valid(); iterator.Next() {

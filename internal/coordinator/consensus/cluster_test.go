@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -410,7 +411,7 @@ func (c *testCluster) verifyReplicas(nodes ...*testNode) {
 
 func (n *testNode) listStateKeys() (keys []string) {
 	testutil.RequireNoError(n.cluster.t, n.getGroup().View(func(reader pebble.Reader) error {
-		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: countKey})
+		iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: countKey})
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -62,7 +63,7 @@ func (g *Group) BeginLocalExport(ctx context.Context) (exportID uint64, err erro
 			beginErr = link.Errorf(link.CodeOverloaded, "group %d has %d open exports; an abandoned one ends after %v", g.id, maxExports, exportIdleTimeout)
 			return nil
 		}
-		iterator, err := g.db.NewIter(&pebble.IterOptions{LowerBound: []byte{firstStatePrefix}})
+		iterator, err := pebbleutil.NewIterator(g.db, &pebble.IterOptions{LowerBound: []byte{firstStatePrefix}})
 		if err != nil {
 			return err
 		}
@@ -81,7 +82,7 @@ func (g *Group) BeginLocalExport(ctx context.Context) (exportID uint64, err erro
 }
 
 // runExport reads one chunk ahead of the caller.
-func (g *Group) runExport(exportID uint64, iterator *pebble.Iterator, export *openExport) {
+func (g *Group) runExport(exportID uint64, iterator *pebbleutil.Iterator, export *openExport) {
 	defer func() {
 		_ = iterator.Close() // readSnapshotPayload has returned any iterator error
 		close(export.results)

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -114,7 +115,7 @@ func (l *raftLog) getLastMembership() *logstorepb.Configuration {
 
 // scanEntries passes the stored entries, starting at index, to visit until it returns false.
 func (l *raftLog) scanEntries(index uint64, visit func(*raftpb.Entry) bool) (err error) {
-	iterator, err := l.db.NewIter(&pebble.IterOptions{LowerBound: makeLogKey(index), UpperBound: []byte{logPrefix + 1}})
+	iterator, err := pebbleutil.NewIterator(l.db, &pebble.IterOptions{LowerBound: makeLogKey(index), UpperBound: []byte{logPrefix + 1}})
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
@@ -92,7 +92,7 @@ func (s logSource) OpenSnapshot() (replicator.SnapshotReader, error) {
 
 // snapshotReader implements replicator.SnapshotReader.
 type snapshotReader struct {
-	*pebble.Iterator
+	*pebbleutil.Iterator
 	snapshot *logstorepb.Snapshot
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -227,7 +228,7 @@ func (r *replica) installSnapshot() error {
 	if err := errors.Join(writeBaseKeys(staged.addRecord, r.log.hardState, staged.state), staged.finishTable()); err != nil {
 		return err
 	}
-	iterator, err := r.db.NewIter(nil)
+	iterator, err := pebbleutil.NewIterator(r.db, nil)
 	if err != nil {
 		return err
 	}

@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -52,8 +52,8 @@ func (r *replica) startSnapshotTransfer(address string, term uint64) {
 }
 
 // openState returns a view of the state machine's keys, positioned at the first, and its description.
-func (g *Group) openState() (*pebble.Iterator, *consensuspb.AppliedState, error) {
-	iterator, err := g.db.NewIter(nil)
+func (g *Group) openState() (*pebbleutil.Iterator, *consensuspb.AppliedState, error) {
+	iterator, err := pebbleutil.NewIterator(g.db, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -106,7 +106,7 @@ func (g *Group) sendSnapshot(address string, term uint64) (err error) {
 }
 
 // readSnapshotPayload encodes keys and values from the iterator's position until the payload has snapshotChunkBytes.
-func readSnapshotPayload(iterator *pebble.Iterator) ([]byte, error) {
+func readSnapshotPayload(iterator *pebbleutil.Iterator) ([]byte, error) {
 	payload := make([]byte, 0, snapshotChunkBytes+snapshotChunkBytes/16)
 	for ; iterator.Valid() && len(payload) < snapshotChunkBytes; iterator.Next() {
 		value, err := iterator.ValueAndErr()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -76,7 +77,7 @@ func TestDeleteFreesCatalogState(t *testing.T) {
 		countKeys := func() (keyCount int) {
 			s.group.mutex.Lock()
 			defer s.group.mutex.Unlock()
-			iterator, err := s.group.batch.NewIter(nil)
+			iterator, err := pebbleutil.NewIterator(s.group.batch, nil)
 			s.require(err)
 			defer iterator.Close()
 			for iterator.First(); iterator.Valid(); iterator.Next() {

@@ -113,7 +113,7 @@ func (d *database) checkFormatVersion() error {
 }
 
 func (d *database) loadStates() (err error) {
-	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: makeStateKey(0), UpperBound: []byte{statePrefix + 1}})
+	iterator, err := pebbleutil.NewIterator(d.db, &pebble.IterOptions{LowerBound: makeStateKey(0), UpperBound: []byte{statePrefix + 1}})
 	if err != nil {
 		return err
 	}
