@@ -1191,8 +1191,10 @@ type PlacementRequest struct {
 	Placement uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	// A discard keeps the parts that a later placement can take over with ResumeWriteRequest.
 	KeepsResumableWrites bool `protobuf:"varint,185,opt,name=keeps_resumable_writes,json=keepsResumableWrites,proto3" json:"keeps_resumable_writes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For an activation, as in DropVolumeRequest.
+	FencingToken  int64 `protobuf:"fixed64,500,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlacementRequest) Reset() {
@@ -1244,6 +1246,13 @@ func (x *PlacementRequest) GetKeepsResumableWrites() bool {
 		return x.KeepsResumableWrites
 	}
 	return false
+}
+
+func (x *PlacementRequest) GetFencingToken() int64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
 }
 
 // DropVolumeRequest removes a volume's copies, and refuses placements up to the given one.
@@ -1989,11 +1998,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurplus\x18\x03 \x01(\bR\asurplus\x12\x1c\n" +
 	"\tplacement\x18\x04 \x01(\rR\tplacement\x12#\n" +
 	"\rfencing_token\x18\x05 \x01(\x10R\ffencingToken\x12;\n" +
-	"\ffenced_files\x18\x06 \x03(\v2\x18.holdfast.wire.FileEntryR\vfencedFiles\"\x84\x01\n" +
+	"\ffenced_files\x18\x06 \x03(\v2\x18.holdfast.wire.FileEntryR\vfencedFiles\"\xaa\x01\n" +
 	"\x10PlacementRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x125\n" +
-	"\x16keeps_resumable_writes\x18\xb9\x01 \x01(\bR\x14keepsResumableWrites\"\x9c\x01\n" +
+	"\x16keeps_resumable_writes\x18\xb9\x01 \x01(\bR\x14keepsResumableWrites\x12$\n" +
+	"\rfencing_token\x18\xf4\x03 \x01(\x10R\ffencingToken\"\x9c\x01\n" +
 	"\x11DropVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12'\n" +

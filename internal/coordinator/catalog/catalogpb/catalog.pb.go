@@ -154,7 +154,7 @@ func (x ChangeHolder_Change) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeHolder_Change.Descriptor instead.
 func (ChangeHolder_Change) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type ShardMeta struct {
@@ -394,8 +394,10 @@ type TargetPeriod struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	FirstVolumeCounter uint64                 `protobuf:"varint,1,opt,name=first_volume_counter,json=firstVolumeCounter,proto3" json:"first_volume_counter,omitempty"`
 	Target             uint32                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The setting also applies from this generation on in earlier volumes. It is 0 before catalog version 5.
+	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TargetPeriod) Reset() {
@@ -438,6 +440,13 @@ func (x *TargetPeriod) GetFirstVolumeCounter() uint64 {
 func (x *TargetPeriod) GetTarget() uint32 {
 	if x != nil {
 		return x.Target
+	}
+	return 0
+}
+
+func (x *TargetPeriod) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
 	}
 	return 0
 }
@@ -646,6 +655,8 @@ type VolumeRecord struct {
 	Purged         []byte                 `protobuf:"bytes,9,opt,name=purged,proto3" json:"purged,omitempty"`
 	Unknown        []byte                 `protobuf:"bytes,40,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	Inherited      []byte                 `protobuf:"bytes,41,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The latest holders that were dropped after they had lost all their copies.
+	EmptiedHolders []*EmptiedHolder `protobuf:"bytes,500,rep,name=emptied_holders,json=emptiedHolders,proto3" json:"emptied_holders,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -757,6 +768,65 @@ func (x *VolumeRecord) GetInherited() []byte {
 	return nil
 }
 
+func (x *VolumeRecord) GetEmptiedHolders() []*EmptiedHolder {
+	if x != nil {
+		return x.EmptiedHolders
+	}
+	return nil
+}
+
+type EmptiedHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	DropTimeMs    int64                  `protobuf:"varint,2,opt,name=drop_time_ms,json=dropTimeMs,proto3" json:"drop_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmptiedHolder) Reset() {
+	*x = EmptiedHolder{}
+	mi := &file_catalog_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptiedHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptiedHolder) ProtoMessage() {}
+
+func (x *EmptiedHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptiedHolder.ProtoReflect.Descriptor instead.
+func (*EmptiedHolder) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EmptiedHolder) GetPeerId() uint64 {
+	if x != nil {
+		return x.PeerId
+	}
+	return 0
+}
+
+func (x *EmptiedHolder) GetDropTimeMs() int64 {
+	if x != nil {
+		return x.DropTimeMs
+	}
+	return 0
+}
+
 type HolderRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
@@ -777,7 +847,7 @@ type HolderRecord struct {
 
 func (x *HolderRecord) Reset() {
 	*x = HolderRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +859,7 @@ func (x *HolderRecord) String() string {
 func (*HolderRecord) ProtoMessage() {}
 
 func (x *HolderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +872,7 @@ func (x *HolderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderRecord.ProtoReflect.Descriptor instead.
 func (*HolderRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HolderRecord) GetPeerId() uint64 {
@@ -922,7 +992,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1004,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1017,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardCommand) GetCommand() isShardCommand_Command {
@@ -1307,7 +1377,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1389,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1402,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcceptLoss) GetBallot() uint64 {
@@ -1359,7 +1429,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1441,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1454,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommandBatch) GetCommands() []*ShardCommand {
@@ -1415,7 +1485,7 @@ type BeginUpload struct {
 
 func (x *BeginUpload) Reset() {
 	*x = BeginUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1497,7 @@ func (x *BeginUpload) String() string {
 func (*BeginUpload) ProtoMessage() {}
 
 func (x *BeginUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1510,7 @@ func (x *BeginUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUpload.ProtoReflect.Descriptor instead.
 func (*BeginUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BeginUpload) GetFileId() []byte {
@@ -1517,7 +1587,7 @@ type CommitUpload struct {
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1599,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1612,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitUpload) GetFileId() []byte {
@@ -1632,7 +1702,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1714,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1727,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbortUpload) GetVolumeId() uint64 {
@@ -1690,7 +1760,7 @@ type RemoveReference struct {
 
 func (x *RemoveReference) Reset() {
 	*x = RemoveReference{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1772,7 @@ func (x *RemoveReference) String() string {
 func (*RemoveReference) ProtoMessage() {}
 
 func (x *RemoveReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1785,7 @@ func (x *RemoveReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReference.ProtoReflect.Descriptor instead.
 func (*RemoveReference) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveReference) GetFileId() []byte {
@@ -1768,7 +1838,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1850,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1863,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddHolder) GetVolumeId() uint64 {
@@ -1831,13 +1901,15 @@ type ChangeHolder struct {
 	Change    ChangeHolder_Change    `protobuf:"varint,3,opt,name=change,proto3,enum=holdfast.catalog.ChangeHolder_Change" json:"change,omitempty"`
 	// Required by CHANGE_BEGIN_DROP of an active holder: the version of the volume on which the decision was made.
 	ExpectedVersion uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, CHANGE_FINISH_DROP adds an EmptiedHolder with this time. It needs catalog version 5.
+	EmptiedTimeMs int64 `protobuf:"varint,500,opt,name=emptied_time_ms,json=emptiedTimeMs,proto3" json:"emptied_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeHolder) Reset() {
 	*x = ChangeHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1921,7 @@ func (x *ChangeHolder) String() string {
 func (*ChangeHolder) ProtoMessage() {}
 
 func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1934,7 @@ func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolder.ProtoReflect.Descriptor instead.
 func (*ChangeHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeHolder) GetVolumeId() uint64 {
@@ -1893,6 +1965,13 @@ func (x *ChangeHolder) GetExpectedVersion() uint64 {
 	return 0
 }
 
+func (x *ChangeHolder) GetEmptiedTimeMs() int64 {
+	if x != nil {
+		return x.EmptiedTimeMs
+	}
+	return 0
+}
+
 // EvictCopies orders a holder to remove those of the generations that have more than slot_count slots, not counting
 // the slots of copies that are already being removed. A slot is free once the holder has confirmed the order.
 type EvictCopies struct {
@@ -1913,7 +1992,7 @@ type EvictCopies struct {
 
 func (x *EvictCopies) Reset() {
 	*x = EvictCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2004,7 @@ func (x *EvictCopies) String() string {
 func (*EvictCopies) ProtoMessage() {}
 
 func (x *EvictCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2017,7 @@ func (x *EvictCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictCopies.ProtoReflect.Descriptor instead.
 func (*EvictCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EvictCopies) GetVolumeId() uint64 {
@@ -2000,7 +2079,7 @@ type PurgeRecords struct {
 
 func (x *PurgeRecords) Reset() {
 	*x = PurgeRecords{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2091,7 @@ func (x *PurgeRecords) String() string {
 func (*PurgeRecords) ProtoMessage() {}
 
 func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2104,7 @@ func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecords.ProtoReflect.Descriptor instead.
 func (*PurgeRecords) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PurgeRecords) GetVolumeId() uint64 {
@@ -2046,7 +2125,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2137,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2150,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -2128,7 +2207,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2219,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2232,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -2272,7 +2351,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2363,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2376,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -2368,7 +2447,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[20]
+	mi := &file_catalog_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2459,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[20]
+	mi := &file_catalog_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2472,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -2538,7 +2617,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[21]
+	mi := &file_catalog_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2629,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[21]
+	mi := &file_catalog_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2642,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -2610,10 +2689,11 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10upgrade_position\x18\xc8\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\x0fupgradePosition\x12F\n" +
 	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\x12-\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.holdfast.wire.FeedRangeR\x04feed\x12C\n" +
-	"\fverification\x18\xf2\x02 \x01(\v2\x1e.holdfast.wire.VerificationJobR\fverification\"X\n" +
+	"\fverification\x18\xf2\x02 \x01(\v2\x1e.holdfast.wire.VerificationJobR\fverification\"\x83\x01\n" +
 	"\fTargetPeriod\x120\n" +
 	"\x14first_volume_counter\x18\x01 \x01(\x04R\x12firstVolumeCounter\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\rR\x06target\"~\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\x12)\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"~\n" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
@@ -2638,7 +2718,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03\"\xf4\x02\n" +
+	"\rSTATE_DELETED\x10\x03\"\xbf\x03\n" +
 	"\fVolumeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12%\n" +
@@ -2652,7 +2732,12 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"file_bytes\x18\b \x01(\x03R\tfileBytes\x12\x16\n" +
 	"\x06purged\x18\t \x01(\fR\x06purged\x12\x18\n" +
 	"\aunknown\x18( \x01(\fR\aunknown\x12\x1c\n" +
-	"\tinherited\x18) \x01(\fR\tinheritedJ\x04\b*\x10+\"\xd9\x02\n" +
+	"\tinherited\x18) \x01(\fR\tinherited\x12I\n" +
+	"\x0femptied_holders\x18\xf4\x03 \x03(\v2\x1f.holdfast.catalog.EmptiedHolderR\x0eemptiedHoldersJ\x04\b*\x10+\"J\n" +
+	"\rEmptiedHolder\x12\x17\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12 \n" +
+	"\fdrop_time_ms\x18\x02 \x01(\x03R\n" +
+	"dropTimeMs\"\xd9\x02\n" +
 	"\fHolderRecord\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
@@ -2743,12 +2828,13 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
 	"\x06staged\x18\x03 \x01(\bR\x06staged\x12 \n" +
-	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\xc6\x03\n" +
+	"\vgenerations\x18\x04 \x01(\fR\vgenerations\"\xef\x03\n" +
 	"\fChangeHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12=\n" +
 	"\x06change\x18\x03 \x01(\x0e2%.holdfast.catalog.ChangeHolder.ChangeR\x06change\x12)\n" +
-	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\"\x90\x02\n" +
+	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\x12'\n" +
+	"\x0femptied_time_ms\x18\xf4\x03 \x01(\x03R\remptiedTimeMs\"\x90\x02\n" +
 	"\x06Change\x12\x16\n" +
 	"\x12CHANGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHANGE_ACTIVATE\x10\x01\x12\x11\n" +
@@ -2835,7 +2921,7 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),                 // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),              // 1: holdfast.catalog.ChangeHolder.Change
@@ -2844,93 +2930,95 @@ var file_catalog_catalog_proto_goTypes = []any{
 	(*HashDeleteRecord)(nil),              // 4: holdfast.catalog.HashDeleteRecord
 	(*FileRecord)(nil),                    // 5: holdfast.catalog.FileRecord
 	(*VolumeRecord)(nil),                  // 6: holdfast.catalog.VolumeRecord
-	(*HolderRecord)(nil),                  // 7: holdfast.catalog.HolderRecord
-	(*ShardCommand)(nil),                  // 8: holdfast.catalog.ShardCommand
-	(*AcceptLoss)(nil),                    // 9: holdfast.catalog.AcceptLoss
-	(*CommandBatch)(nil),                  // 10: holdfast.catalog.CommandBatch
-	(*BeginUpload)(nil),                   // 11: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                  // 12: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                   // 13: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),               // 14: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                     // 15: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                  // 16: holdfast.catalog.ChangeHolder
-	(*EvictCopies)(nil),                   // 17: holdfast.catalog.EvictCopies
-	(*PurgeRecords)(nil),                  // 18: holdfast.catalog.PurgeRecords
-	(*UpdateCopies)(nil),                  // 19: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                    // 20: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                      // 21: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                   // 22: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),                 // 23: holdfast.catalog.RecordHistory
-	nil,                                   // 24: holdfast.catalog.CopyUpdate.MarksEntry
-	(*wire.ShardHistory)(nil),             // 25: holdfast.wire.ShardHistory
-	(*wire.VersionState)(nil),             // 26: holdfast.wire.VersionState
-	(*wire.HistoryPosition)(nil),          // 27: holdfast.wire.HistoryPosition
-	(*wire.FeedRange)(nil),                // 28: holdfast.wire.FeedRange
-	(*wire.VerificationJob)(nil),          // 29: holdfast.wire.VerificationJob
-	(*wire.RecoverVolumeRequest)(nil),     // 30: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),           // 31: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),              // 32: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),        // 33: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),        // 34: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),       // 35: holdfast.wire.ForgetFilesRequest
-	(*wire.Empty)(nil),                    // 36: holdfast.wire.Empty
-	(*wire.VerificationCommand)(nil),      // 37: holdfast.wire.VerificationCommand
-	(*wire.FileVersion)(nil),              // 38: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil),   // 39: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),     // 40: holdfast.wire.ImportHistoryRequest
-	(*wire.RecordInvitationsRequest)(nil), // 41: holdfast.wire.RecordInvitationsRequest
-	(*wire.UseInvitationRequest)(nil),     // 42: holdfast.wire.UseInvitationRequest
-	(*wire.RecordRollout)(nil),            // 43: holdfast.wire.RecordRollout
-	(*wire.Observation)(nil),              // 44: holdfast.wire.Observation
+	(*EmptiedHolder)(nil),                 // 7: holdfast.catalog.EmptiedHolder
+	(*HolderRecord)(nil),                  // 8: holdfast.catalog.HolderRecord
+	(*ShardCommand)(nil),                  // 9: holdfast.catalog.ShardCommand
+	(*AcceptLoss)(nil),                    // 10: holdfast.catalog.AcceptLoss
+	(*CommandBatch)(nil),                  // 11: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                   // 12: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                  // 13: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                   // 14: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),               // 15: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                     // 16: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                  // 17: holdfast.catalog.ChangeHolder
+	(*EvictCopies)(nil),                   // 18: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                  // 19: holdfast.catalog.PurgeRecords
+	(*UpdateCopies)(nil),                  // 20: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                    // 21: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                      // 22: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                   // 23: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),                 // 24: holdfast.catalog.RecordHistory
+	nil,                                   // 25: holdfast.catalog.CopyUpdate.MarksEntry
+	(*wire.ShardHistory)(nil),             // 26: holdfast.wire.ShardHistory
+	(*wire.VersionState)(nil),             // 27: holdfast.wire.VersionState
+	(*wire.HistoryPosition)(nil),          // 28: holdfast.wire.HistoryPosition
+	(*wire.FeedRange)(nil),                // 29: holdfast.wire.FeedRange
+	(*wire.VerificationJob)(nil),          // 30: holdfast.wire.VerificationJob
+	(*wire.RecoverVolumeRequest)(nil),     // 31: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),           // 32: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),              // 33: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),        // 34: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),        // 35: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),       // 36: holdfast.wire.ForgetFilesRequest
+	(*wire.Empty)(nil),                    // 37: holdfast.wire.Empty
+	(*wire.VerificationCommand)(nil),      // 38: holdfast.wire.VerificationCommand
+	(*wire.FileVersion)(nil),              // 39: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil),   // 40: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),     // 41: holdfast.wire.ImportHistoryRequest
+	(*wire.RecordInvitationsRequest)(nil), // 42: holdfast.wire.RecordInvitationsRequest
+	(*wire.UseInvitationRequest)(nil),     // 43: holdfast.wire.UseInvitationRequest
+	(*wire.RecordRollout)(nil),            // 44: holdfast.wire.RecordRollout
+	(*wire.Observation)(nil),              // 45: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	25, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
-	26, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
-	27, // 2: holdfast.catalog.ShardMeta.upgrade_position:type_name -> holdfast.wire.HistoryPosition
+	26, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	27, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
+	28, // 2: holdfast.catalog.ShardMeta.upgrade_position:type_name -> holdfast.wire.HistoryPosition
 	3,  // 3: holdfast.catalog.ShardMeta.target_periods:type_name -> holdfast.catalog.TargetPeriod
-	28, // 4: holdfast.catalog.ShardMeta.feed:type_name -> holdfast.wire.FeedRange
-	29, // 5: holdfast.catalog.ShardMeta.verification:type_name -> holdfast.wire.VerificationJob
+	29, // 4: holdfast.catalog.ShardMeta.feed:type_name -> holdfast.wire.FeedRange
+	30, // 5: holdfast.catalog.ShardMeta.verification:type_name -> holdfast.wire.VerificationJob
 	0,  // 6: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
 	5,  // 7: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
-	7,  // 8: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	11, // 9: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	12, // 10: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	13, // 11: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	14, // 12: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	15, // 13: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	16, // 14: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	19, // 15: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	30, // 16: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	31, // 17: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	32, // 18: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	10, // 19: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	17, // 20: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	18, // 21: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	33, // 22: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	34, // 23: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
-	35, // 24: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	36, // 25: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
-	9,  // 26: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	37, // 27: holdfast.catalog.ShardCommand.verification:type_name -> holdfast.wire.VerificationCommand
-	8,  // 28: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	38, // 29: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	38, // 30: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 31: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	20, // 32: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	24, // 33: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	39, // 34: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	40, // 35: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	23, // 36: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	9,  // 37: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	41, // 38: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
-	42, // 39: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
-	43, // 40: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
-	44, // 41: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	8,  // 8: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	7,  // 9: holdfast.catalog.VolumeRecord.emptied_holders:type_name -> holdfast.catalog.EmptiedHolder
+	12, // 10: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	13, // 11: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	14, // 12: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	15, // 13: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	16, // 14: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	17, // 15: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	20, // 16: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	31, // 17: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	32, // 18: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	33, // 19: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	11, // 20: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	18, // 21: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	19, // 22: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	34, // 23: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	35, // 24: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	36, // 25: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	37, // 26: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
+	10, // 27: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	38, // 28: holdfast.catalog.ShardCommand.verification:type_name -> holdfast.wire.VerificationCommand
+	9,  // 29: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	39, // 30: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	39, // 31: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 32: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	21, // 33: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	25, // 34: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	40, // 35: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	41, // 36: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	24, // 37: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	10, // 38: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	42, // 39: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
+	43, // 40: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
+	44, // 41: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
+	45, // 42: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -2938,7 +3026,7 @@ func file_catalog_catalog_proto_init() {
 	if File_catalog_catalog_proto != nil {
 		return
 	}
-	file_catalog_catalog_proto_msgTypes[6].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[7].OneofWrappers = []any{
 		(*ShardCommand_BeginUpload)(nil),
 		(*ShardCommand_CommitUpload)(nil),
 		(*ShardCommand_AbortUpload)(nil),
@@ -2962,7 +3050,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_RaiseTarget)(nil),
 		(*ShardCommand_Verification)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[20].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[21].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
@@ -2978,7 +3066,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
