@@ -44,6 +44,8 @@ const (
 	NameTable_NAME_TABLE_REMOVED_NAMES NameTable = 73
 	// The table's byte alone -> ChangeLog.
 	NameTable_NAME_TABLE_CHANGE_LOG NameTable = 76
+	// Bucket, NUL, key, NUL, complement of VersionRetention.history_id in 8 bytes -> ObjectRecord without a reference.
+	NameTable_NAME_TABLE_HISTORY NameTable = 77
 	// Bucket, NUL, key -> ObjectRecord.
 	NameTable_NAME_TABLE_OBJECTS NameTable = 79
 	// Upload ID, part number in 2 bytes -> ObjectRecord.
@@ -72,6 +74,7 @@ var (
 		72: "NAME_TABLE_VERSIONS",
 		73: "NAME_TABLE_REMOVED_NAMES",
 		76: "NAME_TABLE_CHANGE_LOG",
+		77: "NAME_TABLE_HISTORY",
 		79: "NAME_TABLE_OBJECTS",
 		80: "NAME_TABLE_PARTS",
 		82: "NAME_TABLE_RELEASED",
@@ -90,6 +93,7 @@ var (
 		"NAME_TABLE_VERSIONS":      72,
 		"NAME_TABLE_REMOVED_NAMES": 73,
 		"NAME_TABLE_CHANGE_LOG":    76,
+		"NAME_TABLE_HISTORY":       77,
 		"NAME_TABLE_OBJECTS":       79,
 		"NAME_TABLE_PARTS":         80,
 		"NAME_TABLE_RELEASED":      82,
@@ -236,7 +240,7 @@ func (x ChangeName_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeName_Kind.Descriptor instead.
 func (ChangeName_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type NameResult_Status int32
@@ -258,6 +262,9 @@ const (
 	NameResult_STATUS_TAKEN_DOWN         NameResult_Status = 240
 	// The object's reference may precede a takedown that was lifted since. The gateway may check it, and send the next attempt.
 	NameResult_STATUS_TAKEDOWN_LIFTED NameResult_Status = 241
+	// A delete by hash is purging the file's versions. The gateway may repeat add_reference.
+	NameResult_STATUS_FILE_DELETING  NameResult_Status = 500
+	NameResult_STATUS_QUOTA_EXCEEDED NameResult_Status = 501
 )
 
 // Enum value maps for NameResult_Status.
@@ -276,6 +283,8 @@ var (
 		10:  "STATUS_NO_VERSION",
 		240: "STATUS_TAKEN_DOWN",
 		241: "STATUS_TAKEDOWN_LIFTED",
+		500: "STATUS_FILE_DELETING",
+		501: "STATUS_QUOTA_EXCEEDED",
 	}
 	NameResult_Status_value = map[string]int32{
 		"STATUS_OK":                 0,
@@ -291,6 +300,8 @@ var (
 		"STATUS_NO_VERSION":         10,
 		"STATUS_TAKEN_DOWN":         240,
 		"STATUS_TAKEDOWN_LIFTED":    241,
+		"STATUS_FILE_DELETING":      500,
+		"STATUS_QUOTA_EXCEEDED":     501,
 	}
 )
 
@@ -318,7 +329,7 @@ func (x NameResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NameResult_Status.Descriptor instead.
 func (NameResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // BucketRecord is a version of a bucket's state. Shard 0 orders the versions, and the other shards hold copies.
@@ -1113,6 +1124,10 @@ type NameCommand struct {
 	//	*NameCommand_ExtendNameIndex
 	//	*NameCommand_SetTakedown
 	//	*NameCommand_RemoveBlockedNames
+	//	*NameCommand_BeginFileDelete
+	//	*NameCommand_RecordRequest
+	//	*NameCommand_ConsumeVersion
+	//	*NameCommand_RecordClock
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1254,6 +1269,42 @@ func (x *NameCommand) GetRemoveBlockedNames() *RemoveBlockedNames {
 	return nil
 }
 
+func (x *NameCommand) GetBeginFileDelete() *BeginFileDelete {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_BeginFileDelete); ok {
+			return x.BeginFileDelete
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetRecordRequest() []byte {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_RecordRequest); ok {
+			return x.RecordRequest
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetConsumeVersion() *ConsumeVersion {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_ConsumeVersion); ok {
+			return x.ConsumeVersion
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetRecordClock() *RecordClock {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_RecordClock); ok {
+			return x.RecordClock
+		}
+	}
+	return nil
+}
+
 type isNameCommand_Command interface {
 	isNameCommand_Command()
 }
@@ -1305,6 +1356,24 @@ type NameCommand_RemoveBlockedNames struct {
 	RemoveBlockedNames *RemoveBlockedNames `protobuf:"bytes,242,opt,name=remove_blocked_names,json=removeBlockedNames,proto3,oneof"`
 }
 
+type NameCommand_BeginFileDelete struct {
+	// These commands need catalog version 5.
+	BeginFileDelete *BeginFileDelete `protobuf:"bytes,500,opt,name=begin_file_delete,json=beginFileDelete,proto3,oneof"`
+}
+
+type NameCommand_RecordRequest struct {
+	// Records the request key of a request that has succeeded without a change.
+	RecordRequest []byte `protobuf:"bytes,501,opt,name=record_request,json=recordRequest,proto3,oneof"`
+}
+
+type NameCommand_ConsumeVersion struct {
+	ConsumeVersion *ConsumeVersion `protobuf:"bytes,502,opt,name=consume_version,json=consumeVersion,proto3,oneof"`
+}
+
+type NameCommand_RecordClock struct {
+	RecordClock *RecordClock `protobuf:"bytes,503,opt,name=record_clock,json=recordClock,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -1327,6 +1396,272 @@ func (*NameCommand_SetTakedown) isNameCommand_Command() {}
 
 func (*NameCommand_RemoveBlockedNames) isNameCommand_Command() {}
 
+func (*NameCommand_BeginFileDelete) isNameCommand_Command() {}
+
+func (*NameCommand_RecordRequest) isNameCommand_Command() {}
+
+func (*NameCommand_ConsumeVersion) isNameCommand_Command() {}
+
+func (*NameCommand_RecordClock) isNameCommand_Command() {}
+
+// BeginFileDelete decides the delete by hash of a file whose only references are retained versions. It fails with
+// STATUS_CONDITION_FAILED unless the file has this wire.FileVersion. Otherwise the file loses its hash reference, and defers
+// add_reference until it is uploaded again or the delete ends.
+type BeginFileDelete struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	FileId           []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	VolumeId         uint64                 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	ReferenceVersion uint64                 `protobuf:"varint,4,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	// The gateway's Unix time.
+	OperationMs int64 `protobuf:"varint,5,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	// As in ChangeName.
+	RequestKey    []byte      `protobuf:"bytes,6,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Deadline      *LeaderTime `protobuf:"bytes,7,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginFileDelete) Reset() {
+	*x = BeginFileDelete{}
+	mi := &file_wire_names_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginFileDelete) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginFileDelete) ProtoMessage() {}
+
+func (x *BeginFileDelete) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginFileDelete.ProtoReflect.Descriptor instead.
+func (*BeginFileDelete) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BeginFileDelete) GetFileId() []byte {
+	if x != nil {
+		return x.FileId
+	}
+	return nil
+}
+
+func (x *BeginFileDelete) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *BeginFileDelete) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *BeginFileDelete) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
+func (x *BeginFileDelete) GetOperationMs() int64 {
+	if x != nil {
+		return x.OperationMs
+	}
+	return 0
+}
+
+func (x *BeginFileDelete) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
+func (x *BeginFileDelete) GetDeadline() *LeaderTime {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+// RecordClock adds a reading of the wall clock to the shard's ClockHistory, and returns the cutoffs of a sweep.
+type RecordClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's Unix time. The leader lowers it to its own.
+	WallMs int64 `protobuf:"varint,1,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	// The leader sets both: its Unix time or the gateway's, whichever is later, and its reading of the retention clock.
+	LatestWallMs  int64 `protobuf:"varint,2,opt,name=latest_wall_ms,json=latestWallMs,proto3" json:"latest_wall_ms,omitempty"`
+	ClockMs       int64 `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordClock) Reset() {
+	*x = RecordClock{}
+	mi := &file_wire_names_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordClock) ProtoMessage() {}
+
+func (x *RecordClock) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordClock.ProtoReflect.Descriptor instead.
+func (*RecordClock) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecordClock) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *RecordClock) GetLatestWallMs() int64 {
+	if x != nil {
+		return x.LatestWallMs
+	}
+	return 0
+}
+
+func (x *RecordClock) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+// ClockHistory has the offsets of the wall clock from the retention clock, in ascending order of both fields.
+type ClockHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Periods       []*ClockHistory_Period `protobuf:"bytes,1,rep,name=periods,proto3" json:"periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockHistory) Reset() {
+	*x = ClockHistory{}
+	mi := &file_wire_names_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockHistory) ProtoMessage() {}
+
+func (x *ClockHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
+func (*ClockHistory) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClockHistory) GetPeriods() []*ClockHistory_Period {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+// SweepCutoffs are Unix times, or zero while the shard has not observed the wall clock for long enough.
+type SweepCutoffs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReferenceMs   int64                  `protobuf:"varint,1,opt,name=reference_ms,json=referenceMs,proto3" json:"reference_ms,omitempty"`
+	UploadMs      int64                  `protobuf:"varint,2,opt,name=upload_ms,json=uploadMs,proto3" json:"upload_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepCutoffs) Reset() {
+	*x = SweepCutoffs{}
+	mi := &file_wire_names_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepCutoffs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepCutoffs) ProtoMessage() {}
+
+func (x *SweepCutoffs) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepCutoffs.ProtoReflect.Descriptor instead.
+func (*SweepCutoffs) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SweepCutoffs) GetReferenceMs() int64 {
+	if x != nil {
+		return x.ReferenceMs
+	}
+	return 0
+}
+
+func (x *SweepCutoffs) GetUploadMs() int64 {
+	if x != nil {
+		return x.UploadMs
+	}
+	return 0
+}
+
 // SetBucket replaces an older version. Only an active version is accepted while the shard has names in the bucket.
 type SetBucket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1341,7 +1676,7 @@ type SetBucket struct {
 
 func (x *SetBucket) Reset() {
 	*x = SetBucket{}
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1688,7 @@ func (x *SetBucket) String() string {
 func (*SetBucket) ProtoMessage() {}
 
 func (x *SetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1701,7 @@ func (x *SetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBucket.ProtoReflect.Descriptor instead.
 func (*SetBucket) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{10}
+	return file_wire_names_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetBucket) GetBucket() string {
@@ -1446,13 +1781,17 @@ type ChangeName struct {
 	LiftedTakedown uint32 `protobuf:"varint,240,opt,name=lifted_takedown,json=liftedTakedown,proto3" json:"lifted_takedown,omitempty"`
 	// For a put: the ID of the new version, if it is above every ID of the key and below the one that the shard would issue.
 	SuggestedVersionId uint64 `protobuf:"fixed64,380,opt,name=suggested_version_id,json=suggestedVersionId,proto3" json:"suggested_version_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The following fields need catalog version 5. The change fails with STATUS_QUOTA_EXCEEDED if it adds more to its bucket's usage.
+	MaxGrowthBytes *int64 `protobuf:"varint,500,opt,name=max_growth_bytes,json=maxGrowthBytes,proto3,oneof" json:"max_growth_bytes,omitempty"`
+	// For the abort of an upload: it fails with STATUS_CONDITION_FAILED unless MultipartRecord.modified_ms is lower.
+	IdleBeforeMs  *int64 `protobuf:"varint,501,opt,name=idle_before_ms,json=idleBeforeMs,proto3,oneof" json:"idle_before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeName) Reset() {
 	*x = ChangeName{}
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1803,7 @@ func (x *ChangeName) String() string {
 func (*ChangeName) ProtoMessage() {}
 
 func (x *ChangeName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1816,7 @@ func (x *ChangeName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeName.ProtoReflect.Descriptor instead.
 func (*ChangeName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11}
+	return file_wire_names_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeName) GetKind() ChangeName_Kind {
@@ -1655,6 +1994,20 @@ func (x *ChangeName) GetSuggestedVersionId() uint64 {
 	return 0
 }
 
+func (x *ChangeName) GetMaxGrowthBytes() int64 {
+	if x != nil && x.MaxGrowthBytes != nil {
+		return *x.MaxGrowthBytes
+	}
+	return 0
+}
+
+func (x *ChangeName) GetIdleBeforeMs() int64 {
+	if x != nil && x.IdleBeforeMs != nil {
+		return *x.IdleBeforeMs
+	}
+	return 0
+}
+
 // LeaderTime is a reading of a leader's monotonic clock.
 type LeaderTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1667,7 +2020,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +2032,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +2045,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaderTime) GetTermId() uint64 {
@@ -1720,13 +2073,15 @@ type ChangeLog struct {
 	PeriodSequence    uint64 `protobuf:"varint,4,opt,name=period_sequence,json=periodSequence,proto3" json:"period_sequence,omitempty"`
 	// The sequence at the start of the previous period.
 	OldestSequence uint64 `protobuf:"varint,5,opt,name=oldest_sequence,json=oldestSequence,proto3" json:"oldest_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The retention clock at the start of the current period. It needs catalog version 5.
+	PeriodClockMs int64 `protobuf:"varint,6,opt,name=period_clock_ms,json=periodClockMs,proto3" json:"period_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2093,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2106,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeLog) GetSequence() uint64 {
@@ -1789,6 +2144,13 @@ func (x *ChangeLog) GetOldestSequence() uint64 {
 	return 0
 }
 
+func (x *ChangeLog) GetPeriodClockMs() int64 {
+	if x != nil {
+		return x.PeriodClockMs
+	}
+	return 0
+}
+
 // RecentChange summarizes the recent changes of an object, a part or a multipart upload.
 type RecentChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1804,7 +2166,7 @@ type RecentChange struct {
 
 func (x *RecentChange) Reset() {
 	*x = RecentChange{}
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2178,7 @@ func (x *RecentChange) String() string {
 func (*RecentChange) ProtoMessage() {}
 
 func (x *RecentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2191,7 @@ func (x *RecentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChange.ProtoReflect.Descriptor instead.
 func (*RecentChange) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{14}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecentChange) GetSequence() uint64 {
@@ -1870,7 +2232,7 @@ type NameCondition struct {
 
 func (x *NameCondition) Reset() {
 	*x = NameCondition{}
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2244,7 @@ func (x *NameCondition) String() string {
 func (*NameCondition) ProtoMessage() {}
 
 func (x *NameCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2257,7 @@ func (x *NameCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
 func (*NameCondition) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameCondition) GetIsAbsent() bool {
@@ -1938,7 +2300,7 @@ type AbortReferences struct {
 
 func (x *AbortReferences) Reset() {
 	*x = AbortReferences{}
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2312,7 @@ func (x *AbortReferences) String() string {
 func (*AbortReferences) ProtoMessage() {}
 
 func (x *AbortReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2325,7 @@ func (x *AbortReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortReferences.ProtoReflect.Descriptor instead.
 func (*AbortReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbortReferences) GetBeforeMs() int64 {
@@ -1994,7 +2356,7 @@ type SettleReferences struct {
 
 func (x *SettleReferences) Reset() {
 	*x = SettleReferences{}
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2368,7 @@ func (x *SettleReferences) String() string {
 func (*SettleReferences) ProtoMessage() {}
 
 func (x *SettleReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2381,7 @@ func (x *SettleReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleReferences.ProtoReflect.Descriptor instead.
 func (*SettleReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettleReferences) GetRemoved() []*FileReference {
@@ -2071,13 +2433,18 @@ type NameResult struct {
 	VersionId uint64 `protobuf:"fixed64,151,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// With STATUS_TAKEDOWN_LIFTED, the value for ChangeName.lifted_takedown.
 	LiftedTakedown uint32 `protobuf:"varint,240,opt,name=lifted_takedown,json=liftedTakedown,proto3" json:"lifted_takedown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The following fields need catalog version 5. With is_repeated, the upload that the earlier attempt created.
+	UploadId string `protobuf:"bytes,500,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// With STATUS_QUOTA_EXCEEDED, the bytes that the change would add.
+	GrowthBytes   int64         `protobuf:"varint,501,opt,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
+	Cutoffs       *SweepCutoffs `protobuf:"bytes,502,opt,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
 	*x = NameResult{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2456,7 @@ func (x *NameResult) String() string {
 func (*NameResult) ProtoMessage() {}
 
 func (x *NameResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2469,7 @@ func (x *NameResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameResult.ProtoReflect.Descriptor instead.
 func (*NameResult) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NameResult) GetStatus() NameResult_Status {
@@ -2203,6 +2570,80 @@ func (x *NameResult) GetLiftedTakedown() uint32 {
 	return 0
 }
 
+func (x *NameResult) GetUploadId() string {
+	if x != nil {
+		return x.UploadId
+	}
+	return ""
+}
+
+func (x *NameResult) GetGrowthBytes() int64 {
+	if x != nil {
+		return x.GrowthBytes
+	}
+	return 0
+}
+
+func (x *NameResult) GetCutoffs() *SweepCutoffs {
+	if x != nil {
+		return x.Cutoffs
+	}
+	return nil
+}
+
+// FindRequestRequest reads, linearizably, the recorded result of a client's request. It has is_repeated only if there is one.
+type FindRequestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestKey    []byte                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRequestRequest) Reset() {
+	*x = FindRequestRequest{}
+	mi := &file_wire_names_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRequestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRequestRequest) ProtoMessage() {}
+
+func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRequestRequest.ProtoReflect.Descriptor instead.
+func (*FindRequestRequest) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FindRequestRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindRequestRequest) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
 type ApplyNameRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2213,7 +2654,7 @@ type ApplyNameRequest struct {
 
 func (x *ApplyNameRequest) Reset() {
 	*x = ApplyNameRequest{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2666,7 @@ func (x *ApplyNameRequest) String() string {
 func (*ApplyNameRequest) ProtoMessage() {}
 
 func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2679,7 @@ func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyNameRequest.ProtoReflect.Descriptor instead.
 func (*ApplyNameRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyNameRequest) GetShard() uint32 {
@@ -2270,7 +2711,7 @@ type GetNamesRequest struct {
 
 func (x *GetNamesRequest) Reset() {
 	*x = GetNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2723,7 @@ func (x *GetNamesRequest) String() string {
 func (*GetNamesRequest) ProtoMessage() {}
 
 func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2736,7 @@ func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesRequest.ProtoReflect.Descriptor instead.
 func (*GetNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetNamesRequest) GetShard() uint32 {
@@ -2342,7 +2783,7 @@ type GetNamesResponse struct {
 
 func (x *GetNamesResponse) Reset() {
 	*x = GetNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2795,7 @@ func (x *GetNamesResponse) String() string {
 func (*GetNamesResponse) ProtoMessage() {}
 
 func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2808,7 @@ func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesResponse.ProtoReflect.Descriptor instead.
 func (*GetNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetNamesResponse) GetValues() [][]byte {
@@ -2417,7 +2858,7 @@ type ScanNamesRequest struct {
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2870,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2883,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22}
+	return file_wire_names_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -2498,7 +2939,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2951,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2964,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{23}
+	return file_wire_names_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -2559,7 +3000,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +3012,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +3025,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{24}
+	return file_wire_names_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NameCursor) GetSequenceId() uint64 {
@@ -2597,6 +3038,59 @@ func (x *NameCursor) GetSequenceId() uint64 {
 func (x *NameCursor) GetRevocationCount() uint64 {
 	if x != nil {
 		return x.RevocationCount
+	}
+	return 0
+}
+
+// Since start_clock_ms, no reading has had a lower offset.
+type ClockHistory_Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartClockMs  int64                  `protobuf:"varint,1,opt,name=start_clock_ms,json=startClockMs,proto3" json:"start_clock_ms,omitempty"`
+	OffsetMs      int64                  `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockHistory_Period) Reset() {
+	*x = ClockHistory_Period{}
+	mi := &file_wire_names_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockHistory_Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockHistory_Period) ProtoMessage() {}
+
+func (x *ClockHistory_Period) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockHistory_Period.ProtoReflect.Descriptor instead.
+func (*ClockHistory_Period) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *ClockHistory_Period) GetStartClockMs() int64 {
+	if x != nil {
+		return x.StartClockMs
+	}
+	return 0
+}
+
+func (x *ClockHistory_Period) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
 	}
 	return 0
 }
@@ -2685,7 +3179,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xb4\x06\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xba\b\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -2699,14 +3193,42 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0fexpire_versions\x18\x97\x01 \x01(\v2\x1d.holdfast.wire.ExpireVersionsH\x00R\x0eexpireVersions\x12M\n" +
 	"\x11extend_name_index\x18\xf0\x01 \x01(\v2\x1e.holdfast.wire.ExtendNameIndexH\x00R\x0fextendNameIndex\x12@\n" +
 	"\fset_takedown\x18\xf1\x01 \x01(\v2\x1a.holdfast.wire.SetTakedownH\x00R\vsetTakedown\x12V\n" +
-	"\x14remove_blocked_names\x18\xf2\x01 \x01(\v2!.holdfast.wire.RemoveBlockedNamesH\x00R\x12removeBlockedNamesB\t\n" +
-	"\acommand\"\xb0\x01\n" +
+	"\x14remove_blocked_names\x18\xf2\x01 \x01(\v2!.holdfast.wire.RemoveBlockedNamesH\x00R\x12removeBlockedNames\x12M\n" +
+	"\x11begin_file_delete\x18\xf4\x03 \x01(\v2\x1e.holdfast.wire.BeginFileDeleteH\x00R\x0fbeginFileDelete\x12(\n" +
+	"\x0erecord_request\x18\xf5\x03 \x01(\fH\x00R\rrecordRequest\x12I\n" +
+	"\x0fconsume_version\x18\xf6\x03 \x01(\v2\x1d.holdfast.wire.ConsumeVersionH\x00R\x0econsumeVersion\x12@\n" +
+	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClockB\t\n" +
+	"\acommand\"\x8f\x02\n" +
+	"\x0fBeginFileDelete\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11reference_version\x18\x04 \x01(\x04R\x10referenceVersion\x12!\n" +
+	"\foperation_ms\x18\x05 \x01(\x03R\voperationMs\x12\x1f\n" +
+	"\vrequest_key\x18\x06 \x01(\fR\n" +
+	"requestKey\x125\n" +
+	"\bdeadline\x18\a \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"g\n" +
+	"\vRecordClock\x12\x17\n" +
+	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12$\n" +
+	"\x0elatest_wall_ms\x18\x02 \x01(\x03R\flatestWallMs\x12\x19\n" +
+	"\bclock_ms\x18\x03 \x01(\x03R\aclockMs\"\x99\x01\n" +
+	"\fClockHistory\x12<\n" +
+	"\aperiods\x18\x01 \x03(\v2\".holdfast.wire.ClockHistory.PeriodR\aperiods\x1aK\n" +
+	"\x06Period\x12$\n" +
+	"\x0estart_clock_ms\x18\x01 \x01(\x03R\fstartClockMs\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"N\n" +
+	"\fSweepCutoffs\x12!\n" +
+	"\freference_ms\x18\x01 \x01(\x03R\vreferenceMs\x12\x1b\n" +
+	"\tupload_ms\x18\x02 \x01(\x03R\buploadMs\"\xb0\x01\n" +
 	"\tSetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xbd\t\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc1\n" +
+	"\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -2737,7 +3259,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0esets_only_tags\x18\x85\x02 \x01(\bR\fsetsOnlyTags\x122\n" +
 	"\x12removed_version_id\x18\x86\x02 \x01(\x06H\x02R\x10removedVersionId\x88\x01\x01\x12(\n" +
 	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\x121\n" +
-	"\x14suggested_version_id\x18\xfc\x02 \x01(\x06R\x12suggestedVersionId\"}\n" +
+	"\x14suggested_version_id\x18\xfc\x02 \x01(\x06R\x12suggestedVersionId\x12.\n" +
+	"\x10max_growth_bytes\x18\xf4\x03 \x01(\x03H\x03R\x0emaxGrowthBytes\x88\x01\x01\x12*\n" +
+	"\x0eidle_before_ms\x18\xf5\x03 \x01(\x03H\x04R\fidleBeforeMs\x88\x01\x01\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -2747,18 +3271,21 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11KIND_ABORT_UPLOAD\x10\x05B\x11\n" +
 	"\x0f_fence_sequenceB\x0f\n" +
 	"\r_retention_msB\x15\n" +
-	"\x13_removed_version_id\"D\n" +
+	"\x13_removed_version_idB\x13\n" +
+	"\x11_max_growth_bytesB\x11\n" +
+	"\x0f_idle_before_ms\"D\n" +
 	"\n" +
 	"LeaderTime\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xc2\x01\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xea\x01\n" +
 	"\tChangeLog\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12/\n" +
 	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
 	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
-	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\"n\n" +
+	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\x12&\n" +
+	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"n\n" +
 	"\fRecentChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
@@ -2778,7 +3305,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xd4\a\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x85\t\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -2800,7 +3327,10 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x13unpurged_version_id\x18\x96\x01 \x01(\x06H\x00R\x11unpurgedVersionId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"version_id\x18\x97\x01 \x01(\x06R\tversionId\x12(\n" +
-	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\"\xc2\x02\n" +
+	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\x12\x1c\n" +
+	"\tupload_id\x18\xf4\x03 \x01(\tR\buploadId\x12\"\n" +
+	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
+	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\"\xf9\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -2815,8 +3345,14 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11STATUS_NO_VERSION\x10\n" +
 	"\x12\x16\n" +
 	"\x11STATUS_TAKEN_DOWN\x10\xf0\x01\x12\x1b\n" +
-	"\x16STATUS_TAKEDOWN_LIFTED\x10\xf1\x01B\x16\n" +
-	"\x14_unpurged_version_idJ\x04\b(\x10)\"d\n" +
+	"\x16STATUS_TAKEDOWN_LIFTED\x10\xf1\x01\x12\x19\n" +
+	"\x14STATUS_FILE_DELETING\x10\xf4\x03\x12\x1a\n" +
+	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03B\x16\n" +
+	"\x14_unpurged_version_idJ\x04\b(\x10)\"K\n" +
+	"\x12FindRequestRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vrequest_key\x18\x02 \x01(\fR\n" +
+	"requestKey\"d\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\"\x83\x01\n" +
@@ -2847,7 +3383,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"NameCursor\x12\x1f\n" +
 	"\vsequence_id\x18\x01 \x01(\x06R\n" +
 	"sequenceId\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xa9\x03\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xc1\x03\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
@@ -2858,6 +3394,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x13NAME_TABLE_VERSIONS\x10H\x12\x1c\n" +
 	"\x18NAME_TABLE_REMOVED_NAMES\x10I\x12\x19\n" +
 	"\x15NAME_TABLE_CHANGE_LOG\x10L\x12\x16\n" +
+	"\x12NAME_TABLE_HISTORY\x10M\x12\x16\n" +
 	"\x12NAME_TABLE_OBJECTS\x10O\x12\x14\n" +
 	"\x10NAME_TABLE_PARTS\x10P\x12\x17\n" +
 	"\x13NAME_TABLE_RELEASED\x10R\x12\x14\n" +
@@ -2879,44 +3416,51 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wire_names_proto_goTypes = []any{
-	(NameTable)(0),             // 0: holdfast.wire.NameTable
-	(BucketRecord_State)(0),    // 1: holdfast.wire.BucketRecord.State
-	(ChangeName_Kind)(0),       // 2: holdfast.wire.ChangeName.Kind
-	(NameResult_Status)(0),     // 3: holdfast.wire.NameResult.Status
-	(*BucketRecord)(nil),       // 4: holdfast.wire.BucketRecord
-	(*BucketSettings)(nil),     // 5: holdfast.wire.BucketSettings
-	(*CorsRule)(nil),           // 6: holdfast.wire.CorsRule
-	(*Tag)(nil),                // 7: holdfast.wire.Tag
-	(*ObjectRecord)(nil),       // 8: holdfast.wire.ObjectRecord
-	(*ObjectHeader)(nil),       // 9: holdfast.wire.ObjectHeader
-	(*ObjectChecksum)(nil),     // 10: holdfast.wire.ObjectChecksum
-	(*MultipartRecord)(nil),    // 11: holdfast.wire.MultipartRecord
-	(*FileReference)(nil),      // 12: holdfast.wire.FileReference
-	(*NameCommand)(nil),        // 13: holdfast.wire.NameCommand
-	(*SetBucket)(nil),          // 14: holdfast.wire.SetBucket
-	(*ChangeName)(nil),         // 15: holdfast.wire.ChangeName
-	(*LeaderTime)(nil),         // 16: holdfast.wire.LeaderTime
-	(*ChangeLog)(nil),          // 17: holdfast.wire.ChangeLog
-	(*RecentChange)(nil),       // 18: holdfast.wire.RecentChange
-	(*NameCondition)(nil),      // 19: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),    // 20: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),   // 21: holdfast.wire.SettleReferences
-	(*NameResult)(nil),         // 22: holdfast.wire.NameResult
-	(*ApplyNameRequest)(nil),   // 23: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),    // 24: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),   // 25: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),   // 26: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),  // 27: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),         // 28: holdfast.wire.NameCursor
-	(*VersionRetention)(nil),   // 29: holdfast.wire.VersionRetention
-	(*PurgeVersions)(nil),      // 30: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),     // 31: holdfast.wire.ExpireVersions
-	(*ExtendNameIndex)(nil),    // 32: holdfast.wire.ExtendNameIndex
-	(*SetTakedown)(nil),        // 33: holdfast.wire.SetTakedown
-	(*RemoveBlockedNames)(nil), // 34: holdfast.wire.RemoveBlockedNames
-	(*RestoredVersion)(nil),    // 35: holdfast.wire.RestoredVersion
+	(NameTable)(0),              // 0: holdfast.wire.NameTable
+	(BucketRecord_State)(0),     // 1: holdfast.wire.BucketRecord.State
+	(ChangeName_Kind)(0),        // 2: holdfast.wire.ChangeName.Kind
+	(NameResult_Status)(0),      // 3: holdfast.wire.NameResult.Status
+	(*BucketRecord)(nil),        // 4: holdfast.wire.BucketRecord
+	(*BucketSettings)(nil),      // 5: holdfast.wire.BucketSettings
+	(*CorsRule)(nil),            // 6: holdfast.wire.CorsRule
+	(*Tag)(nil),                 // 7: holdfast.wire.Tag
+	(*ObjectRecord)(nil),        // 8: holdfast.wire.ObjectRecord
+	(*ObjectHeader)(nil),        // 9: holdfast.wire.ObjectHeader
+	(*ObjectChecksum)(nil),      // 10: holdfast.wire.ObjectChecksum
+	(*MultipartRecord)(nil),     // 11: holdfast.wire.MultipartRecord
+	(*FileReference)(nil),       // 12: holdfast.wire.FileReference
+	(*NameCommand)(nil),         // 13: holdfast.wire.NameCommand
+	(*BeginFileDelete)(nil),     // 14: holdfast.wire.BeginFileDelete
+	(*RecordClock)(nil),         // 15: holdfast.wire.RecordClock
+	(*ClockHistory)(nil),        // 16: holdfast.wire.ClockHistory
+	(*SweepCutoffs)(nil),        // 17: holdfast.wire.SweepCutoffs
+	(*SetBucket)(nil),           // 18: holdfast.wire.SetBucket
+	(*ChangeName)(nil),          // 19: holdfast.wire.ChangeName
+	(*LeaderTime)(nil),          // 20: holdfast.wire.LeaderTime
+	(*ChangeLog)(nil),           // 21: holdfast.wire.ChangeLog
+	(*RecentChange)(nil),        // 22: holdfast.wire.RecentChange
+	(*NameCondition)(nil),       // 23: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),     // 24: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),    // 25: holdfast.wire.SettleReferences
+	(*NameResult)(nil),          // 26: holdfast.wire.NameResult
+	(*FindRequestRequest)(nil),  // 27: holdfast.wire.FindRequestRequest
+	(*ApplyNameRequest)(nil),    // 28: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),     // 29: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),    // 30: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),    // 31: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),   // 32: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),          // 33: holdfast.wire.NameCursor
+	(*ClockHistory_Period)(nil), // 34: holdfast.wire.ClockHistory.Period
+	(*VersionRetention)(nil),    // 35: holdfast.wire.VersionRetention
+	(*PurgeVersions)(nil),       // 36: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),      // 37: holdfast.wire.ExpireVersions
+	(*ExtendNameIndex)(nil),     // 38: holdfast.wire.ExtendNameIndex
+	(*SetTakedown)(nil),         // 39: holdfast.wire.SetTakedown
+	(*RemoveBlockedNames)(nil),  // 40: holdfast.wire.RemoveBlockedNames
+	(*ConsumeVersion)(nil),      // 41: holdfast.wire.ConsumeVersion
+	(*RestoredVersion)(nil),     // 42: holdfast.wire.RestoredVersion
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -2925,46 +3469,52 @@ var file_wire_names_proto_depIdxs = []int32{
 	7,  // 3: holdfast.wire.BucketSettings.tags:type_name -> holdfast.wire.Tag
 	9,  // 4: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 5: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	29, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	35, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
 	7,  // 7: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
 	9,  // 8: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 9: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
 	7,  // 10: holdfast.wire.MultipartRecord.tags:type_name -> holdfast.wire.Tag
-	14, // 11: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
-	15, // 12: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
+	18, // 11: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
+	19, // 12: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
 	12, // 13: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	20, // 14: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	21, // 15: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	24, // 14: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	25, // 15: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
 	12, // 16: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	30, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
-	31, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	32, // 19: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
-	33, // 20: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
-	34, // 21: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
-	4,  // 22: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	16, // 23: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 24: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 25: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 26: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	19, // 27: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	16, // 28: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	35, // 29: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	12, // 30: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 31: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 32: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 33: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 34: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 35: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 36: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 37: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	13, // 38: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	28, // 39: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	16, // 40: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	36, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	37, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	38, // 19: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
+	39, // 20: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
+	40, // 21: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
+	14, // 22: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
+	41, // 23: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
+	15, // 24: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
+	20, // 25: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
+	34, // 26: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
+	4,  // 27: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	20, // 28: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 29: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 30: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 31: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	23, // 32: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	20, // 33: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	42, // 34: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	12, // 35: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 36: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 37: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 38: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 39: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 40: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 41: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 42: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	17, // 43: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	13, // 44: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	33, // 45: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	20, // 46: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -2988,16 +3538,20 @@ func file_wire_names_proto_init() {
 		(*NameCommand_ExtendNameIndex)(nil),
 		(*NameCommand_SetTakedown)(nil),
 		(*NameCommand_RemoveBlockedNames)(nil),
+		(*NameCommand_BeginFileDelete)(nil),
+		(*NameCommand_RecordRequest)(nil),
+		(*NameCommand_ConsumeVersion)(nil),
+		(*NameCommand_RecordClock)(nil),
 	}
-	file_wire_names_proto_msgTypes[11].OneofWrappers = []any{}
-	file_wire_names_proto_msgTypes[18].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[15].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

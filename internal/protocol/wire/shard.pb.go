@@ -1122,7 +1122,9 @@ type DeleteFileRequest struct {
 	// In a delete by hash, LookupResponse.pending. The leader aborts that generation unless it is committed soon.
 	Pending *FileVersion `protobuf:"bytes,60,opt,name=pending,proto3" json:"pending,omitempty"`
 	// In a delete by hash, the gateway's Unix time. It needs catalog version 3.
-	OperationMs   int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	OperationMs int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	// The request ends a BeginFileDelete. A file that was uploaded since then stays. It needs catalog version 5.
+	IsBegun       bool `protobuf:"varint,500,opt,name=is_begun,json=isBegun,proto3" json:"is_begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,10 +1215,17 @@ func (x *DeleteFileRequest) GetOperationMs() int64 {
 	return 0
 }
 
+func (x *DeleteFileRequest) GetIsBegun() bool {
+	if x != nil {
+		return x.IsBegun
+	}
+	return false
+}
+
 type DeleteFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
-	// True when another attempt of the request was applied. This one changed nothing.
+	// True when another attempt of the request, or its BeginFileDelete, was applied, and this one changed nothing.
 	IsRepeated bool `protobuf:"varint,20,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	// Set after a delete by hash in a shard that has had a rollback. The file's generations up to this one are deleted
 	// in every volume, including those that the catalog has no record of.
@@ -1793,7 +1802,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
 	"\fKIND_MISSING\x10\x02\x12\x10\n" +
-	"\fKIND_CORRUPT\x10\x03\"\xcf\x02\n" +
+	"\fKIND_CORRUPT\x10\x03\"\xeb\x02\n" +
 	"\x11DeleteFileRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -1803,7 +1812,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"requestKey\x125\n" +
 	"\bdeadline\x18\x15 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x124\n" +
 	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\x12!\n" +
-	"\foperation_ms\x18\x16 \x01(\x03R\voperationMsJ\x04\b=\x10>\"\xb2\x01\n" +
+	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\x12\x1a\n" +
+	"\bis_begun\x18\xf4\x03 \x01(\bR\aisBegunJ\x04\b=\x10>\"\xb2\x01\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +

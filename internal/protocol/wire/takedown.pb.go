@@ -364,7 +364,9 @@ type SetTakedown struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Takedown *Takedown              `protobuf:"bytes,1,opt,name=takedown,proto3" json:"takedown,omitempty"`
 	// Every shard has takedown, whose stage is complete or lifted.
-	IsReplicated  bool `protobuf:"varint,2,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
+	IsReplicated bool `protobuf:"varint,2,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
+	// As in ChangeName. It is recorded even if takedown is no later state. It needs catalog version 5.
+	RequestKey    []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *SetTakedown) GetIsReplicated() bool {
 		return x.IsReplicated
 	}
 	return false
+}
+
+func (x *SetTakedown) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
 }
 
 // RemoveBlockedNames removes a bounded number of a blocked file's retained versions and parts, and those of objects that
@@ -512,10 +521,12 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\"g\n" +
+	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\"\x88\x01\n" +
 	"\vSetTakedown\x123\n" +
 	"\btakedown\x18\x01 \x01(\v2\x17.holdfast.wire.TakedownR\btakedown\x12#\n" +
-	"\ris_replicated\x18\x02 \x01(\bR\fisReplicated\"|\n" +
+	"\ris_replicated\x18\x02 \x01(\bR\fisReplicated\x12\x1f\n" +
+	"\vrequest_key\x18\x03 \x01(\fR\n" +
+	"requestKey\"|\n" +
 	"\x12RemoveBlockedNames\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x124\n" +
 	"\aobjects\x18\x02 \x03(\v2\x1a.holdfast.wire.VersionNameR\aobjects\x12\x17\n" +

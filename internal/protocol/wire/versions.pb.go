@@ -29,7 +29,9 @@ type VersionName struct {
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// As in ObjectRecord.
-	VersionId     uint64 `protobuf:"fixed64,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	VersionId uint64 `protobuf:"fixed64,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// In the index by expiry: version_id is a VersionRetention.history_id.
+	IsHistory     bool `protobuf:"varint,4,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *VersionName) GetVersionId() uint64 {
 	return 0
 }
 
+func (x *VersionName) GetIsHistory() bool {
+	if x != nil {
+		return x.IsHistory
+	}
+	return false
+}
+
 // VersionRetention is the part of a retained version's record that a current object lacks.
 type VersionRetention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +107,10 @@ type VersionRetention struct {
 	// The delete markers between this version and the key's next one, the latest first.
 	DeleteMarkers []*DeleteMarker `protobuf:"bytes,260,rep,name=delete_markers,json=deleteMarkers,proto3" json:"delete_markers,omitempty"`
 	// True if an equivalent object replaced the version.
-	IsRepeated    bool `protobuf:"varint,261,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsRepeated bool `protobuf:"varint,261,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// Set only in NAME_TABLE_HISTORY: the record's ID, from the sequence of version IDs, and the version that took over its content.
+	HistoryId     uint64       `protobuf:"fixed64,500,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Successor     *VersionName `protobuf:"bytes,501,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,12 +187,28 @@ func (x *VersionRetention) GetIsRepeated() bool {
 	return false
 }
 
+func (x *VersionRetention) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *VersionRetention) GetSuccessor() *VersionName {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 // DeleteMarker is what S3 clients see of a delete. Its ID is from the sequence of version IDs.
 type DeleteMarker struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId uint64                 `protobuf:"fixed64,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The leader's Unix time at the delete.
-	CreatedMs     int64 `protobuf:"varint,2,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	CreatedMs int64 `protobuf:"varint,2,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	// True if a client deleted the key, and false after a move or a takedown. It needs catalog version 5.
+	IsDeletion    bool `protobuf:"varint,3,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,17 +257,26 @@ func (x *DeleteMarker) GetCreatedMs() int64 {
 	return 0
 }
 
+func (x *DeleteMarker) GetIsDeletion() bool {
+	if x != nil {
+		return x.IsDeletion
+	}
+	return false
+}
+
 // VersionState summarizes a shard's retained versions.
 type VersionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The retention clock: the sum of the monotonic time that the shard's leaders have recorded.
 	ClockMs int64 `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	// No version has a lower expiry_clock_ms. It is meaningless while count is zero.
+	// No version has a lower expiry_clock_ms. It is meaningless while both counts are zero.
 	NextExpiryClockMs int64  `protobuf:"varint,2,opt,name=next_expiry_clock_ms,json=nextExpiryClockMs,proto3" json:"next_expiry_clock_ms,omitempty"`
 	LastVersionId     uint64 `protobuf:"fixed64,3,opt,name=last_version_id,json=lastVersionId,proto3" json:"last_version_id,omitempty"`
 	Count             int64  `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// The sum of the versions' sizes.
-	Bytes         int64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes int64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The history records in the index by expiry.
+	HistoryCount  int64 `protobuf:"varint,6,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +346,13 @@ func (x *VersionState) GetBytes() int64 {
 	return 0
 }
 
+func (x *VersionState) GetHistoryCount() int64 {
+	if x != nil {
+		return x.HistoryCount
+	}
+	return 0
+}
+
 // RestoredVersion makes a put fail with STATUS_NO_VERSION unless its key retains the version.
 type RestoredVersion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -317,8 +361,12 @@ type RestoredVersion struct {
 	IsLatest bool `protobuf:"varint,2,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
 	// With is_latest: later versions up to this ID are allowed.
 	SkippedVersionId uint64 `protobuf:"fixed64,260,opt,name=skipped_version_id,json=skippedVersionId,proto3" json:"skipped_version_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The following fields need catalog version 5. If not zero, the key must have this history record instead of the version.
+	HistoryId uint64 `protobuf:"fixed64,500,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The version becomes a history record, if the put creates a new one.
+	IsConsumed    bool `protobuf:"varint,501,opt,name=is_consumed,json=isConsumed,proto3" json:"is_consumed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoredVersion) Reset() {
@@ -372,6 +420,91 @@ func (x *RestoredVersion) GetSkippedVersionId() uint64 {
 	return 0
 }
 
+func (x *RestoredVersion) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *RestoredVersion) GetIsConsumed() bool {
+	if x != nil {
+		return x.IsConsumed
+	}
+	return false
+}
+
+// ConsumeVersion replaces a retained version by a history record, which has no reference and is charged no bytes. It does
+// nothing unless the version is retained with this reference.
+type ConsumeVersion struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   *VersionName           `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Successor *VersionName           `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// As in ChangeName.
+	RequestKey    []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumeVersion) Reset() {
+	*x = ConsumeVersion{}
+	mi := &file_wire_versions_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumeVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumeVersion) ProtoMessage() {}
+
+func (x *ConsumeVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumeVersion.ProtoReflect.Descriptor instead.
+func (*ConsumeVersion) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConsumeVersion) GetVersion() *VersionName {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ConsumeVersion) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *ConsumeVersion) GetSuccessor() *VersionName {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+func (x *ConsumeVersion) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
 // PurgeVersions removes those of the retained versions that exist, and releases their references.
 type PurgeVersions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +515,7 @@ type PurgeVersions struct {
 
 func (x *PurgeVersions) Reset() {
 	*x = PurgeVersions{}
-	mi := &file_wire_versions_proto_msgTypes[5]
+	mi := &file_wire_versions_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +527,7 @@ func (x *PurgeVersions) String() string {
 func (*PurgeVersions) ProtoMessage() {}
 
 func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[5]
+	mi := &file_wire_versions_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +540,7 @@ func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVersions.ProtoReflect.Descriptor instead.
 func (*PurgeVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{5}
+	return file_wire_versions_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PurgeVersions) GetVersions() []*VersionName {
@@ -427,7 +560,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +572,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +585,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{6}
+	return file_wire_versions_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpireVersions) GetClockMs() int64 {
@@ -475,7 +608,7 @@ type InspectDeleteRequest struct {
 
 func (x *InspectDeleteRequest) Reset() {
 	*x = InspectDeleteRequest{}
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +620,7 @@ func (x *InspectDeleteRequest) String() string {
 func (*InspectDeleteRequest) ProtoMessage() {}
 
 func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +633,7 @@ func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteRequest.ProtoReflect.Descriptor instead.
 func (*InspectDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{7}
+	return file_wire_versions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InspectDeleteRequest) GetShard() uint32 {
@@ -529,14 +662,18 @@ type InspectDeleteResponse struct {
 	// The references of names, retained versions and parts.
 	ReferenceCount uint64 `protobuf:"varint,1,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
 	// True if another attempt with request_key has its final result.
-	IsRepeated    bool `protobuf:"varint,2,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRepeated bool `protobuf:"varint,2,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// The file's wire.FileVersion.
+	VolumeId         uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Generation       uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	ReferenceVersion uint64 `protobuf:"varint,5,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectDeleteResponse) Reset() {
 	*x = InspectDeleteResponse{}
-	mi := &file_wire_versions_proto_msgTypes[8]
+	mi := &file_wire_versions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +685,7 @@ func (x *InspectDeleteResponse) String() string {
 func (*InspectDeleteResponse) ProtoMessage() {}
 
 func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[8]
+	mi := &file_wire_versions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +698,7 @@ func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteResponse.ProtoReflect.Descriptor instead.
 func (*InspectDeleteResponse) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{8}
+	return file_wire_versions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectDeleteResponse) GetReferenceCount() uint64 {
@@ -578,16 +715,39 @@ func (x *InspectDeleteResponse) GetIsRepeated() bool {
 	return false
 }
 
+func (x *InspectDeleteResponse) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *InspectDeleteResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *InspectDeleteResponse) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
 var File_wire_versions_proto protoreflect.FileDescriptor
 
 const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/versions.proto\x12\rholdfast.wire\"V\n" +
+	"\x13wire/versions.proto\x12\rholdfast.wire\"u\n" +
 	"\vVersionName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x03 \x01(\x06R\tversionId\"\xfe\x01\n" +
+	"version_id\x18\x03 \x01(\x06R\tversionId\x12\x1d\n" +
+	"\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\"\xd9\x02\n" +
 	"\x10VersionRetention\x12\x19\n" +
 	"\bended_ms\x18\x01 \x01(\x03R\aendedMs\x12\x1d\n" +
 	"\n" +
@@ -596,23 +756,39 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\x0fexpiry_clock_ms\x18\x04 \x01(\x03R\rexpiryClockMs\x12C\n" +
 	"\x0edelete_markers\x18\x84\x02 \x03(\v2\x1b.holdfast.wire.DeleteMarkerR\rdeleteMarkers\x12 \n" +
 	"\vis_repeated\x18\x85\x02 \x01(\bR\n" +
-	"isRepeated\"L\n" +
+	"isRepeated\x12\x1e\n" +
+	"\n" +
+	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x129\n" +
+	"\tsuccessor\x18\xf5\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\"m\n" +
 	"\fDeleteMarker\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\x02 \x01(\x03R\tcreatedMs\"\xae\x01\n" +
+	"created_ms\x18\x02 \x01(\x03R\tcreatedMs\x12\x1f\n" +
+	"\vis_deletion\x18\x03 \x01(\bR\n" +
+	"isDeletion\"\xd3\x01\n" +
 	"\fVersionState\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12/\n" +
 	"\x14next_expiry_clock_ms\x18\x02 \x01(\x03R\x11nextExpiryClockMs\x12&\n" +
 	"\x0flast_version_id\x18\x03 \x01(\x06R\rlastVersionId\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"|\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12#\n" +
+	"\rhistory_count\x18\x06 \x01(\x03R\fhistoryCount\"\xbe\x01\n" +
 	"\x0fRestoredVersion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1b\n" +
 	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12-\n" +
-	"\x12skipped_version_id\x18\x84\x02 \x01(\x06R\x10skippedVersionId\"G\n" +
+	"\x12skipped_version_id\x18\x84\x02 \x01(\x06R\x10skippedVersionId\x12\x1e\n" +
+	"\n" +
+	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
+	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
+	"isConsumed\"\xbf\x01\n" +
+	"\x0eConsumeVersion\x124\n" +
+	"\aversion\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\aversion\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
+	"\tsuccessor\x18\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12\x1f\n" +
+	"\vrequest_key\x18\x04 \x01(\fR\n" +
+	"requestKey\"G\n" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
@@ -621,11 +797,16 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
-	"requestKey\"a\n" +
+	"requestKey\"\xcb\x01\n" +
 	"\x15InspectDeleteResponse\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vis_repeated\x18\x02 \x01(\bR\n" +
-	"isRepeatedB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"isRepeated\x12\x1b\n" +
+	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11reference_version\x18\x05 \x01(\x04R\x10referenceVersionB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_versions_proto_rawDescOnce sync.Once
@@ -639,26 +820,30 @@ func file_wire_versions_proto_rawDescGZIP() []byte {
 	return file_wire_versions_proto_rawDescData
 }
 
-var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_versions_proto_goTypes = []any{
 	(*VersionName)(nil),           // 0: holdfast.wire.VersionName
 	(*VersionRetention)(nil),      // 1: holdfast.wire.VersionRetention
 	(*DeleteMarker)(nil),          // 2: holdfast.wire.DeleteMarker
 	(*VersionState)(nil),          // 3: holdfast.wire.VersionState
 	(*RestoredVersion)(nil),       // 4: holdfast.wire.RestoredVersion
-	(*PurgeVersions)(nil),         // 5: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),        // 6: holdfast.wire.ExpireVersions
-	(*InspectDeleteRequest)(nil),  // 7: holdfast.wire.InspectDeleteRequest
-	(*InspectDeleteResponse)(nil), // 8: holdfast.wire.InspectDeleteResponse
+	(*ConsumeVersion)(nil),        // 5: holdfast.wire.ConsumeVersion
+	(*PurgeVersions)(nil),         // 6: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 7: holdfast.wire.ExpireVersions
+	(*InspectDeleteRequest)(nil),  // 8: holdfast.wire.InspectDeleteRequest
+	(*InspectDeleteResponse)(nil), // 9: holdfast.wire.InspectDeleteResponse
 }
 var file_wire_versions_proto_depIdxs = []int32{
 	2, // 0: holdfast.wire.VersionRetention.delete_markers:type_name -> holdfast.wire.DeleteMarker
-	0, // 1: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 1: holdfast.wire.VersionRetention.successor:type_name -> holdfast.wire.VersionName
+	0, // 2: holdfast.wire.ConsumeVersion.version:type_name -> holdfast.wire.VersionName
+	0, // 3: holdfast.wire.ConsumeVersion.successor:type_name -> holdfast.wire.VersionName
+	0, // 4: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_versions_proto_init() }
@@ -672,7 +857,7 @@ func file_wire_versions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_versions_proto_rawDesc), len(file_wire_versions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

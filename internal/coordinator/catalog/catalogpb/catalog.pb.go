@@ -530,7 +530,9 @@ type FileRecord struct {
 	// ShardMeta.generation_base at the last acknowledgement that may have followed a delete in a lost history, or zero.
 	Acknowledgement uint64 `protobuf:"varint,60,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
 	// The volume and generation of the last upload that was to replace this committed generation. It needs catalog version 3.
-	Replacement   *FileRecord `protobuf:"bytes,70,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement *FileRecord `protobuf:"bytes,70,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The operation_ms of an unfinished holdfast.wire.BeginFileDelete that no upload has followed, or zero.
+	DeleteBegunMs int64 `protobuf:"varint,500,opt,name=delete_begun_ms,json=deleteBegunMs,proto3" json:"delete_begun_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *FileRecord) GetReplacement() *FileRecord {
 		return x.Replacement
 	}
 	return nil
+}
+
+func (x *FileRecord) GetDeleteBegunMs() int64 {
+	if x != nil {
+		return x.DeleteBegunMs
+	}
+	return 0
 }
 
 type VolumeRecord struct {
@@ -1753,7 +1762,9 @@ type RemoveReference struct {
 	// As in holdfast.wire.DeleteFileRequest. It needs catalog version 3.
 	RequestKey []byte `protobuf:"bytes,20,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// As in holdfast.wire.DeleteFileRequest. It is recorded only with request_key.
-	OperationMs   int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	OperationMs int64 `protobuf:"varint,22,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	// As in holdfast.wire.DeleteFileRequest.
+	IsBegun       bool `protobuf:"varint,500,opt,name=is_begun,json=isBegun,proto3" json:"is_begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1832,13 @@ func (x *RemoveReference) GetOperationMs() int64 {
 		return x.OperationMs
 	}
 	return 0
+}
+
+func (x *RemoveReference) GetIsBegun() bool {
+	if x != nil {
+		return x.IsBegun
+	}
+	return false
 }
 
 // AddHolder reserves slots for writes to a peer.
@@ -2697,7 +2715,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xc8\x04\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xf1\x04\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -2713,7 +2731,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\rdeleted_epoch\x18( \x01(\rR\fdeletedEpoch\x12+\n" +
 	"\x11is_reacknowledged\x18+ \x01(\bR\x10isReacknowledged\x12(\n" +
 	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\x12>\n" +
-	"\vreplacement\x18F \x01(\v2\x1c.holdfast.catalog.FileRecordR\vreplacement\"Y\n" +
+	"\vreplacement\x18F \x01(\v2\x1c.holdfast.catalog.FileRecordR\vreplacement\x12'\n" +
+	"\x0fdelete_begun_ms\x18\xf4\x03 \x01(\x03R\rdeleteBegunMs\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
@@ -2816,14 +2835,15 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xc4\x01\n" +
+	"generation\"\xe0\x01\n" +
 	"\x0fRemoveReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x126\n" +
 	"\bexpected\x18\x03 \x01(\v2\x1a.holdfast.wire.FileVersionR\bexpected\x12\x1f\n" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12!\n" +
-	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\"{\n" +
+	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\x12\x1a\n" +
+	"\bis_begun\x18\xf4\x03 \x01(\bR\aisBegun\"{\n" +
 	"\tAddHolder\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x16\n" +
