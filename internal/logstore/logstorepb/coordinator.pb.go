@@ -35,9 +35,11 @@ type Announcement struct {
 	// Why the store answers no requests, if it does not.
 	Fault string `protobuf:"bytes,4,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The groups of which the store has a log, in ascending order.
-	GroupIds      []uint32 `protobuf:"varint,190,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupIds []uint32 `protobuf:"varint,190,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// The addresses that the store's directory had before. They may still lead to it.
+	FormerAddresses []string `protobuf:"bytes,460,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -101,6 +103,13 @@ func (x *Announcement) GetFault() string {
 func (x *Announcement) GetGroupIds() []uint32 {
 	if x != nil {
 		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *Announcement) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
 	}
 	return nil
 }
@@ -620,14 +629,15 @@ var File_logstore_coordinator_proto protoreflect.FileDescriptor
 
 const file_logstore_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\xa2\x01\n" +
+	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\xce\x01\n" +
 	"\fAnnouncement\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
 	"instanceId\x12#\n" +
 	"\ris_standalone\x18\x03 \x01(\bR\fisStandalone\x12\x14\n" +
 	"\x05fault\x18\x04 \x01(\tR\x05fault\x12\x1c\n" +
-	"\tgroup_ids\x18\xbe\x01 \x03(\rR\bgroupIds\"K\n" +
+	"\tgroup_ids\x18\xbe\x01 \x03(\rR\bgroupIds\x12*\n" +
+	"\x10former_addresses\x18\xcc\x03 \x03(\tR\x0fformerAddresses\"K\n" +
 	"\x14AnnouncementResponse\x123\n" +
 	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses\"R\n" +
 	"\rRetireRequest\x12\x1c\n" +

@@ -147,6 +147,70 @@ func (x *Position) GetHash() []byte {
 	return nil
 }
 
+// Ancestry identifies a group's history, so that it can be compared with another that shares no stored entry.
+type Ancestry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without a hash.
+	Last *Position `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	// The first entry of each of the history's latest ballots, oldest first.
+	BallotStarts []*Position `protobuf:"bytes,2,rep,name=ballot_starts,json=ballotStarts,proto3" json:"ballot_starts,omitempty"`
+	// As in Configuration.
+	LossBallot    uint64 `protobuf:"varint,3,opt,name=loss_ballot,json=lossBallot,proto3" json:"loss_ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestry) Reset() {
+	*x = Ancestry{}
+	mi := &file_logstore_logstore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestry) ProtoMessage() {}
+
+func (x *Ancestry) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_logstore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
+func (*Ancestry) Descriptor() ([]byte, []int) {
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ancestry) GetLast() *Position {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Ancestry) GetBallotStarts() []*Position {
+	if x != nil {
+		return x.BallotStarts
+	}
+	return nil
+}
+
+func (x *Ancestry) GetLossBallot() uint64 {
+	if x != nil {
+		return x.LossBallot
+	}
+	return 0
+}
+
 // Configuration lists a group's members by address.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +232,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_logstore_logstore_proto_msgTypes[1]
+	mi := &file_logstore_logstore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +244,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[1]
+	mi := &file_logstore_logstore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +257,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{1}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -268,7 +332,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_logstore_logstore_proto_msgTypes[2]
+	mi := &file_logstore_logstore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +344,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[2]
+	mi := &file_logstore_logstore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +357,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{2}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -344,7 +408,7 @@ type Authority struct {
 
 func (x *Authority) Reset() {
 	*x = Authority{}
-	mi := &file_logstore_logstore_proto_msgTypes[3]
+	mi := &file_logstore_logstore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +420,7 @@ func (x *Authority) String() string {
 func (*Authority) ProtoMessage() {}
 
 func (x *Authority) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[3]
+	mi := &file_logstore_logstore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +433,7 @@ func (x *Authority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authority.ProtoReflect.Descriptor instead.
 func (*Authority) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{3}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Authority) GetBallot() uint64 {
@@ -403,7 +467,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_logstore_logstore_proto_msgTypes[4]
+	mi := &file_logstore_logstore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +479,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[4]
+	mi := &file_logstore_logstore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +492,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{4}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetPosition() *Position {
@@ -498,7 +562,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logstore_logstore_proto_msgTypes[5]
+	mi := &file_logstore_logstore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +574,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[5]
+	mi := &file_logstore_logstore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +587,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{5}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *State) GetBallot() uint64 {
@@ -600,7 +664,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_logstore_logstore_proto_msgTypes[6]
+	mi := &file_logstore_logstore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +676,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[6]
+	mi := &file_logstore_logstore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +689,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{6}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -658,7 +722,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[7]
+	mi := &file_logstore_logstore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +734,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[7]
+	mi := &file_logstore_logstore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +747,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{7}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceRequest) GetGroupId() uint32 {
@@ -732,7 +796,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[8]
+	mi := &file_logstore_logstore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +808,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[8]
+	mi := &file_logstore_logstore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +821,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{8}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmRequest) GetGroupId() uint32 {
@@ -784,7 +848,7 @@ type ConfirmBatchRequest struct {
 
 func (x *ConfirmBatchRequest) Reset() {
 	*x = ConfirmBatchRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[9]
+	mi := &file_logstore_logstore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +860,7 @@ func (x *ConfirmBatchRequest) String() string {
 func (*ConfirmBatchRequest) ProtoMessage() {}
 
 func (x *ConfirmBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[9]
+	mi := &file_logstore_logstore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +873,7 @@ func (x *ConfirmBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBatchRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBatchRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{9}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmBatchRequest) GetRequests() []*ConfirmRequest {
@@ -828,7 +892,7 @@ type ConfirmBatchResponse struct {
 
 func (x *ConfirmBatchResponse) Reset() {
 	*x = ConfirmBatchResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[10]
+	mi := &file_logstore_logstore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +904,7 @@ func (x *ConfirmBatchResponse) String() string {
 func (*ConfirmBatchResponse) ProtoMessage() {}
 
 func (x *ConfirmBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[10]
+	mi := &file_logstore_logstore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +917,7 @@ func (x *ConfirmBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBatchResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBatchResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{10}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmBatchResponse) GetResults() []*Result {
@@ -880,7 +944,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[11]
+	mi := &file_logstore_logstore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +956,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[11]
+	mi := &file_logstore_logstore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +969,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{11}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendRequest) GetGroupId() uint32 {
@@ -968,7 +1032,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[12]
+	mi := &file_logstore_logstore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1044,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[12]
+	mi := &file_logstore_logstore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1057,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{12}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InstallRequest) GetGroupId() uint32 {
@@ -1055,7 +1119,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[13]
+	mi := &file_logstore_logstore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1131,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[13]
+	mi := &file_logstore_logstore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1144,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{13}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportRequest) GetGroupIds() []uint32 {
@@ -1100,7 +1164,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[14]
+	mi := &file_logstore_logstore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1176,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[14]
+	mi := &file_logstore_logstore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1189,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{14}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportResponse) GetStates() map[uint32]*State {
@@ -1146,7 +1210,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[15]
+	mi := &file_logstore_logstore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1222,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[15]
+	mi := &file_logstore_logstore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1235,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{15}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadEntriesRequest) GetGroupId() uint32 {
@@ -1198,7 +1262,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[16]
+	mi := &file_logstore_logstore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1274,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[16]
+	mi := &file_logstore_logstore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1287,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{16}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -1246,7 +1310,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[17]
+	mi := &file_logstore_logstore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1322,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[17]
+	mi := &file_logstore_logstore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1335,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{17}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadSnapshotRequest) GetGroupId() uint32 {
@@ -1306,7 +1370,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[18]
+	mi := &file_logstore_logstore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1382,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[18]
+	mi := &file_logstore_logstore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1395,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{18}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadSnapshotResponse) GetNextOffset() uint64 {
@@ -1356,7 +1420,12 @@ const file_logstore_logstore_proto_rawDesc = "" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xe9\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x9e\x01\n" +
+	"\bAncestry\x12/\n" +
+	"\x04last\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\x04last\x12@\n" +
+	"\rballot_starts\x18\x02 \x03(\v2\x1b.holdfast.logstore.PositionR\fballotStarts\x12\x1f\n" +
+	"\vloss_ballot\x18\x03 \x01(\x04R\n" +
+	"lossBallot\"\xe9\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
@@ -1470,58 +1539,61 @@ func file_logstore_logstore_proto_rawDescGZIP() []byte {
 }
 
 var file_logstore_logstore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logstore_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_logstore_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_logstore_logstore_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: holdfast.logstore.Outcome
 	(*Position)(nil),             // 1: holdfast.logstore.Position
-	(*Configuration)(nil),        // 2: holdfast.logstore.Configuration
-	(*Entry)(nil),                // 3: holdfast.logstore.Entry
-	(*Authority)(nil),            // 4: holdfast.logstore.Authority
-	(*Snapshot)(nil),             // 5: holdfast.logstore.Snapshot
-	(*State)(nil),                // 6: holdfast.logstore.State
-	(*Result)(nil),               // 7: holdfast.logstore.Result
-	(*FenceRequest)(nil),         // 8: holdfast.logstore.FenceRequest
-	(*ConfirmRequest)(nil),       // 9: holdfast.logstore.ConfirmRequest
-	(*ConfirmBatchRequest)(nil),  // 10: holdfast.logstore.ConfirmBatchRequest
-	(*ConfirmBatchResponse)(nil), // 11: holdfast.logstore.ConfirmBatchResponse
-	(*AppendRequest)(nil),        // 12: holdfast.logstore.AppendRequest
-	(*InstallRequest)(nil),       // 13: holdfast.logstore.InstallRequest
-	(*ReportRequest)(nil),        // 14: holdfast.logstore.ReportRequest
-	(*ReportResponse)(nil),       // 15: holdfast.logstore.ReportResponse
-	(*ReadEntriesRequest)(nil),   // 16: holdfast.logstore.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),  // 17: holdfast.logstore.ReadEntriesResponse
-	(*ReadSnapshotRequest)(nil),  // 18: holdfast.logstore.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil), // 19: holdfast.logstore.ReadSnapshotResponse
-	nil,                          // 20: holdfast.logstore.ReportResponse.StatesEntry
+	(*Ancestry)(nil),             // 2: holdfast.logstore.Ancestry
+	(*Configuration)(nil),        // 3: holdfast.logstore.Configuration
+	(*Entry)(nil),                // 4: holdfast.logstore.Entry
+	(*Authority)(nil),            // 5: holdfast.logstore.Authority
+	(*Snapshot)(nil),             // 6: holdfast.logstore.Snapshot
+	(*State)(nil),                // 7: holdfast.logstore.State
+	(*Result)(nil),               // 8: holdfast.logstore.Result
+	(*FenceRequest)(nil),         // 9: holdfast.logstore.FenceRequest
+	(*ConfirmRequest)(nil),       // 10: holdfast.logstore.ConfirmRequest
+	(*ConfirmBatchRequest)(nil),  // 11: holdfast.logstore.ConfirmBatchRequest
+	(*ConfirmBatchResponse)(nil), // 12: holdfast.logstore.ConfirmBatchResponse
+	(*AppendRequest)(nil),        // 13: holdfast.logstore.AppendRequest
+	(*InstallRequest)(nil),       // 14: holdfast.logstore.InstallRequest
+	(*ReportRequest)(nil),        // 15: holdfast.logstore.ReportRequest
+	(*ReportResponse)(nil),       // 16: holdfast.logstore.ReportResponse
+	(*ReadEntriesRequest)(nil),   // 17: holdfast.logstore.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),  // 18: holdfast.logstore.ReadEntriesResponse
+	(*ReadSnapshotRequest)(nil),  // 19: holdfast.logstore.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil), // 20: holdfast.logstore.ReadSnapshotResponse
+	nil,                          // 21: holdfast.logstore.ReportResponse.StatesEntry
 }
 var file_logstore_logstore_proto_depIdxs = []int32{
-	2,  // 0: holdfast.logstore.Entry.configuration:type_name -> holdfast.logstore.Configuration
-	1,  // 1: holdfast.logstore.Snapshot.position:type_name -> holdfast.logstore.Position
-	2,  // 2: holdfast.logstore.Snapshot.configuration:type_name -> holdfast.logstore.Configuration
-	5,  // 3: holdfast.logstore.State.snapshots:type_name -> holdfast.logstore.Snapshot
-	1,  // 4: holdfast.logstore.State.last:type_name -> holdfast.logstore.Position
-	1,  // 5: holdfast.logstore.State.applied:type_name -> holdfast.logstore.Position
-	2,  // 6: holdfast.logstore.State.configurations:type_name -> holdfast.logstore.Configuration
-	0,  // 7: holdfast.logstore.Result.outcome:type_name -> holdfast.logstore.Outcome
-	6,  // 8: holdfast.logstore.Result.state:type_name -> holdfast.logstore.State
-	4,  // 9: holdfast.logstore.ConfirmRequest.authority:type_name -> holdfast.logstore.Authority
-	9,  // 10: holdfast.logstore.ConfirmBatchRequest.requests:type_name -> holdfast.logstore.ConfirmRequest
-	7,  // 11: holdfast.logstore.ConfirmBatchResponse.results:type_name -> holdfast.logstore.Result
-	4,  // 12: holdfast.logstore.AppendRequest.authority:type_name -> holdfast.logstore.Authority
-	1,  // 13: holdfast.logstore.AppendRequest.previous:type_name -> holdfast.logstore.Position
-	3,  // 14: holdfast.logstore.AppendRequest.entries:type_name -> holdfast.logstore.Entry
-	4,  // 15: holdfast.logstore.InstallRequest.authority:type_name -> holdfast.logstore.Authority
-	5,  // 16: holdfast.logstore.InstallRequest.snapshot:type_name -> holdfast.logstore.Snapshot
-	20, // 17: holdfast.logstore.ReportResponse.states:type_name -> holdfast.logstore.ReportResponse.StatesEntry
-	1,  // 18: holdfast.logstore.ReadEntriesRequest.previous:type_name -> holdfast.logstore.Position
-	3,  // 19: holdfast.logstore.ReadEntriesResponse.entries:type_name -> holdfast.logstore.Entry
-	1,  // 20: holdfast.logstore.ReadSnapshotRequest.position:type_name -> holdfast.logstore.Position
-	6,  // 21: holdfast.logstore.ReportResponse.StatesEntry.value:type_name -> holdfast.logstore.State
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 0: holdfast.logstore.Ancestry.last:type_name -> holdfast.logstore.Position
+	1,  // 1: holdfast.logstore.Ancestry.ballot_starts:type_name -> holdfast.logstore.Position
+	3,  // 2: holdfast.logstore.Entry.configuration:type_name -> holdfast.logstore.Configuration
+	1,  // 3: holdfast.logstore.Snapshot.position:type_name -> holdfast.logstore.Position
+	3,  // 4: holdfast.logstore.Snapshot.configuration:type_name -> holdfast.logstore.Configuration
+	6,  // 5: holdfast.logstore.State.snapshots:type_name -> holdfast.logstore.Snapshot
+	1,  // 6: holdfast.logstore.State.last:type_name -> holdfast.logstore.Position
+	1,  // 7: holdfast.logstore.State.applied:type_name -> holdfast.logstore.Position
+	3,  // 8: holdfast.logstore.State.configurations:type_name -> holdfast.logstore.Configuration
+	0,  // 9: holdfast.logstore.Result.outcome:type_name -> holdfast.logstore.Outcome
+	7,  // 10: holdfast.logstore.Result.state:type_name -> holdfast.logstore.State
+	5,  // 11: holdfast.logstore.ConfirmRequest.authority:type_name -> holdfast.logstore.Authority
+	10, // 12: holdfast.logstore.ConfirmBatchRequest.requests:type_name -> holdfast.logstore.ConfirmRequest
+	8,  // 13: holdfast.logstore.ConfirmBatchResponse.results:type_name -> holdfast.logstore.Result
+	5,  // 14: holdfast.logstore.AppendRequest.authority:type_name -> holdfast.logstore.Authority
+	1,  // 15: holdfast.logstore.AppendRequest.previous:type_name -> holdfast.logstore.Position
+	4,  // 16: holdfast.logstore.AppendRequest.entries:type_name -> holdfast.logstore.Entry
+	5,  // 17: holdfast.logstore.InstallRequest.authority:type_name -> holdfast.logstore.Authority
+	6,  // 18: holdfast.logstore.InstallRequest.snapshot:type_name -> holdfast.logstore.Snapshot
+	21, // 19: holdfast.logstore.ReportResponse.states:type_name -> holdfast.logstore.ReportResponse.StatesEntry
+	1,  // 20: holdfast.logstore.ReadEntriesRequest.previous:type_name -> holdfast.logstore.Position
+	4,  // 21: holdfast.logstore.ReadEntriesResponse.entries:type_name -> holdfast.logstore.Entry
+	1,  // 22: holdfast.logstore.ReadSnapshotRequest.position:type_name -> holdfast.logstore.Position
+	7,  // 23: holdfast.logstore.ReportResponse.StatesEntry.value:type_name -> holdfast.logstore.State
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_logstore_logstore_proto_init() }
@@ -1535,7 +1607,7 @@ func file_logstore_logstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_logstore_proto_rawDesc), len(file_logstore_logstore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,6 +319,10 @@ type Directory struct {
 	SuspendedCredentials []*Credential `protobuf:"bytes,130,rep,name=suspended_credentials,json=suspendedCredentials,proto3" json:"suspended_credentials,omitempty"`
 	// BackupHeader.created_ms of the backup, if any, that was given to the accepted loss which began the epoch.
 	RestoredBackupMs int64 `protobuf:"varint,131,opt,name=restored_backup_ms,json=restoredBackupMs,proto3" json:"restored_backup_ms,omitempty"`
+	// The values of --only-from in that accepted loss.
+	RestoredSources []string `protobuf:"bytes,460,rep,name=restored_sources,json=restoredSources,proto3" json:"restored_sources,omitempty"`
+	// The standalone log stores, at which a restore continues its search. It needs catalog version 5.
+	LogStoreAddresses []string `protobuf:"bytes,461,rep,name=log_store_addresses,json=logStoreAddresses,proto3" json:"log_store_addresses,omitempty"`
 	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
 	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The most that BucketUsage may sum to, for the buckets with these names, which need not exist.
@@ -509,6 +513,20 @@ func (x *Directory) GetRestoredBackupMs() int64 {
 		return x.RestoredBackupMs
 	}
 	return 0
+}
+
+func (x *Directory) GetRestoredSources() []string {
+	if x != nil {
+		return x.RestoredSources
+	}
+	return nil
+}
+
+func (x *Directory) GetLogStoreAddresses() []string {
+	if x != nil {
+		return x.LogStoreAddresses
+	}
+	return nil
 }
 
 func (x *Directory) GetBucketRetentionMs() map[string]int64 {
@@ -972,11 +990,14 @@ type UpdateDirectoryRequest struct {
 	// Makes suspended credentials valid again.
 	ResumeAccessKeys []string `protobuf:"bytes,130,rep,name=resume_access_keys,json=resumeAccessKeys,proto3" json:"resume_access_keys,omitempty"`
 	// The coordinators after a restore. The former ones are forgotten without a move of their replicas.
-	ReplaceCoordinators *CoordinatorSet  `protobuf:"bytes,131,opt,name=replace_coordinators,json=replaceCoordinators,proto3" json:"replace_coordinators,omitempty"`
-	SetRetention        *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
-	SetQuota            *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	ReplaceCoordinators *CoordinatorSet `protobuf:"bytes,131,opt,name=replace_coordinators,json=replaceCoordinators,proto3" json:"replace_coordinators,omitempty"`
+	// These two edit Directory.log_store_addresses. They need catalog version 5.
+	AddLogStore    string           `protobuf:"bytes,460,opt,name=add_log_store,json=addLogStore,proto3" json:"add_log_store,omitempty"`
+	RemoveLogStore string           `protobuf:"bytes,461,opt,name=remove_log_store,json=removeLogStore,proto3" json:"remove_log_store,omitempty"`
+	SetRetention   *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
+	SetQuota       *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -1168,6 +1189,20 @@ func (x *UpdateDirectoryRequest) GetReplaceCoordinators() *CoordinatorSet {
 		return x.ReplaceCoordinators
 	}
 	return nil
+}
+
+func (x *UpdateDirectoryRequest) GetAddLogStore() string {
+	if x != nil {
+		return x.AddLogStore
+	}
+	return ""
+}
+
+func (x *UpdateDirectoryRequest) GetRemoveLogStore() string {
+	if x != nil {
+		return x.RemoveLogStore
+	}
+	return ""
 }
 
 func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
@@ -1752,7 +1787,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xc3\x0f\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xa0\x10\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1776,7 +1811,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x14gateway_incarnations\x18\x8c\x01 \x03(\v21.holdfast.wire.Directory.GatewayIncarnationsEntryR\x13gatewayIncarnations\x129\n" +
 	"\x19is_shard_count_unverified\x18F \x01(\bR\x16isShardCountUnverified\x12O\n" +
 	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12-\n" +
-	"\x12restored_backup_ms\x18\x83\x01 \x01(\x03R\x10restoredBackupMs\x12`\n" +
+	"\x12restored_backup_ms\x18\x83\x01 \x01(\x03R\x10restoredBackupMs\x12*\n" +
+	"\x10restored_sources\x18\xcc\x03 \x03(\tR\x0frestoredSources\x12/\n" +
+	"\x13log_store_addresses\x18\xcd\x03 \x03(\tR\x11logStoreAddresses\x12`\n" +
 	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x12]\n" +
 	"\x12bucket_quota_bytes\x18\xf0\x01 \x03(\v2..holdfast.wire.Directory.BucketQuotaBytesEntryR\x10bucketQuotaBytes\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
@@ -1838,8 +1875,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb3\n" +
-	"\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x83\v\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1865,7 +1901,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10register_gateway\x18\x8c\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\x0fregisterGateway\x12D\n" +
 	"\fstop_gateway\x18\x8d\x01 \x01(\v2 .holdfast.wire.IncarnationChangeR\vstopGateway\x12-\n" +
 	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12Q\n" +
-	"\x14replace_coordinators\x18\x83\x01 \x01(\v2\x1d.holdfast.wire.CoordinatorSetR\x13replaceCoordinators\x12D\n" +
+	"\x14replace_coordinators\x18\x83\x01 \x01(\v2\x1d.holdfast.wire.CoordinatorSetR\x13replaceCoordinators\x12#\n" +
+	"\radd_log_store\x18\xcc\x03 \x01(\tR\vaddLogStore\x12)\n" +
+	"\x10remove_log_store\x18\xcd\x03 \x01(\tR\x0eremoveLogStore\x12D\n" +
 	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\x128\n" +
 	"\tset_quota\x18\xf0\x01 \x01(\v2\x1a.holdfast.wire.QuotaChangeR\bsetQuotaB\f\n" +
 	"\n" +

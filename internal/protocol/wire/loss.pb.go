@@ -36,6 +36,8 @@ const (
 	CopyClass_COPY_CLASS_DELETED CopyClass = 3
 	// As COPY_CLASS_MISPLACED, and the recorded generation is itself only what other peers listed.
 	CopyClass_COPY_CLASS_DISPUTED CopyClass = 4
+	// A takedown from before the loss blocks the content. It may have been lifted in the lost time, so the copy is kept.
+	CopyClass_COPY_CLASS_BLOCKED CopyClass = 5
 )
 
 // Enum value maps for CopyClass.
@@ -46,6 +48,7 @@ var (
 		2: "COPY_CLASS_MISPLACED",
 		3: "COPY_CLASS_DELETED",
 		4: "COPY_CLASS_DISPUTED",
+		5: "COPY_CLASS_BLOCKED",
 	}
 	CopyClass_value = map[string]int32{
 		"COPY_CLASS_RECORDED":  0,
@@ -53,6 +56,7 @@ var (
 		"COPY_CLASS_MISPLACED": 2,
 		"COPY_CLASS_DELETED":   3,
 		"COPY_CLASS_DISPUTED":  4,
+		"COPY_CLASS_BLOCKED":   5,
 	}
 )
 
@@ -667,13 +671,14 @@ const file_wire_loss_proto_rawDesc = "" +
 	"\rHistoryLength\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\"\n" +
 	"\repoch_time_ms\x18\x02 \x01(\x03R\vepochTimeMs\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount*\x89\x01\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount*\xa1\x01\n" +
 	"\tCopyClass\x12\x17\n" +
 	"\x13COPY_CLASS_RECORDED\x10\x00\x12\x18\n" +
 	"\x14COPY_CLASS_ADOPTABLE\x10\x01\x12\x18\n" +
 	"\x14COPY_CLASS_MISPLACED\x10\x02\x12\x16\n" +
 	"\x12COPY_CLASS_DELETED\x10\x03\x12\x17\n" +
-	"\x13COPY_CLASS_DISPUTED\x10\x04B;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x13COPY_CLASS_DISPUTED\x10\x04\x12\x16\n" +
+	"\x12COPY_CLASS_BLOCKED\x10\x05B;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_loss_proto_rawDescOnce sync.Once

@@ -9,6 +9,7 @@
 package wire
 
 import (
+	logstorepb "github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -25,9 +26,11 @@ const (
 
 // BackupHeader is the first frame of a backup file.
 type BackupHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CreatedMs     int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	Directory     *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CreatedMs int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Directory *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// By group ID. Earlier releases record none.
+	Ancestries    map[uint32]*logstorepb.Ancestry `protobuf:"bytes,460,rep,name=ancestries,proto3" json:"ancestries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +75,13 @@ func (x *BackupHeader) GetCreatedMs() int64 {
 func (x *BackupHeader) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *BackupHeader) GetAncestries() map[uint32]*logstorepb.Ancestry {
+	if x != nil {
+		return x.Ancestries
 	}
 	return nil
 }
@@ -218,8 +228,10 @@ type BeginExportResponse struct {
 	ExportId uint64 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
 	// False if the coordinator is of a release without ReleaseExport.
 	WithholdsAnswers bool `protobuf:"varint,3,opt,name=withholds_answers,json=withholdsAnswers,proto3" json:"withholds_answers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the view. Earlier releases omit it.
+	Ancestry      *logstorepb.Ancestry `protobuf:"bytes,460,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginExportResponse) Reset() {
@@ -273,6 +285,66 @@ func (x *BeginExportResponse) GetWithholdsAnswers() bool {
 	return false
 }
 
+func (x *BeginExportResponse) GetAncestry() *logstorepb.Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
+// ReadReplicaLogRequest reads the entries after an index from the coordinator's own replica, even uncommitted ones.
+type ReadReplicaLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadReplicaLogRequest) Reset() {
+	*x = ReadReplicaLogRequest{}
+	mi := &file_wire_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadReplicaLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadReplicaLogRequest) ProtoMessage() {}
+
+func (x *ReadReplicaLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadReplicaLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadReplicaLogRequest) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadReplicaLogRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReadReplicaLogRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
 // ReadExportRequest returns the next chunk. A repeated request skips one, which the caller detects by its sequence.
 type ReadExportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +356,7 @@ type ReadExportRequest struct {
 
 func (x *ReadExportRequest) Reset() {
 	*x = ReadExportRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[4]
+	mi := &file_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +368,7 @@ func (x *ReadExportRequest) String() string {
 func (*ReadExportRequest) ProtoMessage() {}
 
 func (x *ReadExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[4]
+	mi := &file_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +381,7 @@ func (x *ReadExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadExportRequest.ProtoReflect.Descriptor instead.
 func (*ReadExportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadExportRequest) GetGroupId() uint32 {
@@ -338,7 +410,7 @@ type StageRestoreRequest struct {
 
 func (x *StageRestoreRequest) Reset() {
 	*x = StageRestoreRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[5]
+	mi := &file_wire_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +422,7 @@ func (x *StageRestoreRequest) String() string {
 func (*StageRestoreRequest) ProtoMessage() {}
 
 func (x *StageRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[5]
+	mi := &file_wire_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +435,7 @@ func (x *StageRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreRequest.ProtoReflect.Descriptor instead.
 func (*StageRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{5}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageRestoreRequest) GetEpoch() uint32 {
@@ -389,15 +461,17 @@ type FinishRestoreRequest struct {
 	// The other groups start without records.
 	StagedGroupIds []uint32 `protobuf:"varint,130,rep,packed,name=staged_group_ids,json=stagedGroupIds,proto3" json:"staged_group_ids,omitempty"`
 	// The highest known Raft term and index of the lost history.
-	LostTerm      uint64 `protobuf:"varint,131,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
-	LostIndex     uint64 `protobuf:"varint,132,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
+	LostTerm  uint64 `protobuf:"varint,131,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
+	LostIndex uint64 `protobuf:"varint,132,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
+	// Replace shard 0's records of these buckets.
+	Buckets       map[string]*BucketRecord `protobuf:"bytes,460,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[6]
+	mi := &file_wire_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +483,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[6]
+	mi := &file_wire_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +496,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{6}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FinishRestoreRequest) GetDirectory() *Directory {
@@ -460,6 +534,58 @@ func (x *FinishRestoreRequest) GetLostIndex() uint64 {
 	return 0
 }
 
+func (x *FinishRestoreRequest) GetBuckets() map[string]*BucketRecord {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// CommitRestoreRequest replaces a coordinator's replicas with those that it has prepared for an epoch.
+type CommitRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRestoreRequest) Reset() {
+	*x = CommitRestoreRequest{}
+	mi := &file_wire_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRestoreRequest) ProtoMessage() {}
+
+func (x *CommitRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRestoreRequest.ProtoReflect.Descriptor instead.
+func (*CommitRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_wire_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommitRestoreRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // ListVolumesResponse names every volume of which a peer has a copy or a tombstone.
 type ListVolumesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +596,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[7]
+	mi := &file_wire_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +608,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[7]
+	mi := &file_wire_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +621,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{7}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListVolumesResponse) GetVolumeIds() []uint64 {
@@ -548,7 +674,7 @@ type RecoverVolumeRequest struct {
 
 func (x *RecoverVolumeRequest) Reset() {
 	*x = RecoverVolumeRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[8]
+	mi := &file_wire_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +686,7 @@ func (x *RecoverVolumeRequest) String() string {
 func (*RecoverVolumeRequest) ProtoMessage() {}
 
 func (x *RecoverVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[8]
+	mi := &file_wire_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +699,7 @@ func (x *RecoverVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{8}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoverVolumeRequest) GetShard() uint32 {
@@ -719,7 +845,7 @@ type MarkSummary struct {
 
 func (x *MarkSummary) Reset() {
 	*x = MarkSummary{}
-	mi := &file_wire_recovery_proto_msgTypes[9]
+	mi := &file_wire_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +857,7 @@ func (x *MarkSummary) String() string {
 func (*MarkSummary) ProtoMessage() {}
 
 func (x *MarkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[9]
+	mi := &file_wire_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +870,7 @@ func (x *MarkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSummary.ProtoReflect.Descriptor instead.
 func (*MarkSummary) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{9}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MarkSummary) GetAcknowledged() uint64 {
@@ -788,7 +914,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_wire_recovery_proto_msgTypes[10]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +926,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[10]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +939,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{10}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Merge) GetRecordedVolumeId() uint64 {
@@ -848,7 +974,7 @@ type PeerCopies struct {
 
 func (x *PeerCopies) Reset() {
 	*x = PeerCopies{}
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +986,7 @@ func (x *PeerCopies) String() string {
 func (*PeerCopies) ProtoMessage() {}
 
 func (x *PeerCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +999,7 @@ func (x *PeerCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerCopies.ProtoReflect.Descriptor instead.
 func (*PeerCopies) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerCopies) GetPeerId() uint64 {
@@ -901,7 +1027,7 @@ type ListRecoveredFilesRequest struct {
 
 func (x *ListRecoveredFilesRequest) Reset() {
 	*x = ListRecoveredFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1039,7 @@ func (x *ListRecoveredFilesRequest) String() string {
 func (*ListRecoveredFilesRequest) ProtoMessage() {}
 
 func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1052,7 @@ func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveredFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListRecoveredFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRecoveredFilesRequest) GetShard() uint32 {
@@ -953,7 +1079,7 @@ type ListRecoveredFilesResponse struct {
 
 func (x *ListRecoveredFilesResponse) Reset() {
 	*x = ListRecoveredFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1091,7 @@ func (x *ListRecoveredFilesResponse) String() string {
 func (*ListRecoveredFilesResponse) ProtoMessage() {}
 
 func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1104,7 @@ func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveredFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListRecoveredFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRecoveredFilesResponse) GetFiles() []*RecoveredFile {
@@ -999,7 +1125,7 @@ type RecoveredFile struct {
 
 func (x *RecoveredFile) Reset() {
 	*x = RecoveredFile{}
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1137,7 @@ func (x *RecoveredFile) String() string {
 func (*RecoveredFile) ProtoMessage() {}
 
 func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1150,7 @@ func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredFile.ProtoReflect.Descriptor instead.
 func (*RecoveredFile) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveredFile) GetFileId() []byte {
@@ -1070,7 +1196,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1208,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1221,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckShardRequest) GetShard() uint32 {
@@ -1175,7 +1301,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1313,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1326,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckShardResponse) GetFileCount() int64 {
@@ -1247,7 +1373,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1385,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1398,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Finding) GetVolumeId() uint64 {
@@ -1330,7 +1456,7 @@ type CheckFilesRequest struct {
 
 func (x *CheckFilesRequest) Reset() {
 	*x = CheckFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1468,7 @@ func (x *CheckFilesRequest) String() string {
 func (*CheckFilesRequest) ProtoMessage() {}
 
 func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1481,7 @@ func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
 func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckFilesRequest) GetShard() uint32 {
@@ -1389,7 +1515,7 @@ type CheckFilesResponse struct {
 
 func (x *CheckFilesResponse) Reset() {
 	*x = CheckFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1527,7 @@ func (x *CheckFilesResponse) String() string {
 func (*CheckFilesResponse) ProtoMessage() {}
 
 func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1540,7 @@ func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
 func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckFilesResponse) GetFindings() []*Finding {
@@ -1435,7 +1561,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1573,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1586,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1486,7 +1612,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1624,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1637,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1532,7 +1658,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1670,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1683,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1587,13 +1713,15 @@ type CoordinatorStatus struct {
 	// The number of groups in its directory, and the time of its latest uptime history. Both are zero without a root replica.
 	GroupCount        uint32 `protobuf:"varint,131,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	LastObservationMs int64  `protobuf:"varint,132,opt,name=last_observation_ms,json=lastObservationMs,proto3" json:"last_observation_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch for which the coordinator has prepared replicas, or zero.
+	PreparedEpoch uint32 `protobuf:"varint,460,opt,name=prepared_epoch,json=preparedEpoch,proto3" json:"prepared_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1733,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1746,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CoordinatorStatus) GetHasPeerTable() bool {
@@ -1663,6 +1791,13 @@ func (x *CoordinatorStatus) GetLastObservationMs() int64 {
 	return 0
 }
 
+func (x *CoordinatorStatus) GetPreparedEpoch() uint32 {
+	if x != nil {
+		return x.PreparedEpoch
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1676,14 +1811,16 @@ type ReplicaStatus struct {
 	AppliedIndex uint64         `protobuf:"varint,131,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Length       *HistoryLength `protobuf:"bytes,132,opt,name=length,proto3" json:"length,omitempty"`
 	// Empty unless the group is halted.
-	HaltReason    string `protobuf:"bytes,133,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	HaltReason string `protobuf:"bytes,133,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	// That of the whole log. Only GetConfirmedStatus sets it, and earlier releases omit it.
+	Ancestry      *logstorepb.Ancestry `protobuf:"bytes,460,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1832,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1845,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1774,6 +1911,13 @@ func (x *ReplicaStatus) GetHaltReason() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetAncestry() *logstorepb.Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 // FindPeersRequest finds the peers that have a name, or an ID of 16 hexadecimal digits, in any letter case.
 type FindPeersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1784,7 +1928,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1940,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1953,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1828,7 +1972,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1984,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1997,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -1867,11 +2011,17 @@ var File_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"k\n" +
+	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x17logstore/logstore.proto\x1a\x14wire/directory.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"\x95\x02\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x126\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectoryJ\x04\b\x03\x10\x04\"q\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12L\n" +
+	"\n" +
+	"ancestries\x18\xcc\x03 \x03(\v2+.holdfast.wire.BackupHeader.AncestriesEntryR\n" +
+	"ancestries\x1aZ\n" +
+	"\x0fAncestriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.logstore.AncestryR\x05value:\x028\x01J\x04\b\x03\x10\x04\"q\n" +
 	"\n" +
 	"StateChunk\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
@@ -1881,24 +2031,35 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x12BeginExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12+\n" +
 	"\x11withholds_answers\x18\x02 \x01(\bR\x10withholdsAnswers\x12\x1a\n" +
-	"\bis_local\x18\x82\x01 \x01(\bR\aisLocal\"y\n" +
+	"\bis_local\x18\x82\x01 \x01(\bR\aisLocal\"\xb3\x01\n" +
 	"\x13BeginExportResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12+\n" +
-	"\x11withholds_answers\x18\x03 \x01(\bR\x10withholdsAnswers\"K\n" +
+	"\x11withholds_answers\x18\x03 \x01(\bR\x10withholdsAnswers\x128\n" +
+	"\bancestry\x18\xcc\x03 \x01(\v2\x1b.holdfast.logstore.AncestryR\bancestry\"S\n" +
+	"\x15ReadReplicaLogRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\"K\n" +
 	"\x11ReadExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xdc\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x82\x03\n" +
 	"\x14FinishRestoreRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12)\n" +
 	"\x10staged_group_ids\x18\x82\x01 \x03(\rR\x0estagedGroupIds\x12\x1c\n" +
 	"\tlost_term\x18\x83\x01 \x01(\x04R\blostTerm\x12\x1e\n" +
 	"\n" +
-	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"4\n" +
+	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndex\x12K\n" +
+	"\abuckets\x18\xcc\x03 \x03(\v20.holdfast.wire.FinishRestoreRequest.BucketsEntryR\abuckets\x1aW\n" +
+	"\fBucketsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\",\n" +
+	"\x14CommitRestoreRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\"4\n" +
 	"\x13ListVolumesResponse\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\x06R\tvolumeIds\"\xe4\t\n" +
@@ -1998,7 +2159,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xc9\x02\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xf1\x02\n" +
 	"\x11CoordinatorStatus\x12$\n" +
 	"\x0ehas_peer_table\x18\x03 \x01(\bR\fhasPeerTable\x12;\n" +
 	"\x17unreached_gateway_count\x18\x04 \x01(\rH\x00R\x15unreachedGatewayCount\x88\x01\x01\x128\n" +
@@ -2006,8 +2167,9 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x0fstore_addresses\x18\x82\x01 \x03(\tR\x0estoreAddresses\x12 \n" +
 	"\vgroup_count\x18\x83\x01 \x01(\rR\n" +
 	"groupCount\x12/\n" +
-	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMsB\x1a\n" +
-	"\x18_unreached_gateway_count\"\xc7\x02\n" +
+	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMs\x12&\n" +
+	"\x0eprepared_epoch\x18\xcc\x03 \x01(\rR\rpreparedEpochB\x1a\n" +
+	"\x18_unreached_gateway_count\"\x81\x03\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2019,7 +2181,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\rapplied_index\x18\x83\x01 \x01(\x04R\fappliedIndex\x125\n" +
 	"\x06length\x18\x84\x01 \x01(\v2\x1c.holdfast.wire.HistoryLengthR\x06length\x12 \n" +
 	"\vhalt_reason\x18\x85\x01 \x01(\tR\n" +
-	"haltReason\"0\n" +
+	"haltReason\x128\n" +
+	"\bancestry\x18\xcc\x03 \x01(\v2\x1b.holdfast.logstore.AncestryR\bancestry\"0\n" +
 	"\x10FindPeersRequest\x12\x1c\n" +
 	"\n" +
 	"name_or_id\x18\x01 \x01(\tR\bnameOrId\"D\n" +
@@ -2038,81 +2201,93 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_wire_recovery_proto_goTypes = []any{
 	(*BackupHeader)(nil),               // 0: holdfast.wire.BackupHeader
 	(*StateChunk)(nil),                 // 1: holdfast.wire.StateChunk
 	(*BeginExportRequest)(nil),         // 2: holdfast.wire.BeginExportRequest
 	(*BeginExportResponse)(nil),        // 3: holdfast.wire.BeginExportResponse
-	(*ReadExportRequest)(nil),          // 4: holdfast.wire.ReadExportRequest
-	(*StageRestoreRequest)(nil),        // 5: holdfast.wire.StageRestoreRequest
-	(*FinishRestoreRequest)(nil),       // 6: holdfast.wire.FinishRestoreRequest
-	(*ListVolumesResponse)(nil),        // 7: holdfast.wire.ListVolumesResponse
-	(*RecoverVolumeRequest)(nil),       // 8: holdfast.wire.RecoverVolumeRequest
-	(*MarkSummary)(nil),                // 9: holdfast.wire.MarkSummary
-	(*Merge)(nil),                      // 10: holdfast.wire.Merge
-	(*PeerCopies)(nil),                 // 11: holdfast.wire.PeerCopies
-	(*ListRecoveredFilesRequest)(nil),  // 12: holdfast.wire.ListRecoveredFilesRequest
-	(*ListRecoveredFilesResponse)(nil), // 13: holdfast.wire.ListRecoveredFilesResponse
-	(*RecoveredFile)(nil),              // 14: holdfast.wire.RecoveredFile
-	(*CheckShardRequest)(nil),          // 15: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),         // 16: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),                    // 17: holdfast.wire.Finding
-	(*CheckFilesRequest)(nil),          // 18: holdfast.wire.CheckFilesRequest
-	(*CheckFilesResponse)(nil),         // 19: holdfast.wire.CheckFilesResponse
-	(*CheckReferencesRequest)(nil),     // 20: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil),    // 21: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),           // 22: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),          // 23: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),              // 24: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),           // 25: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),          // 26: holdfast.wire.FindPeersResponse
-	nil,                                // 27: holdfast.wire.RecoverVolumeRequest.MergesEntry
-	nil,                                // 28: holdfast.wire.RecoverVolumeRequest.MarksEntry
-	nil,                                // 29: holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	nil,                                // 30: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),                  // 31: holdfast.wire.Directory
-	(*FileEntry)(nil),                  // 32: holdfast.wire.FileEntry
-	(*Copy)(nil),                       // 33: holdfast.wire.Copy
-	(*FileReference)(nil),              // 34: holdfast.wire.FileReference
-	(*GroupMembers)(nil),               // 35: holdfast.wire.GroupMembers
-	(*HistoryLength)(nil),              // 36: holdfast.wire.HistoryLength
-	(*PeerRecord)(nil),                 // 37: holdfast.wire.PeerRecord
+	(*ReadReplicaLogRequest)(nil),      // 4: holdfast.wire.ReadReplicaLogRequest
+	(*ReadExportRequest)(nil),          // 5: holdfast.wire.ReadExportRequest
+	(*StageRestoreRequest)(nil),        // 6: holdfast.wire.StageRestoreRequest
+	(*FinishRestoreRequest)(nil),       // 7: holdfast.wire.FinishRestoreRequest
+	(*CommitRestoreRequest)(nil),       // 8: holdfast.wire.CommitRestoreRequest
+	(*ListVolumesResponse)(nil),        // 9: holdfast.wire.ListVolumesResponse
+	(*RecoverVolumeRequest)(nil),       // 10: holdfast.wire.RecoverVolumeRequest
+	(*MarkSummary)(nil),                // 11: holdfast.wire.MarkSummary
+	(*Merge)(nil),                      // 12: holdfast.wire.Merge
+	(*PeerCopies)(nil),                 // 13: holdfast.wire.PeerCopies
+	(*ListRecoveredFilesRequest)(nil),  // 14: holdfast.wire.ListRecoveredFilesRequest
+	(*ListRecoveredFilesResponse)(nil), // 15: holdfast.wire.ListRecoveredFilesResponse
+	(*RecoveredFile)(nil),              // 16: holdfast.wire.RecoveredFile
+	(*CheckShardRequest)(nil),          // 17: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),         // 18: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                    // 19: holdfast.wire.Finding
+	(*CheckFilesRequest)(nil),          // 20: holdfast.wire.CheckFilesRequest
+	(*CheckFilesResponse)(nil),         // 21: holdfast.wire.CheckFilesResponse
+	(*CheckReferencesRequest)(nil),     // 22: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil),    // 23: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),           // 24: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),          // 25: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),              // 26: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),           // 27: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),          // 28: holdfast.wire.FindPeersResponse
+	nil,                                // 29: holdfast.wire.BackupHeader.AncestriesEntry
+	nil,                                // 30: holdfast.wire.FinishRestoreRequest.BucketsEntry
+	nil,                                // 31: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                                // 32: holdfast.wire.RecoverVolumeRequest.MarksEntry
+	nil,                                // 33: holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	nil,                                // 34: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),                  // 35: holdfast.wire.Directory
+	(*logstorepb.Ancestry)(nil),        // 36: holdfast.logstore.Ancestry
+	(*FileEntry)(nil),                  // 37: holdfast.wire.FileEntry
+	(*Copy)(nil),                       // 38: holdfast.wire.Copy
+	(*FileReference)(nil),              // 39: holdfast.wire.FileReference
+	(*GroupMembers)(nil),               // 40: holdfast.wire.GroupMembers
+	(*HistoryLength)(nil),              // 41: holdfast.wire.HistoryLength
+	(*PeerRecord)(nil),                 // 42: holdfast.wire.PeerRecord
+	(*BucketRecord)(nil),               // 43: holdfast.wire.BucketRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	31, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
-	1,  // 1: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	31, // 2: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	32, // 3: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	32, // 4: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
-	11, // 5: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	27, // 6: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	32, // 7: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	28, // 8: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
-	29, // 9: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	32, // 10: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
-	32, // 11: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
-	8,  // 12: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
-	32, // 13: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
-	14, // 14: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	30, // 15: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	17, // 16: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	32, // 17: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	33, // 18: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	17, // 19: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	34, // 20: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	22, // 21: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	24, // 22: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	35, // 23: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	36, // 24: holdfast.wire.ReplicaStatus.length:type_name -> holdfast.wire.HistoryLength
-	37, // 25: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	10, // 26: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	9,  // 27: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	29, // 1: holdfast.wire.BackupHeader.ancestries:type_name -> holdfast.wire.BackupHeader.AncestriesEntry
+	36, // 2: holdfast.wire.BeginExportResponse.ancestry:type_name -> holdfast.logstore.Ancestry
+	1,  // 3: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
+	35, // 4: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	30, // 5: holdfast.wire.FinishRestoreRequest.buckets:type_name -> holdfast.wire.FinishRestoreRequest.BucketsEntry
+	37, // 6: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	37, // 7: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	13, // 8: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
+	31, // 9: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	37, // 10: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	32, // 11: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
+	33, // 12: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	37, // 13: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
+	37, // 14: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
+	10, // 15: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
+	37, // 16: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
+	16, // 17: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	34, // 18: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	19, // 19: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 20: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	38, // 21: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	19, // 22: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	39, // 23: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	24, // 24: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	26, // 25: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	40, // 26: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	41, // 27: holdfast.wire.ReplicaStatus.length:type_name -> holdfast.wire.HistoryLength
+	36, // 28: holdfast.wire.ReplicaStatus.ancestry:type_name -> holdfast.logstore.Ancestry
+	42, // 29: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	36, // 30: holdfast.wire.BackupHeader.AncestriesEntry.value:type_name -> holdfast.logstore.Ancestry
+	43, // 31: holdfast.wire.FinishRestoreRequest.BucketsEntry.value:type_name -> holdfast.wire.BucketRecord
+	12, // 32: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 33: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -2125,14 +2300,14 @@ func file_wire_recovery_proto_init() {
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_shard_proto_init()
-	file_wire_recovery_proto_msgTypes[23].OneofWrappers = []any{}
+	file_wire_recovery_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -832,6 +832,77 @@ func (x *SnapshotChunk) GetFormatVersion() uint32 {
 	return 0
 }
 
+// PreparedRestore describes a host's prepared replicas of an accepted loss.
+type PreparedRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The entry with which each of the replicas begins.
+	Seed     *logstorepb.Position `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	GroupIds []uint32             `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// Every member has prepared its replicas, so they must replace the host's others.
+	IsCommitted   bool `protobuf:"varint,4,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedRestore) Reset() {
+	*x = PreparedRestore{}
+	mi := &file_consensus_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedRestore) ProtoMessage() {}
+
+func (x *PreparedRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedRestore.ProtoReflect.Descriptor instead.
+func (*PreparedRestore) Descriptor() ([]byte, []int) {
+	return file_consensus_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PreparedRestore) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PreparedRestore) GetSeed() *logstorepb.Position {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *PreparedRestore) GetGroupIds() []uint32 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *PreparedRestore) GetIsCommitted() bool {
+	if x != nil {
+		return x.IsCommitted
+	}
+	return false
+}
+
 var File_consensus_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_consensus_proto_rawDesc = "" +
@@ -909,7 +980,12 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\x06sender\x18\x05 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x126\n" +
 	"\x05state\x18\a \x01(\v2 .holdfast.consensus.AppliedStateR\x05state\x12%\n" +
-	"\x0eformat_version\x18\b \x01(\rR\rformatVersion*e\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\x92\x01\n" +
+	"\x0fPreparedRestore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x04seed\x18\x02 \x01(\v2\x1b.holdfast.logstore.PositionR\x04seed\x12\x1b\n" +
+	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\x12!\n" +
+	"\fis_committed\x18\x04 \x01(\bR\visCommitted*e\n" +
 	"\vStoreAccess\x12\x1c\n" +
 	"\x18STORE_ACCESS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16STORE_ACCESS_REACHABLE\x10\x01\x12\x1c\n" +
@@ -928,7 +1004,7 @@ func file_consensus_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_consensus_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_consensus_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_consensus_consensus_proto_goTypes = []any{
 	(StoreAccess)(0),                 // 0: holdfast.consensus.StoreAccess
 	(*AppliedState)(nil),             // 1: holdfast.consensus.AppliedState
@@ -940,27 +1016,29 @@ var file_consensus_consensus_proto_goTypes = []any{
 	(*StateQueryResponse)(nil),       // 7: holdfast.consensus.StateQueryResponse
 	(*HaltRequest)(nil),              // 8: holdfast.consensus.HaltRequest
 	(*SnapshotChunk)(nil),            // 9: holdfast.consensus.SnapshotChunk
-	(*logstorepb.Position)(nil),      // 10: holdfast.logstore.Position
-	(*logstorepb.Configuration)(nil), // 11: holdfast.logstore.Configuration
+	(*PreparedRestore)(nil),          // 10: holdfast.consensus.PreparedRestore
+	(*logstorepb.Position)(nil),      // 11: holdfast.logstore.Position
+	(*logstorepb.Configuration)(nil), // 12: holdfast.logstore.Configuration
 }
 var file_consensus_consensus_proto_depIdxs = []int32{
-	10, // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.logstore.Position
-	11, // 1: holdfast.consensus.AppliedState.membership:type_name -> holdfast.logstore.Configuration
-	10, // 2: holdfast.consensus.AppliedState.ballot_starts:type_name -> holdfast.logstore.Position
+	11, // 0: holdfast.consensus.AppliedState.entry:type_name -> holdfast.logstore.Position
+	12, // 1: holdfast.consensus.AppliedState.membership:type_name -> holdfast.logstore.Configuration
+	11, // 2: holdfast.consensus.AppliedState.ballot_starts:type_name -> holdfast.logstore.Position
 	0,  // 3: holdfast.consensus.Envelope.store_access:type_name -> holdfast.consensus.StoreAccess
 	2,  // 4: holdfast.consensus.DeliverRequest.envelopes:type_name -> holdfast.consensus.Envelope
 	6,  // 5: holdfast.consensus.StateQueryRequest.decision:type_name -> holdfast.consensus.Decision
-	10, // 6: holdfast.consensus.Decision.floor:type_name -> holdfast.logstore.Position
-	10, // 7: holdfast.consensus.StateQueryResponse.last_entry:type_name -> holdfast.logstore.Position
-	10, // 8: holdfast.consensus.StateQueryResponse.applied_entry:type_name -> holdfast.logstore.Position
-	11, // 9: holdfast.consensus.StateQueryResponse.membership:type_name -> holdfast.logstore.Configuration
-	11, // 10: holdfast.consensus.StateQueryResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
+	11, // 6: holdfast.consensus.Decision.floor:type_name -> holdfast.logstore.Position
+	11, // 7: holdfast.consensus.StateQueryResponse.last_entry:type_name -> holdfast.logstore.Position
+	11, // 8: holdfast.consensus.StateQueryResponse.applied_entry:type_name -> holdfast.logstore.Position
+	12, // 9: holdfast.consensus.StateQueryResponse.membership:type_name -> holdfast.logstore.Configuration
+	12, // 10: holdfast.consensus.StateQueryResponse.pending_memberships:type_name -> holdfast.logstore.Configuration
 	1,  // 11: holdfast.consensus.SnapshotChunk.state:type_name -> holdfast.consensus.AppliedState
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 12: holdfast.consensus.PreparedRestore.seed:type_name -> holdfast.logstore.Position
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_consensus_consensus_proto_init() }
@@ -974,7 +1052,7 @@ func file_consensus_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_consensus_proto_rawDesc), len(file_consensus_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
