@@ -974,8 +974,10 @@ type MultipartRecord struct {
 	// The latest modified_ms of the key's deleted versions, which the ChangeLog may forget before the upload ends.
 	DeletedModifiedMs int64  `protobuf:"varint,20,opt,name=deleted_modified_ms,json=deletedModifiedMs,proto3" json:"deleted_modified_ms,omitempty"`
 	Tags              []*Tag `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The access key of the credential that created the upload. It is empty in an upload of the first four releases.
+	CreatorAccessKey string `protobuf:"bytes,300,opt,name=creator_access_key,json=creatorAccessKey,proto3" json:"creator_access_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MultipartRecord) Reset() {
@@ -1055,6 +1057,13 @@ func (x *MultipartRecord) GetTags() []*Tag {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *MultipartRecord) GetCreatorAccessKey() string {
+	if x != nil {
+		return x.CreatorAccessKey
+	}
+	return ""
 }
 
 type FileReference struct {
@@ -3166,7 +3175,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eObjectChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
-	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\xc5\x02\n" +
+	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\xf4\x02\n" +
 	"\x0fMultipartRecord\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x12\x1f\n" +
@@ -3176,7 +3185,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\v2\x1d.holdfast.wire.ObjectChecksumR\bchecksum\x12'\n" +
 	"\x0fexpected_sha256\x18\x05 \x01(\fR\x0eexpectedSha256\x12.\n" +
 	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\x12'\n" +
-	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"F\n" +
+	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\x12-\n" +
+	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\"\xba\b\n" +
