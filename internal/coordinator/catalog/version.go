@@ -17,6 +17,11 @@ func (t *shardTransaction) hasCatalogVersion4() bool {
 	return t.meta.CatalogVersion >= wire.CatalogVersion4
 }
 
+// hasCatalogVersion5 gates the commands and fields that a program of version 4 would reject or ignore.
+func (t *shardTransaction) hasCatalogVersion5() bool {
+	return t.meta.CatalogVersion >= wire.CatalogVersion5
+}
+
 func (t *shardTransaction) raiseCatalogVersion(version uint32) {
 	if version > wire.CurrentCatalogVersion {
 		t.fail(newCatalogVersionError(version))

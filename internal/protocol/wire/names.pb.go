@@ -972,8 +972,10 @@ type MultipartRecord struct {
 	// The SHA-256 that the object must have, or empty.
 	ExpectedSha256 []byte `protobuf:"bytes,5,opt,name=expected_sha256,json=expectedSha256,proto3" json:"expected_sha256,omitempty"`
 	// The latest modified_ms of the key's deleted versions, which the ChangeLog may forget before the upload ends.
-	DeletedModifiedMs int64  `protobuf:"varint,20,opt,name=deleted_modified_ms,json=deletedModifiedMs,proto3" json:"deleted_modified_ms,omitempty"`
-	Tags              []*Tag `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
+	DeletedModifiedMs int64 `protobuf:"varint,20,opt,name=deleted_modified_ms,json=deletedModifiedMs,proto3" json:"deleted_modified_ms,omitempty"`
+	// Likewise RecentChange.marker_ms.
+	MarkerMs int64  `protobuf:"varint,21,opt,name=marker_ms,json=markerMs,proto3" json:"marker_ms,omitempty"`
+	Tags     []*Tag `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
 	// The access key of the credential that created the upload. It is empty in an upload of the first four releases.
 	CreatorAccessKey string `protobuf:"bytes,300,opt,name=creator_access_key,json=creatorAccessKey,proto3" json:"creator_access_key,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1048,6 +1050,13 @@ func (x *MultipartRecord) GetExpectedSha256() []byte {
 func (x *MultipartRecord) GetDeletedModifiedMs() int64 {
 	if x != nil {
 		return x.DeletedModifiedMs
+	}
+	return 0
+}
+
+func (x *MultipartRecord) GetMarkerMs() int64 {
+	if x != nil {
+		return x.MarkerMs
 	}
 	return 0
 }
@@ -1134,7 +1143,6 @@ type NameCommand struct {
 	//	*NameCommand_SetTakedown
 	//	*NameCommand_RemoveBlockedNames
 	//	*NameCommand_BeginFileDelete
-	//	*NameCommand_RecordRequest
 	//	*NameCommand_ConsumeVersion
 	//	*NameCommand_RecordClock
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
@@ -1287,15 +1295,6 @@ func (x *NameCommand) GetBeginFileDelete() *BeginFileDelete {
 	return nil
 }
 
-func (x *NameCommand) GetRecordRequest() []byte {
-	if x != nil {
-		if x, ok := x.Command.(*NameCommand_RecordRequest); ok {
-			return x.RecordRequest
-		}
-	}
-	return nil
-}
-
 func (x *NameCommand) GetConsumeVersion() *ConsumeVersion {
 	if x != nil {
 		if x, ok := x.Command.(*NameCommand_ConsumeVersion); ok {
@@ -1370,11 +1369,6 @@ type NameCommand_BeginFileDelete struct {
 	BeginFileDelete *BeginFileDelete `protobuf:"bytes,500,opt,name=begin_file_delete,json=beginFileDelete,proto3,oneof"`
 }
 
-type NameCommand_RecordRequest struct {
-	// Records the request key of a request that has succeeded without a change.
-	RecordRequest []byte `protobuf:"bytes,501,opt,name=record_request,json=recordRequest,proto3,oneof"`
-}
-
 type NameCommand_ConsumeVersion struct {
 	ConsumeVersion *ConsumeVersion `protobuf:"bytes,502,opt,name=consume_version,json=consumeVersion,proto3,oneof"`
 }
@@ -1406,8 +1400,6 @@ func (*NameCommand_SetTakedown) isNameCommand_Command() {}
 func (*NameCommand_RemoveBlockedNames) isNameCommand_Command() {}
 
 func (*NameCommand_BeginFileDelete) isNameCommand_Command() {}
-
-func (*NameCommand_RecordRequest) isNameCommand_Command() {}
 
 func (*NameCommand_ConsumeVersion) isNameCommand_Command() {}
 
@@ -2168,7 +2160,9 @@ type RecentChange struct {
 	// The latest modified_ms of a version that was replaced or deleted.
 	ModifiedMs int64 `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	// The latest time in the changes' operation IDs.
-	OperationMs   int64 `protobuf:"varint,3,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	OperationMs int64 `protobuf:"varint,3,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
+	// The created_ms of the latest delete marker. It needs catalog version 5.
+	MarkerMs      int64 `protobuf:"varint,4,opt,name=marker_ms,json=markerMs,proto3" json:"marker_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2220,6 +2214,13 @@ func (x *RecentChange) GetModifiedMs() int64 {
 func (x *RecentChange) GetOperationMs() int64 {
 	if x != nil {
 		return x.OperationMs
+	}
+	return 0
+}
+
+func (x *RecentChange) GetMarkerMs() int64 {
+	if x != nil {
+		return x.MarkerMs
 	}
 	return 0
 }
@@ -2445,8 +2446,10 @@ type NameResult struct {
 	// The following fields need catalog version 5. With is_repeated, the upload that the earlier attempt created.
 	UploadId string `protobuf:"bytes,500,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// With STATUS_QUOTA_EXCEEDED, the bytes that the change would add.
-	GrowthBytes   int64         `protobuf:"varint,501,opt,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
-	Cutoffs       *SweepCutoffs `protobuf:"bytes,502,opt,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	GrowthBytes int64         `protobuf:"varint,501,opt,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
+	Cutoffs     *SweepCutoffs `protobuf:"bytes,502,opt,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	// With is_repeated: the earlier attempt found its object there already.
+	WasUnchanged  bool `protobuf:"varint,503,opt,name=was_unchanged,json=wasUnchanged,proto3" json:"was_unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2598,6 +2601,13 @@ func (x *NameResult) GetCutoffs() *SweepCutoffs {
 		return x.Cutoffs
 	}
 	return nil
+}
+
+func (x *NameResult) GetWasUnchanged() bool {
+	if x != nil {
+		return x.WasUnchanged
+	}
+	return false
 }
 
 // FindRequestRequest reads, linearizably, the recorded result of a client's request. It has is_repeated only if there is one.
@@ -3175,7 +3185,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0eObjectChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
-	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\xf4\x02\n" +
+	"\fis_composite\x18\x03 \x01(\bR\visComposite\"\x91\x03\n" +
 	"\x0fMultipartRecord\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x12\x1f\n" +
@@ -3184,12 +3194,13 @@ const file_wire_names_proto_rawDesc = "" +
 	"\aheaders\x18\x03 \x03(\v2\x1b.holdfast.wire.ObjectHeaderR\aheaders\x129\n" +
 	"\bchecksum\x18\x04 \x01(\v2\x1d.holdfast.wire.ObjectChecksumR\bchecksum\x12'\n" +
 	"\x0fexpected_sha256\x18\x05 \x01(\fR\x0eexpectedSha256\x12.\n" +
-	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\x12'\n" +
+	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\x12\x1b\n" +
+	"\tmarker_ms\x18\x15 \x01(\x03R\bmarkerMs\x12'\n" +
 	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\x12-\n" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xba\b\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\x90\b\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3204,8 +3215,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11extend_name_index\x18\xf0\x01 \x01(\v2\x1e.holdfast.wire.ExtendNameIndexH\x00R\x0fextendNameIndex\x12@\n" +
 	"\fset_takedown\x18\xf1\x01 \x01(\v2\x1a.holdfast.wire.SetTakedownH\x00R\vsetTakedown\x12V\n" +
 	"\x14remove_blocked_names\x18\xf2\x01 \x01(\v2!.holdfast.wire.RemoveBlockedNamesH\x00R\x12removeBlockedNames\x12M\n" +
-	"\x11begin_file_delete\x18\xf4\x03 \x01(\v2\x1e.holdfast.wire.BeginFileDeleteH\x00R\x0fbeginFileDelete\x12(\n" +
-	"\x0erecord_request\x18\xf5\x03 \x01(\fH\x00R\rrecordRequest\x12I\n" +
+	"\x11begin_file_delete\x18\xf4\x03 \x01(\v2\x1e.holdfast.wire.BeginFileDeleteH\x00R\x0fbeginFileDelete\x12I\n" +
 	"\x0fconsume_version\x18\xf6\x03 \x01(\v2\x1d.holdfast.wire.ConsumeVersionH\x00R\x0econsumeVersion\x12@\n" +
 	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClockB\t\n" +
 	"\acommand\"\x8f\x02\n" +
@@ -3295,12 +3305,13 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
 	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
 	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\x12&\n" +
-	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"n\n" +
+	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"\x8b\x01\n" +
 	"\fRecentChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
 	"modifiedMs\x12!\n" +
-	"\foperation_ms\x18\x03 \x01(\x03R\voperationMs\"\x84\x01\n" +
+	"\foperation_ms\x18\x03 \x01(\x03R\voperationMs\x12\x1b\n" +
+	"\tmarker_ms\x18\x04 \x01(\x03R\bmarkerMs\"\x84\x01\n" +
 	"\rNameCondition\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x12\x1d\n" +
 	"\n" +
@@ -3315,7 +3326,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x85\t\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xab\t\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3340,7 +3351,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\x12\x1c\n" +
 	"\tupload_id\x18\xf4\x03 \x01(\tR\buploadId\x12\"\n" +
 	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
-	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\"\xf9\x02\n" +
+	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\x12$\n" +
+	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\"\xf9\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3549,7 +3561,6 @@ func file_wire_names_proto_init() {
 		(*NameCommand_SetTakedown)(nil),
 		(*NameCommand_RemoveBlockedNames)(nil),
 		(*NameCommand_BeginFileDelete)(nil),
-		(*NameCommand_RecordRequest)(nil),
 		(*NameCommand_ConsumeVersion)(nil),
 		(*NameCommand_RecordClock)(nil),
 	}

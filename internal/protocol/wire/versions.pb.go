@@ -434,11 +434,11 @@ func (x *RestoredVersion) GetIsConsumed() bool {
 	return false
 }
 
-// ConsumeVersion replaces a retained version by a history record, which has no reference and is charged no bytes. It does
-// nothing unless the version is retained with this reference.
+// ConsumeVersion replaces a retained version by a history record, which has no reference and is charged no bytes. It only
+// records request_key unless a retained version has this file and reference.
 type ConsumeVersion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Version   *VersionName           `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	FileId    []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
 	Successor *VersionName           `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	// As in ChangeName.
@@ -477,9 +477,9 @@ func (*ConsumeVersion) Descriptor() ([]byte, []int) {
 	return file_wire_versions_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ConsumeVersion) GetVersion() *VersionName {
+func (x *ConsumeVersion) GetFileId() []byte {
 	if x != nil {
-		return x.Version
+		return x.FileId
 	}
 	return nil
 }
@@ -663,7 +663,7 @@ type InspectDeleteResponse struct {
 	ReferenceCount uint64 `protobuf:"varint,1,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
 	// True if another attempt with request_key has its final result.
 	IsRepeated bool `protobuf:"varint,2,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	// The file's wire.FileVersion.
+	// The wire.FileVersion of a committed file, or zero.
 	VolumeId         uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Generation       uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReferenceVersion uint64 `protobuf:"varint,5,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
@@ -782,9 +782,9 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
 	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
-	"isConsumed\"\xbf\x01\n" +
-	"\x0eConsumeVersion\x124\n" +
-	"\aversion\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\aversion\x12\x1c\n" +
+	"isConsumed\"\xa2\x01\n" +
+	"\x0eConsumeVersion\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
 	"\tsuccessor\x18\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12\x1f\n" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
@@ -836,14 +836,13 @@ var file_wire_versions_proto_goTypes = []any{
 var file_wire_versions_proto_depIdxs = []int32{
 	2, // 0: holdfast.wire.VersionRetention.delete_markers:type_name -> holdfast.wire.DeleteMarker
 	0, // 1: holdfast.wire.VersionRetention.successor:type_name -> holdfast.wire.VersionName
-	0, // 2: holdfast.wire.ConsumeVersion.version:type_name -> holdfast.wire.VersionName
-	0, // 3: holdfast.wire.ConsumeVersion.successor:type_name -> holdfast.wire.VersionName
-	0, // 4: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 2: holdfast.wire.ConsumeVersion.successor:type_name -> holdfast.wire.VersionName
+	0, // 3: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_versions_proto_init() }
