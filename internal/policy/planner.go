@@ -60,8 +60,11 @@ type Planner struct {
 	typicalCost    float64
 	selectionCount int
 
-	budgets       []transferBudget
-	transferCount int
+	budgets []transferBudget
+	// transferCounts has, by urgency, the number of running transfers that are at least as urgent.
+	transferCounts [urgencyCount]int
+	// planCount counts the calls of PlanRepairs.
+	planCount uint64
 	// intervalSlots holds the slot of each forecast interval.
 	intervalSlots [intervalCount]uint8
 

@@ -28,18 +28,6 @@ const (
 	blockedWait      = 10 * time.Minute
 	// A volume that is not at risk is assessed again after durabilityWait, because survival changes only over days.
 	durabilityWait = 3 * time.Hour
-
-	// maxPeerTransfers limits one shard's transfers from a peer, and separately those to a peer.
-	maxPeerTransfers = 4
-	// A source takes a further transfer only if it is expected to send all within maxSourceBacklog.
-	maxSourceBacklog = time.Minute
-	// A source under minSourceUplink bytes per second needs an hour for a full volume. It is not used while a busy
-	// holder would finish busySourceAdvantage times sooner.
-	minSourceUplink     = 75_000
-	busySourceAdvantage = 4
-	// The cluster runs one transfer per onlinePeersPerTransfer online peers, and each shard at least minShardTransfers.
-	onlinePeersPerTransfer = 1
-	minShardTransfers      = 16
 )
 
 // Volume describes a volume that is below floor.
@@ -64,27 +52,16 @@ type Volume struct {
 	IsDue bool
 }
 
-// Transfer is a decision to copy a volume from one peer to another.
-type Transfer struct {
-	VolumeID            uint64
-	Source, Destination PeerIndex
-	Bytes               int64
-}
-
-type transferBudget struct {
-	outgoingBytes                int64
-	outgoingCount, incomingCount int32
-}
-
 type pendingRepair struct {
 	volumeIndex int
-	// risk orders the repairs. It is negative for a volume that has the urgent floor of reachable copies.
+	urgency     Urgency
+	// risk orders the repairs of one urgency. It is negative for a volume that has the urgent floor of reachable copies.
 	risk float32
 	// hasFreeSlot is set when the volume may gain a holder.
 	hasFreeSlot bool
 }
 
-// PlanRepairs returns the transfers to start now, riskiest volume first and at most one per volume. The volumes must
+// PlanRepairs returns the transfers to start now, most urgent volume first and at most one per volume. The volumes must
 // have no running transfer. Each transfer holds part of the budgets until it is passed to FinishTransfer.
 //
 // A volume is repaired only while it has at least one and fewer than Floor reachable copies. It is then repaired if too
@@ -96,68 +73,53 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	if p.isBaseline {
 		assessVolume = p.assessBaselineVolume
 	}
-	if len(volumes) == 0 || p.IsAtTransferLimit() {
+	if len(volumes) == 0 {
 		return nil
 	}
 	p.syncPopulation()
 	p.repairs = p.repairs[:0]
 	for index := range volumes {
+		urgency := p.getUrgency(&volumes[index])
+		if p.IsAtTransferLimit(urgency) {
+			continue
+		}
 		if repair, isDue := assessVolume(&volumes[index]); isDue {
-			repair.volumeIndex, volumes[index].IsDue = index, true
+			repair.volumeIndex, repair.urgency, volumes[index].IsDue = index, urgency, true
 			p.repairs = append(p.repairs, repair)
 		}
 	}
 	slices.SortFunc(p.repairs, func(a, b pendingRepair) int {
-		if a.risk != b.risk {
-			return cmp.Compare(b.risk, a.risk)
-		}
-		return cmp.Compare(volumes[a.volumeIndex].ID, volumes[b.volumeIndex].ID)
+		return cmp.Or(cmp.Compare(b.urgency, a.urgency), cmp.Compare(b.risk, a.risk), cmp.Compare(volumes[a.volumeIndex].ID, volumes[b.volumeIndex].ID))
 	})
 	var transfers []Transfer
+	p.planCount++
 	for _, repair := range p.repairs {
+		if p.IsAtTransferLimit(repair.urgency) {
+			break
+		}
 		volume := &volumes[repair.volumeIndex]
-		source := p.selectSource(volume)
+		source := p.selectSource(volume, repair.urgency)
 		if source == noPeer {
 			continue
 		}
-		destination := p.selectDestination(volume, repair.hasFreeSlot)
+		destination := p.selectDestination(volume, repair)
 		if destination == noPeer {
 			// No peer is busy, so none is suitable. That lasts in a cluster with fewer than Floor peers.
-			if p.transferCount == 0 && repair.risk < 0 {
+			if p.transferCounts[UrgencyRoutine] == 0 && repair.risk < 0 {
 				p.postponeVolume(volume, minWait)
 			}
 			continue
 		}
-		transfer := Transfer{VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes}
+		transfer := Transfer{VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes, Urgency: repair.urgency}
 		transfers = append(transfers, transfer)
-		if p.adjustBudgets(transfer, 1); p.IsAtTransferLimit() {
-			break
-		}
+		p.adjustBudgets(transfer, 1)
 	}
 	return transfers
 }
 
-// IsAtTransferLimit reports whether PlanRepairs would return nothing, whatever its volumes.
-func (p *Planner) IsAtTransferLimit() bool {
-	return !p.isBaseline && p.transferCount >= max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
-}
-
-// FinishTransfer releases the budgets of a transfer that this Planner's PlanRepairs returned, whether it completed,
-// failed or never started. Call it once per transfer.
-func (p *Planner) FinishTransfer(transfer Transfer) { p.adjustBudgets(transfer, -1) }
-
 // getMaxRepairDelay returns the longest time for which a volume below the urgent floor waits for a holder's return.
 func (s Settings) getMaxRepairDelay() time.Duration {
 	return min(maxRepairDelay, s.DepartureTimeout/repairDelayDivisor)
-}
-
-func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
-	p.budgets = extendSlice(p.budgets, p.population.countPeers())
-	source, destination := &p.budgets[transfer.Source], &p.budgets[transfer.Destination]
-	source.outgoingBytes = max(source.outgoingBytes+int64(delta)*transfer.Bytes, 0)
-	source.outgoingCount = max(source.outgoingCount+delta, 0)
-	destination.incomingCount = max(destination.incomingCount+delta, 0)
-	p.transferCount = max(p.transferCount+int(delta), 0)
 }
 
 // countStates returns the numbers of reachable peers, and of peers that have not expired.
@@ -223,80 +185,4 @@ func (p *Planner) postponeVolume(volume *Volume, wait time.Duration) {
 func (p *Planner) estimateRisk(volume *Volume, usedSpares int) float32 {
 	price := repairPrice * math.Pow(slotPriceGrowth, float64(min(usedSpares, maxPricedSpares)))
 	return float32(float64(p.estimateWaitingCost(volume)) / price)
-}
-
-// selectSource returns the online holder within its budget that would finish the transfer first, or noPeer.
-func (p *Planner) selectSource(volume *Volume) PeerIndex {
-	best, bestSeconds, busySeconds := noPeer, math.Inf(1), math.Inf(1)
-	for _, holder := range volume.Holders {
-		if p.population.Classify(holder) != StateOnline {
-			continue
-		}
-		budget := &p.budgets[holder]
-		seconds := p.estimateTransferSeconds(holder, budget.outgoingBytes+volume.Bytes+1)
-		if budget.outgoingCount >= maxPeerTransfers || budget.outgoingCount > 0 && seconds*float64(p.shardCount) > maxSourceBacklog.Seconds() {
-			busySeconds = min(busySeconds, seconds)
-		} else if seconds < bestSeconds {
-			best, bestSeconds = holder, seconds
-		}
-	}
-	if best != noPeer && p.population.peers[best].uplink < minSourceUplink && busySeconds*busySourceAdvantage < bestSeconds {
-		return noPeer
-	}
-	return best
-}
-
-// selectDestination returns, in order of preference, a partial holder that adds a missing group, a new holder that
-// adds one, any partial holder, any new holder, or noPeer. It returns noPeer rather than spend a slot on a new
-// holder while a preferred partial holder is only busy.
-func (p *Planner) selectDestination(volume *Volume, hasFreeSlot bool) PeerIndex {
-	population := p.population
-	s := p.prepareAddition(volume.Holders, volume.Bytes)
-	returnRates := p.forecastReturnRates(volume.Holders)
-	gap := forecastWait(&returnRates)
-	s.gap = &gap
-	s.costScale *= math.Pow(slotCostGrowth, float64(min(max(population.countSlots(volume)+1-population.settings.Target, 0), maxPricedSpares+1)))
-	required := diversity{group: p.set.findMissingDiversity(population).group}
-	for {
-		if partialHolder, exists := p.selectPartialHolder(volume, volume.PartialHolders, required); exists {
-			return partialHolder
-		}
-		if hasFreeSlot {
-			if otherHolder, exists := p.selectPartialHolder(volume, volume.OtherHolders, required); exists {
-				return otherHolder
-			}
-			s.required = required
-			s.isEligible = func(index PeerIndex) bool {
-				return p.budgets[index].incomingCount < maxPeerTransfers &&
-					!slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
-			}
-			if p.findCandidate(&s, repairSampleCount) {
-				return s.best
-			}
-		}
-		if !required.group {
-			return noPeer
-		}
-		required.group = false
-	}
-}
-
-// selectPartialHolder returns whether an accepting online one of holders adds the required diversity, and the best
-// such holder that is within its budget, or noPeer.
-func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, required diversity) (best PeerIndex, exists bool) {
-	population := p.population
-	best, bestCost := noPeer, float32(math.Inf(1))
-	for _, holder := range holders {
-		profile := &population.profiles[holder]
-		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
-			!p.set.addsDiversity(profile.factors, required) || slices.Contains(volume.UnwritableHolders, holder) {
-			continue
-		}
-		exists = true
-		cost := p.set.computeIndependentCost(profile) * p.set.computeOutageMultiplier(profile)
-		if p.budgets[holder].incomingCount < maxPeerTransfers && cost < bestCost {
-			best, bestCost = holder, cost
-		}
-	}
-	return best, exists
 }

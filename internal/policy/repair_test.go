@@ -107,7 +107,7 @@ func TestPlanRepairsReusesSlotsOfExpiredHolders(t *testing.T) {
 		t.Fatalf("got %v before the holder expired", transfers)
 	}
 	population.Advance(2 * time.Second)
-	if transfers := planner.PlanRepairs(volumes); !slices.Equal(transfers, []Transfer{{VolumeID: 9, Destination: 3, Bytes: 5}}) {
+	if transfers := planner.PlanRepairs(volumes); !slices.Equal(transfers, []Transfer{{VolumeID: 9, Destination: 3, Bytes: 5, Urgency: UrgencyAtRisk}}) {
 		t.Fatalf("got %v; expected one transfer from peer 0 to peer 3", transfers)
 	}
 }
@@ -178,7 +178,7 @@ func TestPlanRepairsObeysBudgets(t *testing.T) {
 	}
 	volumes = slices.Repeat(volumes, 3)
 	for index := range volumes {
-		volumes[index].Holders = []PeerIndex{PeerIndex(2 + index%38)}
+		volumes[index].Holders = []PeerIndex{PeerIndex(2 + index%38), PeerIndex(2 + (index+1)%38)}
 	}
 	if count := len(transfers) + len(planner.PlanRepairs(volumes)); count != 40/onlinePeersPerTransfer {
 		t.Errorf("%d transfers run; expected %d", count, 40/onlinePeersPerTransfer)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -38,8 +39,9 @@ type copyJob struct {
 	destination   catalog.Holder
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
-	// isUrgent is set if some of files were at risk at the start.
-	isUrgent bool
+	urgency      jobUrgency
+	// mayEndEarly lets the job succeed without some of files, which a further job then copies.
+	mayEndEarly bool
 	// abandonsSlowDestination makes a gateway report a slow destination as full.
 	abandonsSlowDestination bool
 	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.
@@ -80,7 +82,7 @@ type copier struct {
 	batchTimeouts batchTimeouts
 }
 
-// runCopyJob runs a job in batches. Files that are deleted meanwhile are skipped. A file that fails, or is at the copy
+// runCopyJob runs a job in batches, the most urgent files first. Files that are deleted meanwhile are skipped. A file that fails, or is at the copy
 // limit, does not keep the others from being copied.
 func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
 	var skipped seqset.Set
@@ -95,13 +97,19 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 				return cmp.Or(firstFailure, c.newLimitError(volume.ID))
 			}
 		}
+		if job.mayEndEarly && job.delaysMoreUrgentFiles(remaining) {
+			return firstFailure
+		}
+		batchContext, remaining := job.urgency.beginBatch(ctx, remaining)
 		files, batch, err := c.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes)
 		if err != nil {
+			job.urgency.endBatch()
 			return err
 		}
 		job.attempted = job.attempted.Union(batch)
 		copiedBefore := job.copied
-		if err = c.copyBatch(ctx, job, files); err != nil && job.destination.PeerID != 0 {
+		err = c.copyBatch(batchContext, job, files)
+		if job.urgency.endBatch(); err != nil && job.destination.PeerID != 0 {
 			c.slots.noteRestoredWrites(job, batch.Subtract(job.copied))
 		}
 		switch {
@@ -109,7 +117,13 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 			return ctx.Err()
 		case job.isDestinationFull:
 			return err
-		case err == nil || job.copied != copiedBefore:
+		case errors.Is(err, errBatchDeferred):
+			if job.mayEndEarly && !job.copied.IsEmpty() {
+				return firstFailure
+			}
+			c.rotateSources(job, volume, remaining)
+			attempt = 0
+		case err == nil || job.copied != copiedBefore || errors.Is(err, errBatchPreempted):
 			attempt = 0
 		case attempt >= maxBatchAttempts:
 			// One batch that fails may be damaged files. A second suggests that a peer is the cause.
@@ -150,12 +164,18 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	response, err := c.callCopyFiles(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
-		IsUrgent: job.isUrgent, AbandonsSlowDestination: job.abandonsSlowDestination,
+		IsUrgent: job.urgency.batchUrgency != policy.UrgencyRoutine, IsLastCopy: job.urgency.batchUrgency == policy.UrgencyLastCopy,
+		IsDeferrable: job.destination.PeerID != 0, AbandonsSlowDestination: job.abandonsSlowDestination,
 		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(),
 	})
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()
 	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
 		c.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errBatchPreempted) {
+		// The destination keeps the parts of a larger file, so at most this much is sent again.
+		job.transferredBytes += min(batchBytes, maxBatchBytes)
+		return errBatchPreempted
 	}
 	if err != nil {
 		job.transferredBytes += batchBytes
@@ -171,6 +191,9 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	job.copied, job.damaged = job.copied.Union(copied), job.damaged.Union(damaged).Subtract(copied)
 	if job.resumableBytes = max(job.resumableBytes, response.ResumableBytes); !copied.IsEmpty() {
 		job.resumableBytes = response.ResumableBytes
+	}
+	if response.IsDeferred {
+		return errBatchDeferred
 	}
 	if copied.Count() < int64(len(files)) {
 		// Like a timeout, an overload shows nothing about a peer or its copies, until audits have found that it lasts.

@@ -113,9 +113,14 @@ func (s *volumeState) findDestinationError() error {
 
 // delivery is a running transfer other than a repair.
 type delivery struct {
+	job           *copyJob
 	destinationID uint64
-	startTime     time.Time
-	// isOverdue is set after maxDeliveryTime. The delivery then no longer occupies work.transfer.
+	// files is the job's at its start.
+	files     seqset.Set
+	startTime time.Time
+	// omitsLastCopies is set while last copies of other files wait for the delivery.
+	omitsLastCopies bool
+	// isOverdue is set after maxDeliveryTime, or with omitsLastCopies. The delivery then no longer occupies work.transfer.
 	isOverdue bool
 }
 
@@ -167,7 +172,7 @@ func (t *transferScheduler) noteOverdueDelivery(state *volumeState) {
 		work.isUrgentOverdue = isOverdue
 		t.index.dirty[state] = struct{}{}
 	}
-	if running := work.delivery; running != nil && !running.isOverdue && time.Since(running.startTime) >= maxDeliveryTime {
+	if running := work.delivery; running != nil && !running.isOverdue && (running.omitsLastCopies || time.Since(running.startTime) >= maxDeliveryTime) {
 		running.isOverdue, work.transfer.cancel = true, nil
 		t.index.dirty[state] = struct{}{}
 	}
@@ -183,8 +188,9 @@ func (t *transferScheduler) startTransfer(ctx context.Context, kind taskKind, st
 	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
 		return false
 	}
-	job.isUrgent = !job.files.Intersect(state.reachable.listBelow(t.Settings.GetUrgentFloor())).IsEmpty()
-	started := &delivery{destinationID: job.destination.PeerID, startTime: start}
+	job.urgency.initial = t.index.listUrgentFiles(state)
+	job.urgency.current = job.urgency.initial
+	started := &delivery{job: job, files: job.files, destinationID: job.destination.PeerID, startTime: start}
 	isStarted := !state.mayBeFenced(job) && t.runner.startTask(ctx, kind, slot, task, func(err error) {
 		if !started.isOverdue {
 			work.transfer.cancel = nil

@@ -197,6 +197,7 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	work.reconstruction.update(reconstructible, sourcePeerIDs)
 	work.belowFloor, work.atRisk, work.waitUntil = belowFloor, belowFloor.Intersect(expected.listBelow(m.Settings.GetUrgentFloor())), 0
 	work.obstructions.retainFiles(belowFloor)
+	m.transfers.updateUrgency(state)
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
 	if work.repair != nil {
 		if work.repair.lacking.Store(&lacking); work.repair.listNeededFiles().IsEmpty() {

@@ -47,11 +47,8 @@ func (r *repairScheduler) startRepairs(ctx context.Context) {
 	// generations holds the file that each of volumes describes.
 	var generations []uint64
 	r.placer.plan(func(table *peertable.Table) {
-		if r.placer.planner.IsAtTransferLimit() {
-			return
-		}
 		for state := range r.candidates {
-			if work := state.work; table.Now >= work.waitUntil && !work.belowFloor.IsEmpty() && work.transfer.isReady() &&
+			if work := state.work; !r.placer.planner.IsAtTransferLimit(work.urgency) && table.Now >= work.waitUntil && !work.belowFloor.IsEmpty() && work.transfer.isReady() &&
 				!r.index.isWaitingForDestination(state) && r.placer.growingVolumes[state.volume.ID] == 0 {
 				for _, generation := range r.listRepresentativeFiles(state) {
 					volumes, generations = append(volumes, r.describeFile(state, generation)), append(generations, generation)
@@ -198,13 +195,13 @@ func (r *repairScheduler) startRepair(ctx context.Context, transfer policy.Trans
 	}
 	others := slices.DeleteFunc(r.index.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
-	job.abandonsSlowDestination = r.transfers.canAbandonDestination(state, job)
+	job.abandonsSlowDestination, job.mayEndEarly = r.transfers.canAbandonDestination(state, job), true
 	isStarted := r.transfers.startTransfer(ctx, taskRepair, state, &work.transfer, job, func(ctx context.Context) error { return r.writer.repair(ctx, job) }, func(error) {
 		work.repair = nil
-		r.placer.plan(func(*peertable.Table) { r.placer.planner.FinishTransfer(transfer) })
+		r.placer.plan(func(*peertable.Table) { r.placer.planner.FinishTransfer(work.repairPlan) })
 	})
 	if isStarted {
-		work.repair = job
+		work.repair, work.repairPlan = job, transfer
 	}
 	return isStarted
 }

@@ -48,9 +48,12 @@ type volumeWork struct {
 	obstructions obstructionTable
 	// waitUntil is the policy time before which the policy need not see the volume again, unless it changes.
 	waitUntil time.Duration
-	// repair is the running repair, or nil.
-	repair   *copyJob
-	delivery *delivery
+	// urgency is the highest among belowFloor.
+	urgency policy.Urgency
+	// repair is the running repair, or nil. repairPlan is what it holds of the planner's budgets.
+	repair     *copyJob
+	repairPlan policy.Transfer
+	delivery   *delivery
 	// undelivered is the generations that were undelivered to some holder at undeliveredTime.
 	undelivered     seqset.Set
 	undeliveredTime time.Time

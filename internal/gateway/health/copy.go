@@ -25,18 +25,17 @@ const (
 	slowSourceRetention = time.Hour
 )
 
-// AcquireCopyWindow waits until a background read of length bytes may be sent to the peer. The caller must call release.
-func (p *Peer) AcquireCopyWindow(ctx context.Context, length int64) (release func(), err error) {
+// AcquireCopyWindow waits until a background read of length bytes of a file may be sent to the peer. The caller must call release.
+func (p *Peer) AcquireCopyWindow(ctx context.Context, length int64, file *FileProgress) (release func(), err error) {
 	weight := length
 	if !p.SourcePace.isFast() {
 		weight *= copyWindowBytes / wire.PartSize // One part fills the window.
 	}
-	weight = min(max(weight, minCopyReadBytes), copyWindowBytes)
-	if err := p.copyWindow.Acquire(ctx, weight); err != nil {
-		return nil, err
-	}
-	return func() { p.copyWindow.Release(weight) }, nil
+	return p.copyWindow.Acquire(ctx, min(max(weight, minCopyReadBytes), copyWindowBytes), file)
 }
+
+// IsSendingUrgentCopies reports whether files at risk have the peer's window, or wait for it.
+func (p *Peer) IsSendingUrgentCopies() bool { return p.copyWindow.HasUrgentParts() }
 
 // CopyReservation is one part's share of a destination's backlog. Its methods are for one goroutine, and do nothing on nil.
 type CopyReservation struct {
@@ -49,25 +48,30 @@ type CopyReservation struct {
 const (
 	// sizeClassCount covers the default limit of a file's size.
 	sizeClassCount = 16
-	// rankCount has each size class for urgent files, and then for the others.
-	rankCount = 2 * sizeClassCount
+	// rankCount has each size class for each urgency.
+	rankCount = int(copyUrgencyCount) * sizeClassCount
 )
 
 // FileProgress is shared by the parts of one file that is being copied.
 type FileProgress struct {
-	// rank grows with the logarithm of the file's size, and is lower for every urgent file than for any other.
-	rank     int
-	hasBegun atomic.Bool
+	urgency  CopyUrgency
+	sequence uint64
+	// rank grows with the logarithm of the file's size, and is lower for every more urgent file.
+	rank           int
+	hasBegun       atomic.Bool
+	remainingBytes atomic.Int64
 }
 
 // NewFileProgress returns the progress of a file that has not begun.
-func NewFileProgress(partCount int64, isUrgent bool) *FileProgress {
-	rank := min(bits.Len64(uint64(partCount)), sizeClassCount-1)
-	if !isUrgent {
-		rank += sizeClassCount
-	}
-	return &FileProgress{rank: rank}
+func NewFileProgress(sealedSize int64, urgency CopyUrgency) *FileProgress {
+	sizeClass := min(bits.Len64(uint64((sealedSize+wire.PartSize-1)/wire.PartSize)), sizeClassCount-1)
+	file := &FileProgress{urgency: urgency, sequence: fileSequence.Add(1), rank: int(urgency)*sizeClassCount + sizeClass}
+	file.remainingBytes.Store(sealedSize)
+	return file
 }
+
+// AddProgress notes bytes that need not be read any more.
+func (f *FileProgress) AddProgress(length int64) { f.remainingBytes.Add(-length) }
 
 // hasPrecedingWaiter reports whether a part waits whose file ranks below rank.
 func (p *Peer) hasPrecedingWaiter(rank int) bool {
@@ -80,7 +84,7 @@ func (p *Peer) hasPrecedingWaiter(rank int) bool {
 }
 
 // ReserveCopyBacklog waits until a part of length bytes may be read from source for the peer. The caller must call Release.
-// A slow peer gets urgent files first, then smaller ones, and one file of each rank at a time, because each partial write
+// Last copies precede all others. A slow peer gets urgent files first, then smaller ones, and one file of each rank at a time, because each partial write
 // that waits must be refreshed.
 func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int64, file *FileProgress) (*CopyReservation, error) {
 	continuationCount, isContinuation := &p.continuationCounts[file.rank], false
@@ -99,7 +103,8 @@ func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int6
 		if !p.DestinationPace.isFast() {
 			limit = wire.PartSize / 2 // One part exceeds it.
 		}
-		if p.DestinationPace.IsSlow() && (p.hasPrecedingWaiter(file.rank) || !isContinuation && continuationCount.Load() > 0) {
+		if p.DestinationPace.IsSlow() && (p.hasPrecedingWaiter(file.rank) || !isContinuation && continuationCount.Load() > 0) ||
+			file.urgency != CopyLast && p.hasPrecedingWaiter(sizeClassCount) {
 			limit = 0
 		}
 		if backlog < limit && p.copyBacklog.CompareAndSwap(backlog, backlog+length) {

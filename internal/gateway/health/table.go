@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -66,7 +64,7 @@ func (t *Table) GetPeer(peerID uint64) *Peer {
 	peer, ok := t.peers.Load(peerID)
 	if !ok {
 		peer, _ = t.peers.LoadOrStore(peerID, &Peer{
-			table: t, ID: peerID, copyWindow: semaphore.NewWeighted(copyWindowBytes),
+			table: t, ID: peerID, copyWindow: NewCopyQueue(copyWindowBytes),
 		})
 	}
 	return peer.(*Peer)
@@ -111,7 +109,7 @@ type Peer struct {
 	silentSince atomic.Pointer[time.Time]
 	// latency is reads.latencySeconds in nanoseconds.
 	latency    atomic.Int64
-	copyWindow *semaphore.Weighted
+	copyWindow *CopyQueue
 	// copyBacklog is the bytes of the reservations for background writes.
 	copyBacklog atomic.Int64
 	// waiterCounts has, by rank, the number of parts that wait for a reservation, and continuationCounts of those

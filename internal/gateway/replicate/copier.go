@@ -42,7 +42,7 @@ type Copier struct {
 	Buffers *semaphore.Weighted
 
 	config                                    Config
-	slowSourceBuffers, slowDestinationBuffers *semaphore.Weighted
+	slowSourceBuffers, slowDestinationBuffers *health.CopyQueue
 	// copyDestinations maps each running copyJob that has a destination to that peer's ID.
 	copyDestinations sync.Map
 	// appendObservers has the *appendRates of each running abandonSlowDestination as a key.
@@ -53,7 +53,7 @@ type Copier struct {
 func New(config Config) *Copier {
 	return &Copier{
 		config: config, Buffers: semaphore.NewWeighted(BufferBytes),
-		slowSourceBuffers: semaphore.NewWeighted(slowBufferBytes), slowDestinationBuffers: semaphore.NewWeighted(slowBufferBytes),
+		slowSourceBuffers: health.NewCopyQueue(slowBufferBytes), slowDestinationBuffers: health.NewCopyQueue(slowBufferBytes),
 	}
 }
 

@@ -57,7 +57,8 @@ type copyJob struct {
 	// sourceFailures holds, by source index, the error of a source that is unreachable.
 	sourceFailures []atomic.Pointer[error]
 	// appends has one unit acquired for each append in progress.
-	appends *semaphore.Weighted
+	appends  *semaphore.Weighted
+	deferral deferral
 
 	mutex       sync.Mutex
 	generations []uint64
@@ -101,6 +102,9 @@ func (c *Copier) CopyFiles(ctx context.Context, request *wire.CopyFilesRequest) 
 	if request.AbandonsSlowDestination {
 		monitor.Go(func() { job.abandonSlowDestination(ctx) })
 	}
+	if request.IsDeferrable {
+		monitor.Go(func() { job.deferWhileSourceIsBusy(ctx) })
+	}
 
 	var files errgroup.Group
 	if files.SetLimit(CopyFileWindow); request.DestinationPeerId == 0 {
@@ -126,7 +130,7 @@ func (c *Copier) CopyFiles(ctx context.Context, request *wire.CopyFilesRequest) 
 	answer := &wire.CopyFilesResponse{Generations: []byte(seqset.Of(job.generations...)), TransferredBytes: job.transferredBytes.Load(), Sha256: job.digests}
 	answer.DamagedGenerations = []byte(seqset.Of(job.damaged...))
 	answer.IsDestinationFull, answer.ResumableBytes = job.isDestinationFull.Load(), job.resumableBytes.Load()
-	answer.UnsentGenerations = []byte(job.listUnsentFiles())
+	answer.UnsentGenerations, answer.IsDeferred = []byte(job.listUnsentFiles()), errors.Is(job.failure, errDeferred)
 	if job.failure != nil {
 		answer.Failure = strings.ToValidUTF8(job.failure.Error(), "?")
 		answer.IsSourceOverloaded = !job.hasOtherFailure
@@ -186,7 +190,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		return err
 	}
 	refresher := &writeRefresher{writer: writer}
-	progress := health.NewFileProgress(peerwrite.CountParts(size), request.IsUrgent)
+	progress := health.NewFileProgress(file.SealedSize, j.getUrgency())
 	if writer != nil && peerwrite.CountParts(size) > 1 {
 		refreshContext, cancel := context.WithCancel(ctx)
 		var refreshes sync.WaitGroup
@@ -194,6 +198,8 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		defer refreshes.Wait()
 		defer cancel()
 	}
+	markBegun, markEnded := j.deferral.trackFile()
+	defer markEnded()
 	var digest hash.Hash
 	var sentPartCount atomic.Int64
 	transferPart := func(ctx context.Context, index int64) error {
@@ -209,25 +215,28 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 			}
 			defer reservation.Release()
 			if destination.DestinationPace.IsSlow() {
-				if err := c.slowDestinationBuffers.Acquire(ctx, length); err != nil {
+				release, err := c.slowDestinationBuffers.Acquire(ctx, length, progress)
+				if err != nil {
 					return err
 				}
-				defer c.slowDestinationBuffers.Release(length)
+				defer release()
 			}
 		}
 		j.readingPartCount.Add(1)
 		finishRead := sync.OnceFunc(func() { j.readingPartCount.Add(-1) })
 		defer finishRead()
-		releaseWindow, err := source.AcquireCopyWindow(ctx, length)
+		releaseWindow, err := source.AcquireCopyWindow(ctx, length, progress)
 		if err != nil {
 			return err
 		}
+		markBegun()
 		if source.SourcePace.IsSlow() {
-			if err := c.slowSourceBuffers.Acquire(ctx, length); err != nil {
+			release, err := c.slowSourceBuffers.Acquire(ctx, length, progress)
+			if err != nil {
 				releaseWindow()
 				return err
 			}
-			defer c.slowSourceBuffers.Release(length)
+			defer release()
 		}
 		if err := c.Buffers.Acquire(ctx, length); err != nil {
 			releaseWindow()
@@ -235,6 +244,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		}
 		defer c.Buffers.Release(length)
 		sealed, err := j.readChunks(ctx, cipher, file, chunks)
+		progress.AddProgress(length)
 		releaseWindow()
 		finishRead()
 		reservation.Confirm()
@@ -288,7 +298,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 		return nil
 	}
 	if writer != nil && file.IsResumable() {
-		return j.resumeFile(ctx, size, writer, &sentPartCount, transferPart)
+		return j.resumeFile(ctx, size, writer, progress, &sentPartCount, transferPart)
 	}
 	if err := peerwrite.TransferParts(ctx, size, nil, transferPart); err != nil || writer == nil {
 		return err
@@ -297,12 +307,15 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 }
 
 // resumeFile transfers the parts of a large file that the destination lacks, and adds the others to sentPartCount.
-func (j *copyJob) resumeFile(ctx context.Context, size int64, writer *peerwrite.Writer, sentPartCount *atomic.Int64, transferPart func(context.Context, int64) error) error {
+func (j *copyJob) resumeFile(ctx context.Context, size int64, writer *peerwrite.Writer, progress *health.FileProgress, sentPartCount *atomic.Int64,
+	transferPart func(context.Context, int64) error,
+) error {
 	receivedParts, isResumable, err := writer.Resume(ctx)
 	if err != nil {
 		return err
 	}
 	sentPartCount.Add(receivedParts.Count())
+	progress.AddProgress(receivedParts.Count() * wire.PartSize)
 	if !j.request.DelaysActivation {
 		transferPart = j.addSourceRetries(transferPart)
 	}
@@ -326,9 +339,15 @@ func (j *copyJob) resumeFile(ctx context.Context, size int64, writer *peerwrite.
 	return err
 }
 
-// copiesLastCopy reports whether the job copies files at risk from their only reachable holder.
-func (j *copyJob) copiesLastCopy() bool {
-	return j.request.IsUrgent && j.request.DestinationPeerId != 0 && len(j.request.SourcePeerIds) == 1
+// getUrgency returns the class in which the job's parts wait. Files at risk that have one source are last copies, whatever is_last_copy says.
+func (j *copyJob) getUrgency() health.CopyUrgency {
+	switch request := j.request; {
+	case !request.IsUrgent || request.DestinationPeerId == 0:
+		return health.CopyRoutine
+	case request.IsLastCopy || len(request.SourcePeerIds) == 1:
+		return health.CopyLast
+	}
+	return health.CopyAtRisk
 }
 
 // getFirstSource returns the first source that is not known to be unreachable, or else the last.
@@ -403,7 +422,7 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 	}(time.Now())
 	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
 	err = peer.GuardCall(ctx, peerwrite.BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
-		if j.copiesLastCopy() {
+		if j.getUrgency() == health.CopyLast {
 			// A nearer deadline makes photos late; see journal/repair-priority.md.
 			request.DeadlineMs = int32(link.DeferredDeadline.Milliseconds())
 		} else {

@@ -1,0 +1,133 @@
+package shardleader
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/policy"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+)
+
+var (
+	// errBatchPreempted ends a batch when holders have departed, so that the next one has the files' new urgency.
+	errBatchPreempted = errors.New("files of the volume became more urgent than the batch")
+	// errBatchDeferred is the result of a batch that the gateway returned with is_deferred.
+	errBatchDeferred = errors.New("the source is sending more urgent files")
+)
+
+// urgentFiles has a volume's files that are at risk. lastCopies is a subset of atRisk.
+type urgentFiles struct{ atRisk, lastCopies seqset.Set }
+
+// listUrgentFiles omits the files without an online copy.
+func (x *stateIndex) listUrgentFiles(state *volumeState) urgentFiles {
+	atRisk := state.reachable.listBelow(x.Settings.GetUrgentFloor())
+	if atRisk.IsEmpty() {
+		return urgentFiles{}
+	}
+	atRisk = atRisk.Intersect(x.listReadableFiles(state.volume).Union(state.work.reconstruction.files))
+	return urgentFiles{atRisk: atRisk, lastCopies: atRisk.Intersect(state.reachable.listBelow(2))}
+}
+
+// selectMostUrgent returns the highest urgency among files, and those that have it.
+func (u urgentFiles) selectMostUrgent(files seqset.Set) (seqset.Set, policy.Urgency) {
+	if selected := files.Intersect(u.lastCopies); !selected.IsEmpty() {
+		return selected, policy.UrgencyLastCopy
+	}
+	if selected := files.Intersect(u.atRisk); !selected.IsEmpty() {
+		return selected, policy.UrgencyAtRisk
+	}
+	return files, policy.UrgencyRoutine
+}
+
+// listMoreUrgent returns the files whose urgency exceeds urgency.
+func (u urgentFiles) listMoreUrgent(urgency policy.Urgency) seqset.Set {
+	switch urgency {
+	case policy.UrgencyRoutine:
+		return u.atRisk
+	case policy.UrgencyAtRisk:
+		return u.lastCopies
+	default:
+		return ""
+	}
+}
+
+// jobUrgency passes a volume's urgent files from maintenance to a running copyJob. It is safe for concurrent use.
+type jobUrgency struct {
+	mutex sync.Mutex
+	// initial is current at the job's start.
+	initial, current urgentFiles
+	// batchUrgency and cancelBatch describe the running batch. cancelBatch is nil without one. Only the job's goroutine writes them.
+	batchUrgency policy.Urgency
+	cancelBatch  context.CancelCauseFunc
+}
+
+// update preempts the running batch if files have become more urgent than it.
+func (u *jobUrgency) update(files urgentFiles) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.cancelBatch != nil && !files.listMoreUrgent(u.batchUrgency).Subtract(u.current.listMoreUrgent(u.batchUrgency)).IsEmpty() {
+		u.cancelBatch(errBatchPreempted)
+	}
+	u.current = files
+}
+
+// beginBatch returns the most urgent of remaining, and the context for their batch. The caller must call endBatch.
+func (u *jobUrgency) beginBatch(ctx context.Context, remaining seqset.Set) (context.Context, seqset.Set) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	remaining, u.batchUrgency = u.current.selectMostUrgent(remaining)
+	ctx, u.cancelBatch = context.WithCancelCause(ctx)
+	return ctx, remaining
+}
+
+func (u *jobUrgency) endBatch() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.cancelBatch(nil)
+	u.cancelBatch = nil
+}
+
+// delaysMoreUrgentFiles reports whether files that are more urgent than all of remaining wait for the job's end: to be
+// activated, or for a transfer of their own. Those that were left out of the job at its start do not count.
+func (j *copyJob) delaysMoreUrgentFiles(remaining seqset.Set) bool {
+	u := &j.urgency
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	_, urgency := u.current.selectMostUrgent(remaining)
+	moreUrgent := u.current.listMoreUrgent(urgency)
+	return !moreUrgent.Intersect(j.copied).IsEmpty() || !moreUrgent.Subtract(j.files).Subtract(u.initial.listMoreUrgent(urgency)).IsEmpty()
+}
+
+// rotateSources follows a deferred batch. It puts the next source first, if that serves all of files.
+func (c *copier) rotateSources(job *copyJob, volume *catalog.Volume, files seqset.Set) {
+	for index, peerID := range job.sourcePeerIDs {
+		holder := volume.FindPeer(peerID)
+		if index > 0 && holder != nil && c.getClass(holder).includes(classServing) && files.Subtract(volume.ListCopies(holder)).IsEmpty() {
+			job.sourcePeerIDs = slices.Concat(job.sourcePeerIDs[index:], job.sourcePeerIDs[:index])
+			return
+		}
+	}
+}
+
+// updateUrgency follows each assessment of a volume that has work. The planner must be locked.
+func (t *transferScheduler) updateUrgency(state *volumeState) {
+	work, files := state.work, t.index.listUrgentFiles(state)
+	_, urgency := files.selectMostUrgent(work.belowFloor)
+	if urgency == policy.UrgencyLastCopy && work.urgency != urgency {
+		// The backoff may stem from timeouts behind other transfers.
+		work.transfer.resetBackoff()
+	}
+	work.urgency = urgency
+	if work.repair != nil {
+		work.repair.urgency.update(files)
+		_, jobUrgency := files.selectMostUrgent(work.repair.files)
+		t.placer.planner.SetUrgency(&work.repairPlan, jobUrgency)
+	}
+	if running := work.delivery; running != nil {
+		running.job.urgency.update(files)
+		running.omitsLastCopies = !files.lastCopies.Intersect(work.belowFloor).Subtract(running.files).IsEmpty()
+	}
+}

@@ -1,0 +1,191 @@
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// maxPeerTransfers limits one shard's transfers from a peer, and separately those to a peer.
+	maxPeerTransfers = 4
+	// A source takes a further transfer only if it is expected to send all within maxSourceBacklog.
+	maxSourceBacklog = time.Minute
+	// A source under minSourceUplink bytes per second needs an hour for a full volume. It is not used while a busy
+	// holder would finish busySourceAdvantage times sooner.
+	minSourceUplink     = 75_000
+	busySourceAdvantage = 4
+	// The cluster runs one transfer per onlinePeersPerTransfer online peers, and each shard at least minShardTransfers.
+	onlinePeersPerTransfer = 1
+	minShardTransfers      = 16
+)
+
+// Urgency orders transfers. No transfer counts against the budgets of a more urgent one, because the source's gateway
+// gives the uplink to the more urgent one, whichever shards they belong to.
+type Urgency uint8
+
+const (
+	// UrgencyRoutine is for files with the urgent floor of reachable copies.
+	UrgencyRoutine Urgency = iota
+	// UrgencyAtRisk is for files with fewer.
+	UrgencyAtRisk
+	// UrgencyLastCopy is for files with at most one.
+	UrgencyLastCopy
+	urgencyCount
+)
+
+// Transfer is a decision to copy a volume from one peer to another.
+type Transfer struct {
+	VolumeID            uint64
+	Source, Destination PeerIndex
+	Bytes               int64
+	Urgency             Urgency
+}
+
+// transferBudget describes one peer's transfers. Each array has, by urgency, the total of those that are at least as urgent.
+type transferBudget struct {
+	outgoingBytes                  [urgencyCount]int64
+	outgoingCounts, incomingCounts [urgencyCount]int32
+	// reservedPlan is the Planner.planCount at which a volume at risk last waited for this source.
+	reservedPlan uint64
+}
+
+// getUrgency returns UrgencyRoutine for every volume of a baseline, which has no budgets by urgency.
+func (p *Planner) getUrgency(volume *Volume) Urgency {
+	switch reachableCount, _ := p.population.countStates(volume.Holders); {
+	case p.isBaseline || reachableCount >= p.population.settings.GetUrgentFloor():
+		return UrgencyRoutine
+	case reachableCount > 1:
+		return UrgencyAtRisk
+	}
+	return UrgencyLastCopy
+}
+
+// IsAtTransferLimit reports whether PlanRepairs would start no transfer with an urgency. Last copies have only their
+// sources' budgets, so that slow sources keep no other source idle.
+func (p *Planner) IsAtTransferLimit(urgency Urgency) bool {
+	return !p.isBaseline && urgency != UrgencyLastCopy &&
+		p.transferCounts[urgency] >= max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
+}
+
+// FinishTransfer releases the budgets of a transfer that this Planner's PlanRepairs returned, whether it completed,
+// failed or never started. Call it once per transfer.
+func (p *Planner) FinishTransfer(transfer Transfer) { p.adjustBudgets(transfer, -1) }
+
+// SetUrgency moves a running transfer to the budgets of another urgency, after holders have departed or returned.
+func (p *Planner) SetUrgency(transfer *Transfer, urgency Urgency) {
+	p.adjustBudgets(*transfer, -1)
+	transfer.Urgency = urgency
+	p.adjustBudgets(*transfer, 1)
+}
+
+func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
+	p.budgets = extendSlice(p.budgets, p.population.countPeers())
+	source, destination := &p.budgets[transfer.Source], &p.budgets[transfer.Destination]
+	for urgency := range transfer.Urgency + 1 {
+		source.outgoingBytes[urgency] = max(source.outgoingBytes[urgency]+int64(delta)*transfer.Bytes, 0)
+		source.outgoingCounts[urgency] = max(source.outgoingCounts[urgency]+delta, 0)
+		destination.incomingCounts[urgency] = max(destination.incomingCounts[urgency]+delta, 0)
+		p.transferCounts[urgency] = max(p.transferCounts[urgency]+int(delta), 0)
+	}
+}
+
+// selectSource returns the online holder within its budget that would finish the transfer first, or noPeer. A volume at
+// risk that has to wait reserves its busy holders, because smaller volumes would otherwise take each freed part of their budgets.
+func (p *Planner) selectSource(volume *Volume, urgency Urgency) PeerIndex {
+	best, bestSeconds, busySeconds := noPeer, math.Inf(1), math.Inf(1)
+	var buffer [RequiredGroupCount]PeerIndex
+	busyHolders := buffer[:0]
+	for _, holder := range volume.Holders {
+		if p.population.Classify(holder) != StateOnline {
+			continue
+		}
+		budget := &p.budgets[holder]
+		count, seconds := budget.outgoingCounts[urgency], p.estimateTransferSeconds(holder, budget.outgoingBytes[urgency]+volume.Bytes+1)
+		if budget.reservedPlan == p.planCount || count >= maxPeerTransfers || count > 0 && seconds*float64(p.shardCount) > maxSourceBacklog.Seconds() {
+			if busySeconds = min(busySeconds, seconds); urgency != UrgencyRoutine {
+				busyHolders = append(busyHolders, holder)
+			}
+		} else if seconds < bestSeconds {
+			best, bestSeconds = holder, seconds
+		}
+	}
+	if best != noPeer && (p.population.peers[best].uplink >= minSourceUplink || busySeconds*busySourceAdvantage >= bestSeconds) {
+		return best
+	}
+	for _, holder := range busyHolders {
+		p.budgets[holder].reservedPlan = p.planCount
+	}
+	return noPeer
+}
+
+// selectDestination returns, in order of preference, a partial holder that adds a missing group, a new holder that
+// adds one, any partial holder, any new holder, or noPeer. It returns noPeer while the preferred peers are only busy,
+// because a slot that goes to another is spent for good. A last copy never waits, and takes a busy peer instead.
+func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIndex {
+	population := p.population
+	s := p.prepareAddition(volume.Holders, volume.Bytes)
+	returnRates := p.forecastReturnRates(volume.Holders)
+	gap := forecastWait(&returnRates)
+	s.gap = &gap
+	s.costScale *= math.Pow(slotCostGrowth, float64(min(max(population.countSlots(volume)+1-population.settings.Target, 0), maxPricedSpares+1)))
+	s.required.group = p.set.findMissingDiversity(population).group
+	for {
+		best, exists := p.selectPartialHolder(volume, volume.PartialHolders, s.required, repair.urgency)
+		if !exists && repair.hasFreeSlot {
+			best, exists = p.selectPartialHolder(volume, volume.OtherHolders, s.required, repair.urgency)
+		}
+		if !exists && repair.hasFreeSlot {
+			best, exists = p.selectNewHolder(volume, &s, repair.urgency)
+			// A volume at risk needs a copy sooner than a group.
+			exists = exists && (best != noPeer || repair.urgency == UrgencyRoutine && !p.isBaseline)
+		}
+		if exists || !s.required.group {
+			return best
+		}
+		s.required.group = false
+	}
+}
+
+func (p *Planner) isBusyDestination(index PeerIndex, urgency Urgency) bool {
+	return p.budgets[index].incomingCounts[urgency] >= maxPeerTransfers
+}
+
+// selectNewHolder is selectPartialHolder for the peers that have none of the volume's files.
+func (p *Planner) selectNewHolder(volume *Volume, s *search, urgency Urgency) (best PeerIndex, exists bool) {
+	isNew := func(index PeerIndex) bool {
+		return !slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
+	}
+	s.isEligible = func(index PeerIndex) bool {
+		if !isNew(index) {
+			return false
+		}
+		exists = true
+		return !p.isBusyDestination(index, urgency)
+	}
+	if !p.findCandidate(s, repairSampleCount) && exists && urgency == UrgencyLastCopy {
+		s.isEligible = isNew
+		p.findCandidate(s, repairSampleCount)
+	}
+	return s.best, exists
+}
+
+// selectPartialHolder returns whether an accepting online one of holders adds the required diversity, and the best
+// such holder that may take a transfer with this urgency now, or noPeer.
+func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, required diversity, urgency Urgency) (best PeerIndex, exists bool) {
+	population := p.population
+	best, bestCost := noPeer, float32(math.Inf(1))
+	for _, holder := range holders {
+		profile := &population.profiles[holder]
+		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
+			!p.set.addsDiversity(profile.factors, required) || slices.Contains(volume.UnwritableHolders, holder) {
+			continue
+		}
+		exists = true
+		cost := p.set.computeIndependentCost(profile) * p.set.computeOutageMultiplier(profile)
+		if (urgency == UrgencyLastCopy || !p.isBusyDestination(holder, urgency)) && cost < bestCost {
+			best, bestCost = holder, cost
+		}
+	}
+	return best, exists
+}
