@@ -328,7 +328,7 @@ func (c *checkService) verifyHolder(ctx context.Context, volume *catalog.Volume,
 // isAbsenceRoutine reports whether the holders that have all of files are only absent as in an ordinary night.
 func (c *checkService) isAbsenceRoutine(volume *catalog.Volume, holders []holderCheck, files seqset.Set) (isRoutine bool) {
 	c.PeerTable.Read(func(table *peertable.Table) {
-		description := policy.Volume{Target: c.getMaintainedCopyCount(volume.ID)}
+		description := policy.Volume{Target: c.computeMaintainedCopyCount(volume, newClassifier(table))}
 		for index, holder := range volume.Holders {
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(holders[index].bad)
 			if peer.Index >= 0 && holders[index].class.includes(classTrusted|classTimely) && files.Subtract(copies).IsEmpty() {

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,8 +22,17 @@ func adoptCopyLimit(settings *wire.Settings, copyLimit uint32) *wire.Settings {
 	return settings
 }
 
-// getMaintainedCopyCount returns the number of copies that repair maintains of a volume. A raised target applies only to
-// later volumes, and a raised floor to all.
-func (a *shardAccess) getMaintainedCopyCount(volumeID uint64) int {
-	return int(max(cmp.Or(catalog.GetVolumeTarget(a.Shard.GetMeta(), volumeID), a.Settings.Target), a.Settings.Floor))
+// computeMaintainedCopyCount returns the number of copies that repair maintains of a volume below floor. A raised floor applies
+// to all files. A raised target applies to earlier files only once a holder has expired, so that it does not make the next
+// night's absences copy the whole archive.
+func (a *shardAccess) computeMaintainedCopyCount(volume *catalog.Volume, getClass classifier) int {
+	target := cmp.Or(catalog.GetVolumeTarget(a.Shard.GetMeta(), volume), a.Settings.Target)
+	if target < a.Settings.Target && slices.ContainsFunc(volume.Holders, func(holder catalog.Holder) bool { return !getClass(&holder).includes(classCounted) }) {
+		target = a.Settings.Target
+	}
+	return int(max(target, a.Settings.Floor))
+}
+
+func (r *repairScheduler) getMaintainedCopyCount(volumeID uint64) int {
+	return r.computeMaintainedCopyCount(r.index.volumes[volumeID].volume, r.index.getAssessedClass)
 }

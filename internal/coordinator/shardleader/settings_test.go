@@ -29,12 +29,7 @@ func TestLeaderWithOldSettingsKeepsCopiesOfRaisedLimit(t *testing.T) {
 func TestRaisedTargetAppliesOnlyToLaterUploads(t *testing.T) {
 	runSimulation(t, layout{24, 12, 6, 4}, func(s *simulation) {
 		earlier := s.uploadFiles(1, volumeFileSize)[0]
-		raised := proto.CloneOf(s.settings)
-		raised.Target = 9
-		s.stopLeader()
-		s.withLock(func() { s.settings = raised })
-		s.peerTable.SetRedundancy(raised)
-		s.startLeader()
+		s.raiseTarget(9)
 		later := s.uploadFiles(1, volumeFileSize)[0]
 		for file, target := range map[*simulatedFile]int{earlier: 6, later: 9} {
 			// Each file loses one copy, and is then below floor for a night.
@@ -53,5 +48,55 @@ func TestRaisedTargetAppliesOnlyToLaterUploads(t *testing.T) {
 				s.t.Errorf("a file with a target of %d is on %v", target, copies)
 			}
 		}
+	})
+}
+
+// raiseTarget starts a leader with a higher target.
+func (s *simulation) raiseTarget(target uint32) {
+	raised := proto.CloneOf(s.settings)
+	raised.Target = target
+	s.stopLeader()
+	s.withLock(func() { s.settings = raised })
+	s.peerTable.SetRedundancy(raised)
+	s.startLeader()
+}
+
+// An offline holder's dead copy returns the content to its earlier volume.
+func TestRaisedTargetAppliesToLaterUploadInEarlierVolume(t *testing.T) {
+	runSimulation(t, layout{24, 12, 6, 4}, func(s *simulation) {
+		time.Sleep(3 * policyDay) // Peers with a history are waited for.
+		deleted := s.uploadFiles(1, volumeFileSize)[0]
+		s.setOnline(false, s.listDiskCopies(deleted)[0])
+		time.Sleep(time.Second)
+		s.require(s.deleteFile(deleted))
+		time.Sleep(time.Second)
+		s.raiseTarget(9)
+		file, err := s.storeFile(deleted.id, volumeFileSize, 9)
+		s.require(err)
+		s.require(s.commitFile(file))
+		holderIDs := s.listReadableCopies(file)
+		if file.volumeID != deleted.volumeID || len(holderIDs) < 8 {
+			s.t.Fatalf("the file is in volume %x on %v; expected volume %x and at least 8 peers", file.volumeID, holderIDs, deleted.volumeID)
+		}
+		// Seven copies are left, which is above the earlier target, and one fewer than floor are reachable.
+		s.loseCopies(true, holderIDs[7:]...)
+		s.setOnline(false, holderIDs[s.settings.Floor-1:7]...)
+		s.waitForCondition("the file is at floor", 12*policyHour, func() bool { return len(s.listReadableCopies(file)) == int(s.settings.Floor) })
+	})
+}
+
+func TestEarlierFileWaitsForNoExpiredHolderAfterTargetIsRaised(t *testing.T) {
+	runSimulation(t, layout{24, 12, 8, 4}, func(s *simulation) {
+		time.Sleep(3 * policyDay)
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		s.raiseTarget(9)
+		s.setOnline(false, s.listDiskCopies(file)[7:]...)
+		time.Sleep(departureTimeout - 12*policyHour)
+		s.setOnline(false, s.listReadableCopies(file)[5:]...)
+		time.Sleep(6 * policyHour)
+		if copies := s.listDiskCopies(file); len(copies) != 8 {
+			s.t.Fatalf("the file is on %v before a holder has expired; expected 8 peers", copies)
+		}
+		s.waitForCondition("the file is at floor", 12*policyHour, func() bool { return len(s.listReadableCopies(file)) == int(s.settings.Floor) })
 	})
 }
