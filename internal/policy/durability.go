@@ -1,9 +1,6 @@
 package policy
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 const (
 	// massDepartureShare is the share of all peers whose sudden, permanent loss a volume is meant to survive.
@@ -25,13 +22,4 @@ func (p *Population) estimateRelativeLoss(volume *Volume) float64 {
 		}
 	}
 	return loss
-}
-
-// IsAbsenceRoutine reports whether a volume below the urgent floor may wait for its holders: their copies probably still
-// exist, the wait has not lasted too long, and some reachable holder has enough history for a forecast.
-func (p *Population) IsAbsenceRoutine(volume *Volume) bool {
-	hasForecast := slices.ContainsFunc(volume.Holders, func(holder PeerIndex) bool {
-		return p.Classify(holder).IsReachable() && p.peers[holder].forecast.observedHours >= newcomerHours
-	})
-	return hasForecast && p.computeTimeAtRisk(volume.Holders) < p.settings.getMaxRepairDelay() && p.estimateRelativeLoss(volume) < maxRelativeLoss
 }

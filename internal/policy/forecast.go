@@ -54,6 +54,8 @@ type history struct {
 	// absentHours and arrivals cover only the first maxRoutineAbsence of each absence.
 	absentHours, arrivals slotValues
 	week                  weekHistory
+	// longestAbsenceHours has the two longest absences that have ended, longest first.
+	longestAbsenceHours [2]float32
 
 	recordedUntil time.Duration
 	undecayedTime time.Duration
@@ -88,6 +90,7 @@ func (h *history) decay(length time.Duration) {
 	// Values that have decayed to nothing become 0, because arithmetic on subnormal numbers is slow.
 	for _, values := range [...][]float32{
 		h.onlineHours[:], h.observedHours[:], h.departures[:], h.absentHours[:], h.arrivals[:], h.week.onlineHours[:], h.week.observedHours[:],
+		h.longestAbsenceHours[:],
 	} {
 		for slot := range values {
 			if values[slot] *= factor; values[slot] < 1e-9 {
@@ -152,6 +155,8 @@ func (p *Population) recordTransition(index PeerIndex, kind transition) {
 		peer.history.departures[getSlot(p.now)]++
 		return
 	}
+	longest, hours := &peer.history.longestAbsenceHours, float32(age.Hours())
+	longest[0], longest[1] = max(longest[0], hours), max(longest[1], min(longest[0], hours))
 	if p.survival.addReturn(age); age < maxRoutineAbsence {
 		peer.history.arrivals[getSlot(p.now)]++
 	}

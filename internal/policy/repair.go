@@ -66,7 +66,7 @@ type pendingRepair struct {
 //
 // A volume is repaired only while it has at least one and fewer than Floor reachable copies. It is then repaired if too
 // few of its copies probably still exist. Below the urgent floor it is also repaired if waiting for a holder's return
-// costs more than a repair, has no forecast to justify it or has lasted getMaxRepairDelay. A new holder never raises the
+// costs more than a repair, has no forecast to justify it or has reached computeWaitLimit. A new holder never raises the
 // number of holders that have not expired above Target+Spare.
 func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	assessVolume := p.assessVolume
@@ -171,7 +171,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 	if repair.risk >= 1 || !population.IsAbsenceRoutine(volume) {
 		return repair, true
 	}
-	remainingDelay := settings.getMaxRepairDelay() - population.computeTimeAtRisk(volume.Holders)
+	remainingDelay := population.computeWaitLimit(volume.Holders)
 	wait := time.Duration(min(max(float64(waitPerMargin)*float64(1/repair.risk-1), float64(minWait)), float64(maxWait)))
 	volume.WaitUntil = min(population.now+min(wait, remainingDelay), population.now.Truncate(slotDuration)+slotDuration)
 	return repair, false

@@ -225,10 +225,12 @@ func BenchmarkPlanRepairs(b *testing.B) {
 }
 
 func TestPlanRepairsWeighsLengthOfGap(t *testing.T) {
-	// Peer 0 departs at random times. Peers 1 to 7 are offline from 22:00 to 08:00.
+	// Peers 0 and 1 share a network, and depart at random times. Peers 2 to 7 are offline from 22:00 to 08:00.
 	population := newOnlinePopulation(defaultSettings, 12)
+	population.UpdatePeer(0, newSpec(0, "shared"))
+	population.UpdatePeer(1, newSpec(0, "shared"))
 	isOnline := func(index int, now time.Duration) bool {
-		return index == 0 && now/time.Hour%50 != 25 || index >= 8 || index > 0 && isInDailyPeriod(now, 8, 14)
+		return index < 2 && int(now/time.Hour)%50 != 25+5*index || index >= 8 || index >= 2 && isInDailyPeriod(now, 8, 14)
 	}
 	planRepairs := func(now time.Duration) ([]Transfer, Volume) {
 		replaySchedule(population, now, 10*time.Minute, isOnline)

@@ -17,6 +17,8 @@ const (
 	baseOutageRate    = 0.00001
 	zoneOutageRate    = 0.0001
 	networkOutageRate = 0.02
+	// lossHours is the number of unreachable hours that the loss of a volume is worth: ten years.
+	lossHours = 10 * 365 * 24
 )
 
 // intervalEnds divide the next 12 hours into the intervals of a forecast, finest first.
@@ -74,10 +76,10 @@ func forecastWait(rates *intervalValues) (wait waitForecast) {
 	return wait
 }
 
-// forecastReturnRates returns the rate per hour at which the first of the departed holders returns.
+// forecastReturnRates returns the rate per hour at which the first of the departed holders returns. It expects no overdue one.
 func (p *Planner) forecastReturnRates(holders []PeerIndex) (rates intervalValues) {
 	for _, holder := range holders {
-		if p.population.Classify(holder) == StateDeparted {
+		if p.population.Classify(holder) == StateDeparted && !p.population.isOverdue(holder) {
 			rates.add(p.forecastRates(holder, arrival, p.population.getAge(holder)))
 		}
 	}
@@ -161,19 +163,35 @@ func forecastOutageHours(returnRates, ownReturnRates intervalValues) (hours inte
 	return hours
 }
 
-// estimateWaitingCost returns the unreachable hours that waiting for a return costs per repair that it avoids. Of the
-// plans "wait until the end of an interval, then repair", it takes the one for which that ratio is lowest.
+// estimateLossProbability returns the probability that no holder returns after the reachable ones have departed together.
+// That may be the end of a mass departure, so each of them returns only as often as a peer survives one.
+func (p *Population) estimateLossProbability(holders []PeerIndex) float32 {
+	probability := float32(1)
+	for _, holder := range holders {
+		if p.Classify(holder).IsReachable() {
+			probability *= massDepartureShare
+		} else if !p.isOverdue(holder) {
+			probability *= 1 - p.estimateSurvival(holder)
+		}
+	}
+	return probability
+}
+
+// estimateWaitingCost returns the unreachable hours, with lossHours for a loss, that waiting for a return costs per
+// repair that it avoids. Of the plans "wait until the end of an interval, then repair", it takes the one for which that
+// ratio is lowest.
 func (p *Planner) estimateWaitingCost(volume *Volume) float32 {
 	returnRates, reachable := p.forecastReturnRates(volume.Holders), p.forecastReachable(volume)
 	if reachable.holderCount == 0 {
 		return slowHolderWaitingCost
 	}
 	outageHours := forecastOutageHours(returnRates, reachable.returnRates)
+	expectedLossHours := lossHours * p.population.estimateLossProbability(volume.Holders)
 	reachable.escalationRates.add(returnRates)
 	var lostHours, avoidedRepairs float32
 	best := float32(math.MaxFloat32)
 	for interval, hours := range forecastWait(&reachable.escalationRates).hours {
-		lostHours += hours * reachable.lossRates[interval] * outageHours[interval]
+		lostHours += hours * reachable.lossRates[interval] * (outageHours[interval] + expectedLossHours)
 		avoidedRepairs += hours * returnRates[interval]
 		best = min(best, lostHours/(avoidedRepairs+1e-9))
 	}

@@ -22,7 +22,7 @@ const (
 	ModelSaveInterval = 6 * time.Hour
 	// modelVersion must increase when the policy derives other values from the same history.
 	// TestModelVersionMatchesThePolicy detects such a change.
-	modelVersion = 3
+	modelVersion = 4
 )
 
 // History is the root group's record of the peers.
