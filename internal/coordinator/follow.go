@@ -24,6 +24,10 @@ const (
 	// catchUpTimeout is how long a starting coordinator waits for the root group's leader before it builds its peer table
 	// from the history that it has. Uploads must not depend on the root group.
 	catchUpTimeout = 3 * time.Second
+	// A peer table merges the history's labels once in each labelMergeInterval of policy time. That takes at most one part in
+	// labelMergeShare of the real time.
+	labelMergeInterval = 15 * time.Minute
+	labelMergeShare    = 100
 )
 
 // loadedPeerTable is a running peer table, and the version of the history that it was built from.
@@ -122,6 +126,7 @@ func (c *coordinator) runPeerTable(ctx context.Context, loaded *loadedPeerTable)
 		var worker sync.WaitGroup
 		defer worker.Wait()
 		worker.Go(func() { c.closePeerTableGaps(ctx, loaded) })
+		worker.Go(func() { c.mergeLearnedLabels(ctx, loaded) })
 		loaded.Run(ctx, c.changedPeers)
 	}()
 	c.mutex.Lock()
@@ -143,6 +148,23 @@ func (c *coordinator) closePeerTableGaps(ctx context.Context, loaded *loadedPeer
 			c.config.Logger.Warn("cannot read the uptime history; retrying", "error", err)
 			syncutil.Sleep(ctx, catchUpTimeout)
 		}
+	}
+}
+
+// mergeLearnedLabels gives a peer table the labels from outages of which it observed too little. They may be learned long after its gap.
+func (c *coordinator) mergeLearnedLabels(ctx context.Context, loaded *loadedPeerTable) {
+	var mergeDuration time.Duration
+	for mergeTime := time.Now(); syncutil.Sleep(ctx, syncutil.GetTimeToTick(time.Second)); {
+		group, root := c.getRoot()
+		interval := max(loaded.ConvertToRealTime(labelMergeInterval, labelMergeInterval), labelMergeShare*mergeDuration)
+		if time.Since(mergeTime) < interval || root.Directory == nil || root.Meta.HistoryVersion != loaded.historyVersion {
+			continue
+		}
+		mergeTime = time.Now()
+		if err := group.View(func(reader pebble.Reader) error { return loaded.MergeLabels(c.getHistory(reader, root)) }); err != nil {
+			c.config.Logger.Warn("cannot read the uptime history; retrying", "error", err)
+		}
+		mergeDuration = time.Since(mergeTime)
 	}
 }
 

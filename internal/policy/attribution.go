@@ -126,11 +126,12 @@ func (p *Population) assignZone(evidences []evidence, zone int32, zones []outage
 		case e == stayedOnline:
 			labels.excludedZone = learnedLabel{zone, p.now}
 			if labels.learnedZone.label == zone {
-				labels.learnedZone = noLearnedLabel
+				labels.learnedZone.remove(p.now)
 			}
 		case e == noEvidence:
 		case labels.declaredZone == noLabel || isDeclared && e == departedAndReturned && !zones[labels.declaredZone].hasFailed(failedZoneShare):
-			labels.learnedZone, labels.excludedZone = learnedLabel{zone, p.now}, noLearnedLabel
+			labels.learnedZone = learnedLabel{zone, p.now}
+			labels.excludedZone.remove(p.now)
 		}
 	}
 }
@@ -147,7 +148,7 @@ func (p *Population) assignNetwork(evidences []evidence, network int32, networks
 		switch {
 		case e == stayedOnline:
 			if labels.learnedNetwork.label == network {
-				labels.learnedNetwork = noLearnedLabel
+				labels.learnedNetwork.remove(p.now)
 			}
 		case e == noEvidence:
 			if hasOwnFailed && (own.affectedCount > 1 || labels.getNetwork() == network) {

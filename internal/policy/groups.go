@@ -32,11 +32,19 @@ type learnedLabel struct {
 
 var noLearnedLabel = learnedLabel{label: noLabel}
 
+// remove keeps the time of a label's removal, so that a merge of earlier evidence does not restore the label.
+func (l *learnedLabel) remove(now time.Duration) {
+	if l.label != noLabel {
+		*l = learnedLabel{noLabel, now}
+	}
+}
+
 // peerLabels are a peer's indexes into the labelTable. Those that a peer lacks are noLabel.
 type peerLabels struct {
-	// group is the combination of zone and network that is in effect.
+	// group is the peer's own combination of zone and network. That of findRepresentative is in effect.
 	group      int32
 	isDeclared bool
+	computerID uint64
 
 	declaredZone, declaredNetwork int32
 	learnedZone, learnedNetwork   learnedLabel
@@ -69,16 +77,20 @@ type labelTable struct {
 	groups                    []Factors
 	// defaultZone is the zone of a peer about which nothing is known.
 	defaultZone int32
+	// peersByComputer lists the peers of each known computer, in the order in which they joined it.
+	peersByComputer map[uint64][]PeerIndex
 }
 
 func newLabelTable() labelTable {
-	table := labelTable{zoneByName: map[string]int32{}, networkByName: map[string]int32{}, groupByLabels: map[[2]int32]int32{}}
+	table := labelTable{
+		zoneByName: map[string]int32{}, networkByName: map[string]int32{}, groupByLabels: map[[2]int32]int32{}, peersByComputer: map[uint64][]PeerIndex{},
+	}
 	table.internZone("unknown")
 	return table
 }
 
 // applySpec records a declaration. A changed declaration replaces what was learned about the previous one.
-func (t *labelTable) applySpec(labels *peerLabels, index PeerIndex, spec PeerSpec) {
+func (t *labelTable) applySpec(labels *peerLabels, index PeerIndex, spec PeerSpec, now time.Duration) {
 	declaredZone, networkName := noLabel, declaredNetworkPrefix+strings.ToLower(strings.TrimSpace(spec.Network))
 	if spec.HasTimeZone {
 		declaredZone = t.internZone(formatZoneName(spec.TimeZoneMinutes))
@@ -89,16 +101,23 @@ func (t *labelTable) applySpec(labels *peerLabels, index PeerIndex, spec PeerSpe
 	declaredNetwork, zone, network := t.internNetwork(networkName), unknownZone, noLabel
 	if labels.isDeclared {
 		zone, network = t.groups[labels.group].Zone, t.groups[labels.group].Network
+	} else {
+		for _, learned := range labels.listLearned() {
+			*learned = noLearnedLabel
+		}
 	}
 	if !labels.isDeclared || declaredZone != labels.declaredZone {
-		labels.declaredZone, labels.learnedZone, labels.excludedZone = declaredZone, noLearnedLabel, noLearnedLabel
+		labels.declaredZone = declaredZone
+		labels.learnedZone.remove(now)
+		labels.excludedZone.remove(now)
 		if zone = declaredZone; zone == noLabel {
 			zone = t.defaultZone
 		}
 	}
 	if !labels.isDeclared || declaredNetwork != labels.declaredNetwork {
-		labels.declaredNetwork, labels.learnedNetwork, labels.suspectedNetwork = declaredNetwork, noLearnedLabel, noLearnedLabel
-		network = declaredNetwork
+		labels.declaredNetwork, network = declaredNetwork, declaredNetwork
+		labels.learnedNetwork.remove(now)
+		labels.suspectedNetwork.remove(now)
 	}
 	labels.group, labels.isDeclared = t.internGroup(zone, network), true
 }
@@ -179,13 +198,10 @@ func (p *Population) learnGroups() {
 		getLabels, p.labels.defaultZone = getDeclared, unknownZone
 	}
 	for index := range p.peers {
-		zone, network := getLabels(index)
-		if profile := &p.profiles[index]; profile.factors.Zone != zone || profile.factors.Network != network {
-			group := p.labels.internGroup(zone, network)
-			p.removeFromTotals(PeerIndex(index))
-			p.peers[index].labels.group, profile.factors = group, p.labels.getFactors(group)
-			p.addToTotals(PeerIndex(index))
-		}
+		p.peers[index].labels.group = p.labels.internGroup(getLabels(index))
+	}
+	for index := range p.peers {
+		p.updateFactors(PeerIndex(index), p.findRepresentative(PeerIndex(index)))
 	}
 }
 
@@ -193,7 +209,8 @@ func (p *Population) learnGroups() {
 func (p *Population) countMemberGroups(getLabels func(index int) (zone, network int32)) int {
 	groups := map[[2]int32]bool{}
 	for index := 0; index < len(p.peers) && len(groups) < minLearnedGroupCount; index++ {
-		if zone, network := getLabels(index); p.statuses[index].isMember {
+		if p.statuses[index].isMember {
+			zone, network := getLabels(int(p.findRepresentative(PeerIndex(index))))
 			groups[[2]int32{zone, network}] = true
 		}
 	}

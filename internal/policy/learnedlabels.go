@@ -11,6 +11,9 @@ const (
 	labelNetwork
 	labelSuspectedNetwork
 	labelKindCount
+
+	// labelRemovalFlag marks the removal of a label. A program ignores the kinds that it does not know.
+	labelRemovalFlag LabelKind = 0x40
 )
 
 // LearnedLabel is a zone or network that an outage has shown. It lasts longer than the stored history of presence, so
@@ -26,7 +29,7 @@ func (l *peerLabels) listLearned() [labelKindCount]*learnedLabel {
 	return [...]*learnedLabel{labelZone: &l.learnedZone, labelExcludedZone: &l.excludedZone, labelNetwork: &l.learnedNetwork, labelSuspectedNetwork: &l.suspectedNetwork}
 }
 
-// ListLearnedLabels returns the peer's learned labels.
+// ListLearnedLabels returns the peer's learned labels, and the removals of those that it had.
 func (p *Population) ListLearnedLabels(index PeerIndex) (labels []LearnedLabel) {
 	for kind, learned := range p.peers[index].labels.listLearned() {
 		names := p.labels.zoneNames
@@ -35,25 +38,32 @@ func (p *Population) ListLearnedLabels(index PeerIndex) (labels []LearnedLabel) 
 		}
 		if learned.label != noLabel {
 			labels = append(labels, LearnedLabel{LabelKind(kind), names[learned.label], learned.time})
+		} else if learned.time > 0 {
+			labels = append(labels, LearnedLabel{Kind: LabelKind(kind) | labelRemovalFlag, Time: learned.time})
 		}
 	}
 	return labels
 }
 
-// SetLearnedLabels replaces the peer's learned labels by a result of ListLearnedLabels, from any Population. It needs
-// exclusive access. The factors change when the time next advances.
-func (p *Population) SetLearnedLabels(index PeerIndex, labels []LearnedLabel) {
+// MergeLearnedLabels takes from a result of ListLearnedLabels, of any Population, what is later than the peer's own
+// evidence. So a Population that missed an outage cannot erase what another has learned from it. MergeLearnedLabels
+// needs exclusive access. The factors change when the time next advances.
+func (p *Population) MergeLearnedLabels(index PeerIndex, labels []LearnedLabel) {
 	for kind, learned := range p.peers[index].labels.listLearned() {
-		intern, replacement := p.labels.internZone, noLearnedLabel
+		intern := p.labels.internZone
 		if LabelKind(kind) >= labelNetwork {
 			intern = p.labels.internNetwork
 		}
 		for _, label := range labels {
-			if label.Kind == LabelKind(kind) {
-				replacement = learnedLabel{intern(label.Name), label.Time}
+			if label.Kind&^labelRemovalFlag != LabelKind(kind) || label.Time <= learned.time {
+				continue
 			}
+			replacement := learnedLabel{noLabel, label.Time}
+			if label.Kind == LabelKind(kind) {
+				replacement.label = intern(label.Name)
+			}
+			p.hasStaleFactors = p.hasStaleFactors || replacement.label != learned.label
+			*learned = replacement
 		}
-		p.hasStaleFactors = p.hasStaleFactors || replacement.label != learned.label
-		*learned = replacement
 	}
 }

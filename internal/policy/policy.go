@@ -66,6 +66,8 @@ type PeerSpec struct {
 	HasTimeZone     bool
 	// Network is compared without case or surrounding spaces. An empty one is a network of its own.
 	Network string
+	// ComputerID, unless 0, is equal for the peers of one computer. They have the same factors, whatever is learned about each.
+	ComputerID uint64
 	// CapacityBytes and UplinkBytesPerSecond are unlimited when 0.
 	CapacityBytes, UplinkBytesPerSecond int64
 	// MeasuredUplinkBytesPerSecond is unknown when 0.

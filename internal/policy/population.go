@@ -35,7 +35,7 @@ type Population struct {
 	survival    survivalModel
 	weekend     weekend
 
-	// hasStaleFactors is set from a change by SetLearnedLabels until the next learnGroups.
+	// hasStaleFactors is set from a change by MergeLearnedLabels until the next learnGroups.
 	hasStaleFactors bool
 
 	// candidates lists the online peers that accept new data.
@@ -124,9 +124,9 @@ func (p *Population) UpdatePeer(index PeerIndex, spec PeerSpec) {
 	// The peer reports its capacity and its uplink itself, so their influence is bounded.
 	profile.loadShare = float32(min(max(profile.capacityBytes, minShareCapacity), maxShareCapacity)) / maxShareCapacity
 	profile.loadShare = max(profile.loadShare, float32(min(peer.uplink/maxShareUplink, 1)))
-	p.labels.applySpec(&peer.labels, index, spec)
-	profile.factors = p.labels.getFactors(peer.labels.group)
 	p.addToTotals(index)
+	p.labels.applySpec(&peer.labels, index, spec, p.now)
+	p.assignComputer(index, spec.ComputerID)
 }
 
 // SetAccepting sets whether a peer may be selected for new data.

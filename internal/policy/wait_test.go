@@ -8,9 +8,9 @@ import (
 // newSteadyPopulation returns 32 peers that have been online for six weeks, apart from a restart of 12 minutes each week.
 func newSteadyPopulation(settings Settings) *Population {
 	population := newOnlinePopulation(settings, 32)
-	for week := range time.Duration(6) {
+	for week := range 6 {
 		for index := range PeerIndex(32) {
-			restartTime := 7*week*day + time.Duration(index+1)*5*time.Hour
+			restartTime := time.Duration(7*week)*day + time.Duration(index+1)*5*time.Hour
 			population.Observe(index, Offline, restartTime)
 			population.Observe(index, Online, restartTime+12*time.Minute)
 		}

@@ -63,6 +63,7 @@ func (t *computerTable) getEffectiveSpec(index policy.PeerIndex, isApplied bool)
 	if peers := t.peers[t.computerIDs[index]]; isApplied && len(peers) > 1 {
 		first := convertSpec(t.specs[peers[0]])
 		spec.TimeZoneMinutes, spec.HasTimeZone, spec.Network = first.TimeZoneMinutes, first.HasTimeZone, first.Network
+		spec.ComputerID = t.computerIDs[index]
 	}
 	return spec
 }

@@ -55,12 +55,13 @@ func (r *PeerTable) CanCloseGap(lastObservation time.Duration) bool {
 	return r.gap != gap{} && lastObservation >= r.gap.end.Truncate(time.Millisecond)
 }
 
-// CloseGap takes the absences of the peers that are not online from a history for which CanCloseGap holds.
+// CloseGap takes the missed peers, the learned labels and the absences of the peers that are not online from a history for
+// which CanCloseGap holds.
 func (r *PeerTable) CloseGap(history History) error {
 	r.mutex.RLock()
 	closed := r.gap
 	r.mutex.RUnlock()
-	recorded, err := history.replayObservations()
+	recorded, err := history.replayToEnd()
 	if err != nil {
 		return err
 	}
@@ -68,6 +69,7 @@ func (r *PeerTable) CloseGap(history History) error {
 	defer r.mutex.Unlock()
 	r.earliestSilence = min(r.earliestSilence, time.Duration(history.Root.Meta.LastObservationMs-history.Root.Meta.ExpiryDelayMs)*time.Millisecond)
 	r.delayExpiry()
+	r.mergeRecordedPeers(&recorded.table)
 	for _, peer := range r.table.Peers {
 		index := recorded.table.Find(peer.ID).Index
 		if peer.IsOnline() || index < 0 {

@@ -51,6 +51,21 @@ func TestAbsencesFollowHistoryOfUnobservedPeriod(t *testing.T) {
 	}
 }
 
+func TestPeerThatJoinedAndLeftDuringGapKeepsItsAbsence(t *testing.T) {
+	const visitorID = 2
+	f := newHistoryFixture(t, 1, 1)
+	f.recordObservation(5*day, []uint64{1}, nil)
+	r, err := Load(f.getHistory(""), func() *wire.Clock { return nil }, departedSource{})
+	testutil.RequireNoError(t, err)
+	f.recordObservation(4*day+time.Hour, []uint64{visitorID}, nil)
+	f.recordObservation(4*day, nil, []uint64{visitorID})
+	f.recordObservation(0, nil, nil)
+	testutil.RequireNoError(t, r.CloseGap(f.getHistory("")))
+	if state := r.AddPeer(visitorID).State; state != policy.StateExpired {
+		t.Errorf("the visitor is %v after 4 days; expected expired", state)
+	}
+}
+
 func TestPauseIsNoAbsence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &PeerTable{source: departedSource{}, reports: map[uint64]*wire.PeerPresence{}, clock: newClock(func() *wire.Clock { return nil }, 0), table: Table{

@@ -58,7 +58,16 @@ func (h History) SaveModel() error {
 	return err
 }
 
-// replayObservations returns a peer table that has only a table, as of the last observation.
+// replayToEnd is replayObservations up to the last observation, which is not stored if it had no change.
+func (h History) replayToEnd() (*PeerTable, error) {
+	r, err := h.replayObservations()
+	if err == nil {
+		r.advance(time.Duration(h.Root.Meta.LastObservationMs) * time.Millisecond)
+	}
+	return r, err
+}
+
+// replayObservations returns a peer table that has only a table, as of the last stored observation.
 func (h History) replayObservations() (*PeerTable, error) {
 	settings := ConvertSettings(h.Root.Directory.Settings)
 	origin := modelOrigin{modelVersion, h.Root.Directory.Epoch, h.Root.Meta.HistoryVersion, settings.DepartureTimeout, settings.Name}

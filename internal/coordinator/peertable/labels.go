@@ -39,7 +39,30 @@ func (l labelsByPeer) addToObservation(observation *wire.Observation) *wire.Obse
 	return observation
 }
 
-// restoreLearnedLabels gives the observed peers, which must be in the table, the labels that were recorded with them.
+// MergeLabels gives the table what a replay of the history has learned. The table may have missed an outage, or a part of one.
+func (r *PeerTable) MergeLabels(history History) error {
+	recorded, err := history.replayToEnd()
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.mergeRecordedPeers(&recorded.table)
+	return nil
+}
+
+// mergeRecordedPeers adds the peers and declarations that the table lacks, and merges all learned labels. It requires mutex.
+func (r *PeerTable) mergeRecordedPeers(recorded *Table) {
+	for _, peer := range recorded.Peers {
+		if own := r.table.Find(peer.ID); own.Index < 0 || own.Spec == nil && peer.Spec != nil {
+			r.publish(r.putPeer(peer.ID, peer.Spec))
+			r.refresh(peer.ID, false)
+		}
+		r.table.Population.MergeLearnedLabels(r.table.indexes[peer.ID], recorded.Population.ListLearnedLabels(peer.Index))
+	}
+}
+
+// restoreLearnedLabels merges the labels that were recorded with the observed peers, which must be in the table.
 func (t *Table) restoreLearnedLabels(observation *wire.Observation) {
 	if !observation.HasLearnedLabels {
 		return
@@ -52,6 +75,6 @@ func (t *Table) restoreLearnedLabels(observation *wire.Observation) {
 		}
 	}
 	for _, peerID := range listObservedPeers(observation) {
-		t.Population.SetLearnedLabels(t.indexes[peerID], labels[peerID])
+		t.Population.MergeLearnedLabels(t.indexes[peerID], labels[peerID])
 	}
 }

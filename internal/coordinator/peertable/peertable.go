@@ -124,14 +124,13 @@ type PeerTable struct {
 
 // Load builds a peer table from the root group's records. getClock returns the directory's current clock.
 func Load(history History, getClock func() *wire.Clock, source Source) (*PeerTable, error) {
-	r, err := history.replayObservations()
+	r, err := history.replayToEnd()
 	if err != nil {
 		return nil, err
 	}
 	r.source, r.distrustCounts, r.onlineTimes = source, map[uint64]int{}, map[uint64]time.Duration{}
 	r.slowCounts, r.reports = map[uint64]int{}, map[uint64]*wire.PeerPresence{}
 	// Nobody observed the peers between the last observation and now.
-	r.advance(time.Duration(history.Root.Meta.LastObservationMs) * time.Millisecond)
 	for index := range r.table.Peers {
 		r.table.Population.Observe(policy.PeerIndex(index), policy.Unknown, r.table.Now)
 	}

@@ -50,8 +50,14 @@ func TestRepairOfLostCopyOmitsFilesWhoseHoldersAreOnlyAbsent(t *testing.T) {
 func TestFsckReportsFileWithTwoReachableCopiesOnlyAfterLongerThanANight(t *testing.T) {
 	runSimulation(t, layout{8, 4, 8, 4}, func(s *simulation) {
 		s.uploadFiles(1, volumeFileSize)
-		time.Sleep(2 * policyDay)
-		s.setOnline(false, s.ListOnlinePeers()[:6]...)
+		absentPeers := s.ListOnlinePeers()[:6]
+		for range 2 { // These nights make an absence of 14 hours ordinary.
+			s.setOnline(false, absentPeers...)
+			time.Sleep(11 * policyHour)
+			s.setOnline(true, absentPeers...)
+			time.Sleep(13 * policyHour)
+		}
+		s.setOnline(false, absentPeers...)
 		for expected := range int64(2) {
 			time.Sleep(7 * policyHour)
 			if actual := s.countProblems(wire.ProblemBelowFloor); actual != expected {

@@ -27,13 +27,13 @@ func computeComputerID(computerDigest, invitationID uint64, address net.Addr, is
 	return max(binary.BigEndian.Uint64(digest[:]), 1)
 }
 
-// computeComputerBootID returns a value that does not depend on the address at which a gateway sees the computer. It is 0
-// if either digest is, and at a trial's loopback and test addresses. Another volunteer cannot guess bootDigest.
-func computeComputerBootID(computerDigest, bootDigest uint64, address net.Addr, isTrial bool) uint64 {
-	if computerDigest == 0 || bootDigest == 0 || isTrial && isTrialAddress(address) {
+// computeComputerBootID returns a value that is equal for all peers of one running kernel, at any address and in any container. It
+// is 0 if bootDigest is, and at a trial's loopback and test addresses. Another volunteer cannot guess bootDigest.
+func computeComputerBootID(bootDigest uint64, address net.Addr, isTrial bool) uint64 {
+	if bootDigest == 0 || isTrial && isTrialAddress(address) {
 		return 0
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d", computerDigest, bootDigest))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d", bootDigest))
 	return max(binary.BigEndian.Uint64(digest[:]), 1)
 }
 
@@ -49,7 +49,7 @@ func (p *peerHandler) addOrigin(spec *wire.PeerSpec, hello *wire.HelloRequest, c
 	spec.IsOutdated = hello.IsOutdated()
 	spec.InvitationTag = uint32(p.principal.InvitationID)
 	spec.ComputerId = computeComputerID(hello.ComputerDigest, p.principal.InvitationID, conn.RemoteAddr(), isTrial)
-	spec.ComputerBootId = computeComputerBootID(hello.ComputerDigest, hello.ComputerBootDigest, conn.RemoteAddr(), isTrial)
+	spec.ComputerBootId = computeComputerBootID(hello.ComputerBootDigest, conn.RemoteAddr(), isTrial)
 	if len(hello.FormerCertificate) == 0 {
 		return nil
 	}

@@ -27,20 +27,34 @@ func TestOneComputerWithSeveralInvitationsIsOneComputer(t *testing.T) {
 	}
 }
 
+func TestContainersOfOneKernelAreOneComputer(t *testing.T) {
+	c := startCluster(t, 1, longHeartbeat)
+	var bootIDs [2]uint64
+	for index, name := range []string{"first", "second"} {
+		g, p := c.gateways[0], c.newPeer(name)
+		p.hello.ComputerDigest, p.hello.ComputerBootDigest = uint64(1+index), 7
+		p.connect(g.proxy)
+		_, presence := g.GetPeer(p.id)
+		bootIDs[index] = presence.GetSpec().GetComputerBootId()
+	}
+	if bootIDs[0] == 0 || bootIDs[0] != bootIDs[1] {
+		t.Errorf("two containers with their own host names have the boot IDs %v; expected one that is not 0", bootIDs)
+	}
+}
+
 func TestComputerBootIDIsIndependentOfAddress(t *testing.T) {
 	address := &net.TCPAddr{IP: net.ParseIP("192.0.2.1")}
-	id := computeComputerBootID(1, 2, address, true)
-	if otherID := computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("2001:db8::1")}, true); id == 0 || otherID != id {
+	id := computeComputerBootID(2, address, true)
+	if otherID := computeComputerBootID(2, &net.TCPAddr{IP: net.ParseIP("2001:db8::1")}, true); id == 0 || otherID != id {
 		t.Errorf("one computer has the boot IDs %d and %d", id, otherID)
 	}
-	if computeComputerBootID(1, 3, address, true) == id || computeComputerBootID(3, 2, address, true) == id {
-		t.Error("a clone, or a container with its own host name, has the computer's boot ID")
+	if computeComputerBootID(3, address, true) == id {
+		t.Error("a clone has the computer's boot ID")
 	}
 	for name, actual := range map[string]uint64{
-		"no computerDigest": computeComputerBootID(0, 2, address, true),
-		"no bootDigest":     computeComputerBootID(1, 0, address, true),
-		"loopback":          computeComputerBootID(1, 2, &net.TCPAddr{IP: net.IPv6loopback}, true),
-		"test network":      computeComputerBootID(1, 2, &net.TCPAddr{IP: net.ParseIP("198.18.0.2")}, true),
+		"no bootDigest": computeComputerBootID(0, address, true),
+		"loopback":      computeComputerBootID(2, &net.TCPAddr{IP: net.IPv6loopback}, true),
+		"test network":  computeComputerBootID(2, &net.TCPAddr{IP: net.ParseIP("198.18.0.2")}, true),
 	} {
 		if actual != 0 {
 			t.Errorf("%s: the boot ID is %d; expected 0", name, actual)

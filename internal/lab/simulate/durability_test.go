@@ -54,10 +54,13 @@ func TestMassDepartureDestroysItsShareOfCopies(t *testing.T) {
 
 func TestTrafficCapsLowerTheOnlineUplink(t *testing.T) {
 	measureUplink := func(readRate int64) float64 {
-		report := simulateAvailablePeers(t, trace.GenerateOptions{Days: 12, CappedShare: 1}, func(o *Options) { o.RooflineDay, o.ReadBytesPerSecond = 11, readRate })
+		report := simulateAvailablePeers(t, trace.GenerateOptions{Days: 12, CappedShare: 1}, func(o *Options) {
+			// With larger volumes, some fast peers hold none by chance, and serve no reads.
+			o.RooflineDay, o.ReadBytesPerSecond, o.VolumeBytes = 11, readRate, 32<<20
+		})
 		return report.Hours[len(report.Hours)-1].OnlineUplinkBytesPerSecond
 	}
-	if idle, busy := measureUplink(0), measureUplink(1e6); busy <= 0 || busy > idle/4 {
-		t.Errorf("the online uplink is %.0f bytes per second with reads, and %.0f without; expected at most a quarter", busy, idle)
+	if idle, busy := measureUplink(0), measureUplink(1e6); busy <= 0 || busy > idle/10 {
+		t.Errorf("the online uplink is %.0f bytes per second with reads, and %.0f without; expected at most a tenth", busy, idle)
 	}
 }

@@ -79,7 +79,7 @@ type PeerSpec struct {
 	// Set by the gateway: the low 32 bits of the invitation IDs of the peer's certificate, and of its former one. 0 if unknown.
 	InvitationTag       uint32 `protobuf:"fixed32,9,opt,name=invitation_tag,json=invitationTag,proto3" json:"invitation_tag,omitempty"`
 	FormerInvitationTag uint32 `protobuf:"fixed32,10,opt,name=former_invitation_tag,json=formerInvitationTag,proto3" json:"former_invitation_tag,omitempty"`
-	// Set by the gateway. It is equal for peers with one HelloRequest.computer_digest and computer_boot_digest, at any address; 0 if unknown.
+	// Set by the gateway. It is equal for peers with one HelloRequest.computer_boot_digest, at any address; 0 if unknown.
 	ComputerBootId uint64 `protobuf:"fixed64,11,opt,name=computer_boot_id,json=computerBootId,proto3" json:"computer_boot_id,omitempty"`
 	// Set by the gateway for a program without fencing tokens and fences. It gets no copies, evictions or drops.
 	IsOutdated bool `protobuf:"varint,120,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
