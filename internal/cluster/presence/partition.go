@@ -17,7 +17,7 @@ const (
 	// partitionWindowIntervals is how many heartbeat intervals may separate the loss of a gateway from that of a peer
 	// behind it. Different timeouts detect the two.
 	partitionWindowIntervals = 2 * wire.SilenceIntervals
-	// maxPartitionDuration bounds the time for which a lost gateway explains a peer's absence. It is short, because a
+	// maxPartitionDuration bounds the time for which a lost or unsettled gateway explains a peer's absence. It is short, because a
 	// file may have one copy left meanwhile.
 	maxPartitionDuration = 10 * time.Minute
 	// failoverTime, after a window, is what a running peer may need to link to another gateway when its homes have stopped.
@@ -97,15 +97,12 @@ func (v *View) addToPartitions(peerID uint64) {
 // each observed gateway sends one in each heartbeat interval. It requires updateMutex.
 func (v *View) reviewLostGateways() {
 	now := time.Now()
+	v.setOverdueLinks(v.findOverdueLinks())
 	for _, g := range *v.gateways.Load() {
 		if v.settledLinkCount == 0 {
 			g.lossTime = now // This view may be the one that is cut off.
 		}
-		timeout := maxPartitionDuration
-		if g.isRefusing {
-			timeout = min(timeout, v.getPartitionWindow()+failoverTime)
-		}
-		isLongLost := g.getObservation() == observationLost && now.Sub(g.lossTime) >= timeout
+		isLongLost := g.isOverdue() || g.isRefusing && g.getObservation() == observationLost && now.Sub(g.lossTime) >= v.getPartitionWindow()+failoverTime
 		if g.isLongLost.Swap(isLongLost) != isLongLost {
 			v.observationVersion.Add(1)
 		}
@@ -145,5 +142,5 @@ func (v *View) endPartition(g *gateway) {
 
 // hasOutlastedHomes reports whether a peer with these home gateways has had the time to link to another instead.
 func (v *View) hasOutlastedHomes(homes [2]*gateway) bool {
-	return homes[1] != nil && homes[0].isLongLost.Load() && homes[1].isLongLost.Load()
+	return homes[0] != nil && homes[0].isLongLost.Load() && (homes[1] == nil || homes[1].isLongLost.Load())
 }

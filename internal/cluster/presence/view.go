@@ -3,7 +3,8 @@
 // A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
 // only when a home gateway is observed, is settled and lacks it, or when a settled gateway has reported the end of its
 // last link. Both need some settled gateway that lists a peer. Every other case is Unknown, so a failure of the archive's
-// own machines never looks like a mass departure. partition.go has the rules for peers that vanish with gateways.
+// own machines never looks like a mass departure. partition.go has the rules for peers that vanish with gateways,
+// and unsettled.go the limit of that time.
 //
 // All methods are safe for concurrent use. Reading the view takes no lock.
 package presence
@@ -70,12 +71,15 @@ type View struct {
 	coordinator       atomic.Pointer[wire.WatchingCoordinator]
 	directory         atomic.Pointer[wire.Directory] // nil in a gateway's view
 	// hasSettledLinks is set while a settled gateway lists a peer. Gateways that no peer reaches prove no absence.
-	hasSettledLinks    atomic.Bool
+	hasSettledLinks atomic.Bool
+	// hasOverdueLinks is the same for an overdue gateway.
+	hasOverdueLinks    atomic.Bool
 	observationVersion atomic.Uint64
 
 	// updateMutex serializes the watchers' updates. It guards the counts and each gateway's peerIDs.
 	updateMutex                 sync.Mutex
 	linkCount, settledLinkCount int
+	updateTime                  time.Time
 
 	// configurationMutex serializes SetGateways and Close.
 	configurationMutex sync.Mutex
@@ -185,7 +189,7 @@ func (v *View) GetPeer(peerID uint64) (State, *wire.PeerPresence) {
 
 func (v *View) classifyAbsentPeer(peerID uint64) State {
 	state := Unknown
-	if !v.hasSettledLinks.Load() || v.IsBehindPartition(peerID) {
+	if !v.hasSettledLinks.Load() && !v.hasOverdueLinks.Load() || v.IsBehindPartition(peerID) {
 		return state
 	}
 	homes := selectHomeGateways(peerID, *v.gateways.Load())

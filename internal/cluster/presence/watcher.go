@@ -53,11 +53,12 @@ type gateway struct {
 	settledTime atomic.Pointer[time.Time]
 	// partition is nil unless peers may be cut off together with this gateway.
 	partition atomic.Pointer[partition]
-	// isLongLost is set once the loss no longer explains a peer's absence. View.updateMutex guards the next three fields.
-	isLongLost atomic.Bool
-	lossTime   time.Time
-	isRefusing bool
-	wasReached bool
+	// isLongLost is set once the gateway no longer explains a peer's absence. View.updateMutex guards the next four fields.
+	isLongLost    atomic.Bool
+	lossTime      time.Time
+	unsettledTime time.Duration
+	isRefusing    bool
+	wasReached    bool
 	// stalledRoutes maps peer IDs to the stalled *RouteMonitor through this gateway, listed or not.
 	stalledRoutes sync.Map
 }
@@ -133,6 +134,7 @@ func (v *View) applyUpdate(g *gateway, next observation, response *wire.WatchPre
 func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPresenceResponse) []uint64 {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
+	v.advanceUnsettledTimes()
 	previous, hadSettledLinks := g.getObservation(), v.hasSettledLinks.Load()
 
 	changes := make(map[uint64]*wire.PeerPresence, len(response.Peers))
@@ -159,6 +161,9 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 		g.settledTime.Store(new(time.Now()))
 	}
 
+	if previous == observationLost && next != previous && time.Since(g.lossTime) >= maxPartitionDuration {
+		g.unsettledTime = 0 // Its peers need time to return to it.
+	}
 	g.wasReached = g.wasReached || next != observationLost
 	if next == observationLost && previous != next {
 		if g.lossTime, g.isRefusing = time.Now(), false; previous != observationPending {
@@ -174,6 +179,7 @@ func (v *View) updateLinks(g *gateway, next observation, response *wire.WatchPre
 	if v.settledLinkCount == 0 {
 		v.hasSettledLinks.Store(false)
 	}
+	v.setOverdueLinks(v.hasOverdueLinks.Load() && v.findOverdueLinks())
 	changedPeerIDs := make([]uint64, 0, len(changes))
 	for peerID, presence := range changes {
 		links := v.getLinks(peerID)
