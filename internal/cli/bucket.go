@@ -84,6 +84,8 @@ func (r *bucketSetResult) setPrivatePrefixes(ctx context.Context, command *cobra
 		case first != nil || directory == "":
 		case strings.HasPrefix(strings.TrimPrefix(directory, "s3://"), r.Bucket+"/"):
 			return cliutil.UsageErrorf("--private-prefix is %s, which starts with the bucket's name and has no key; expected a directory without its bucket", directory)
+		case strings.Contains(directory, ","):
+			return cliutil.UsageErrorf("--private-prefix is %s, which has a comma and no key; repeat the flag for each directory, or first store a key under this one", directory)
 		default:
 			command.PrintErrf("warning: no key starts with %s yet\n", cliutil.EscapeText(prefix.String()))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/invitations"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -23,15 +24,17 @@ const (
 
 func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-func commitRevocation(ctx context.Context, run *operatorRun, request *wire.UpdateDirectoryRequest, field, value string) error {
+// commitRevocation succeeds only once every gateway enforces the revocation. remark follows the ID in the text.
+func commitRevocation(ctx context.Context, run *operatorRun, request *wire.UpdateDirectoryRequest, field, value, remark string) error {
 	directory, err := run.UpdateDirectory(ctx, request)
 	if err != nil {
 		return err
 	}
 	if pending := run.WaitForGateways(ctx, directory); len(pending) > 0 {
-		run.command.PrintErrf("the gateways %v have not confirmed the revocation, and enforce it once they reach another server\n", pending)
+		return link.Errorf(link.CodeUnavailable, "%s is revoked, but the gateways %v have not confirmed that, and enforce it only once they reach another server; "+
+			"repeat the command once they are back, or after holdfast gateways remove", value, pending)
 	}
-	return cliutil.PrintResult(run.command, map[string]string{field: value}, "revoked "+value+"\n")
+	return cliutil.PrintResult(run.command, map[string]string{field: value}, "revoked "+value+remark+"\n")
 }
 
 type revokeFlags struct{ expelsPeers, isConfirmed bool }
@@ -44,7 +47,7 @@ func newRevokeCommand() *cobra.Command {
 		Use: invitationUsage, Short: "Stop new peers from joining with an invitation", Args: cobra.ExactArgs(1),
 	}, f.revokeInvitation)
 	invitation.Flags().BoolVar(&f.expelsPeers, "expel-peers", false, "also expel every peer that joined with it; without --confirm, only show the effect")
-	invitation.Flags().BoolVar(&f.isConfirmed, "confirm", false, "proceed with --expel-peers")
+	invitation.Flags().BoolVar(&f.isConfirmed, "confirm", false, "proceed with --expel-peers, or although no invitation on record has the ID")
 	return newParentCommand("revoke", "Revoke a peer or an invitation", peer, invitation)
 }
 
@@ -67,7 +70,7 @@ func (f *revokeFlags) revokePeer(ctx context.Context, run *operatorRun) error {
 				return err
 			}
 		}
-		if err := commitRevocation(ctx, run, request, "peer_id", formatID(id)); link.GetCode(err) != link.CodeAborted {
+		if err := commitRevocation(ctx, run, request, "peer_id", formatID(id), ""); link.GetCode(err) != link.CodeAborted {
 			return err
 		}
 	}
@@ -92,21 +95,33 @@ func checkExpulsion(ctx context.Context, run *operatorRun, peerID uint64) (versi
 
 func (f *revokeFlags) revokeInvitation(ctx context.Context, run *operatorRun) error {
 	id, err := parseInvitationID(run.arguments[0])
+	if _, isID := parseID(run.arguments[0]); isID {
+		err = f.checkInvitationID(ctx, run, id)
+	}
 	switch {
 	case err != nil:
 		return err
 	case f.expelsPeers && f.isConfirmed:
-		return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokeInvitationId: id}, "invitation_id", formatID(id))
+		return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{RevokeInvitationId: id}, "invitation_id", formatID(id), "")
 	case f.expelsPeers:
 		return fmt.Errorf("%w; %s", describeExpulsion(ctx, run, id), confirmAdvice)
-	case f.isConfirmed:
-		return cliutil.UsageErrorf("--confirm applies only with --expel-peers")
 	}
-	if err := run.CloseInvitation(ctx, id); err != nil {
+	return commitRevocation(ctx, run, &wire.UpdateDirectoryRequest{CloseInvitationId: id}, "invitation_id", formatID(id),
+		"; the peers that joined with it stay, unless you pass --expel-peers")
+}
+
+// checkInvitationID finds a mistyped ID. An invitation's text has a checksum instead. Earlier releases and an accepted loss
+// leave valid invitations without a record, so --confirm overrides the refusal.
+func (f *revokeFlags) checkInvitationID(ctx context.Context, run *operatorRun, id uint64) error {
+	summaries, err := run.ListInvitations(ctx)
+	if err != nil || slices.ContainsFunc(summaries, func(summary invitations.Summary) bool { return summary.ID == formatID(id) }) {
 		return err
 	}
-	return cliutil.PrintResult(run.command, map[string]string{"invitation_id": formatID(id)},
-		"revoked "+formatID(id)+"; the peers that joined with it stay, unless you pass --expel-peers\n")
+	if !f.isConfirmed {
+		return link.Errorf(link.CodeNotFound, "no invitation on record has the ID %016x; see holdfast invitations list, or pass --confirm to revoke that ID all the same", id)
+	}
+	run.command.PrintErrf("warning: no invitation on record has the ID %016x\n", id)
+	return nil
 }
 
 // describeExpulsion returns an error that states the effect of expelling an invitation's peers, or why that is unknown.

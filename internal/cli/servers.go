@@ -126,7 +126,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var((*cliutil.ByteSize)(&config.LocationIndexBytes), "location-index-bytes", "memory for the locations of files, which reads use while no coordinator answers")
 	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "cache each block on one gateway, which the others ask before the peers")
 	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
-	flags.BoolVar(&config.PublicRead, "public-read", false, "allow file reads without a token")
+	flags.BoolVar(&config.PublicRead, "public-read", false, "allow reads by hash, and by name outside private prefixes, without a token")
 	flags.DurationVar(&config.PeerSendDelay, "peer-send-delay", 0, "for tests: delay of everything that the gateway sends to peers")
 	cobra.CheckErr(flags.MarkHidden("peer-send-delay"))
 	flags.Float64Var(&config.SizeScale, "size-scale", 1, "for tests: factor by which files are smaller than those whose read deadlines apply")

@@ -171,7 +171,7 @@ func (c *s3Cluster) checkBucketLimit(t *testing.T) {
 		}
 		expectS3Value(t, "the body of "+template, bodies[0], bodies[1])
 	}
-	c.expectStatuses(curator, "403 PUT /v1/files", "403 GET /v1/status", "403 GET /metrics", "401 GET /dashboard/api/overview",
+	c.expectStatuses(curator, "403 PUT /v1/files", "403 GET /v1/status", "403 GET /metrics", "403 GET /dashboard/api/overview",
 		"403 PUT /v1/buckets/gallery/settings?public_read=true", "404 GET /gallery/../archive/letter", "404 GET /gallery/copy",
 		"200 GET /gallery/photo", "200 PUT /gallery/second | X-Amz-Copy-Source: gallery/photo", "204 DELETE /gallery/second")
 	for _, line := range []string{"GET /", "GET /v1/buckets"} {
@@ -231,7 +231,7 @@ func (c *s3Cluster) checkAppendOnly(t *testing.T) {
 }
 
 func (c *s3Cluster) checkAuditLog(t *testing.T) {
-	editor := c.createCredential("editor")
+	editor := c.createCredential("editor", "--allow-purge")
 	for _, line := range []string{
 		"PUT /gallery/a", "PUT /gallery/a", "PUT /v1/buckets/gallery/objects/b?move_from=gallery/a", "DELETE /gallery/b", "DELETE /gallery/absent",
 		"PUT /temporary", "DELETE /v1/buckets/temporary", "DELETE /v1/files/" + c.UploadOnce([]byte("unnamed")).Hash, "DELETE /v1/files/" + formatHash("photo"),

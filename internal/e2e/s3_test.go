@@ -174,7 +174,7 @@ func TestS3ObjectsAndListings(t *testing.T) {
 	}
 
 	mustSucceed(c.clients[0].CopyObject(ctx, &s3.CopyObjectInput{
-		Bucket: s3Bucket, Key: new("copy"), CopySource: new("archive/" + url.PathEscape("a+b c%20")),
+		Bucket: s3Bucket, Key: new("copy"), CopySource: new("archive/" + url.QueryEscape("a+b c%20")),
 		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"mtime": "1  2"},
 	}))(t)
 	mustSucceed(c.clients[0].DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s3Bucket, Key: new("a+b c%20")}))(t)

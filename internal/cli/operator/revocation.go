@@ -8,18 +8,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// CloseInvitation stops enrolments with an invitation.
-func (s *Session) CloseInvitation(ctx context.Context, invitationID uint64) error {
-	directory, err := s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{CloseInvitationId: invitationID})
-	if err != nil {
-		return err
-	}
-	if pending := s.WaitForGateways(ctx, directory); len(pending) > 0 {
-		s.logger.Warn("some gateways have not confirmed the revocation, and may accept the invitation until they reach another server", "gateways", pending)
-	}
-	return nil
-}
-
 // ListInvitedPeers returns the connected peers that joined with an invitation. Every gateway that may be running must answer.
 func (s *Session) ListInvitedPeers(ctx context.Context, invitationID uint64) (peerIDs []uint64, err error) {
 	directory, err := s.GetCurrentDirectory(ctx)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -63,7 +64,8 @@ const (
 
 // routeCase is a row of the table. In request, "S3" selects that endpoint, and a header or a bulk change can follow the path. {new} is an unused
 // key, and {old} that of an object which the row may destroy, both in gifts/smith/, gifts/smithson/ and staff/. {hash} is the content of the
-// keys "photo" there, and {spare} an unnamed file's.
+// keys "photo" there, and {spare} an unnamed file's. The credential "write" has created the multipart uploads {upload} and {other}, of which the
+// row may end the second, and the sender has created {own}.
 type routeCase struct{ request, allowed string }
 
 var routeCases = []routeCase{
@@ -91,7 +93,7 @@ var routeCases = []routeCase{
 	{"GET /v1/files/{hash}/checked-copies", clusterListers},
 	{"GET /v1/files/{hash}/versions", clusterListers},
 	{"GET /v1/files/{hash}/names", smithListers},
-	{"DELETE /v1/files/{spare}", clusterDeleters},
+	{"DELETE /v1/files/{spare}", clusterPurgers},
 	{"PUT /v1/files/{spare}/takedown", clusterPurgers},
 	{"GET /v1/files/{spare}/takedown", clusterPurgers + "audit"},
 	{"GET /v1/files/{spare}/removed-names", clusterPurgers + "audit"},
@@ -127,6 +129,9 @@ var routeCases = []routeCase{
 	{"GET /v1/buckets/gifts/objects/smithson/photo", bucketReaders},
 	{"GET /v1/buckets/staff/objects/photo", clusterReaders},
 	{"GET /v1/buckets/gifts/metadata/smith", smithReaders},
+	{"PUT /v1/buckets/gifts/objects/smith?copy_from=gifts/smith/photo", bucketCopiers},
+	{"PUT /v1/buckets/gifts/objects/smith/{new}?copy_from=gifts/smith", bucketCopiers},
+	{"DELETE /v1/buckets/gifts/objects/smith", bucketDeleters},
 	{"GET /v1/buckets/gifts/metadata/smithson/photo", bucketReaders},
 	{"GET /v1/buckets/gifts/links/smith/photo", smithReaders},
 	{"GET /v1/buckets/gifts/links/smithson/photo", bucketReaders},
@@ -187,13 +192,64 @@ var routeCases = []routeCase{
 	{"S3 POST /gifts/smith/{new}?uploads", smithWriters},
 	{"S3 POST /gifts/smithson/{new}?uploads", bucketWriters},
 	{"S3 GET /gifts/smith/film?uploadId={upload}", smithWriters + "read prefix-read"},
-	{"S3 PUT /gifts/smith/film?uploadId={upload}&partNumber={part}", smithWriters},
-	{"S3 PUT /gifts/smith/film?uploadId={upload}&partNumber={part} X-Amz-Copy-Source:gifts/smithson/photo", bucketCopiers},
+	{"S3 PUT /gifts/smith/film?uploadId={upload}&partNumber={part}", smithDeleters},
+	{"S3 PUT /gifts/smith/film?uploadId={own}&partNumber=1", smithWriters},
+	{"S3 POST /gifts/smith/film?uploadId={upload}", smithDeleters},
+	{"S3 POST /gifts/smith/film?uploadId={own}", smithWriters},
+	{"S3 DELETE /gifts/smith/film?uploadId={other}", smithDeleters},
+	{"S3 DELETE /gifts/smith/film?uploadId={own}", smithWriters},
+	{"S3 PUT /gifts/smith/film?uploadId={own}&partNumber=1 X-Amz-Copy-Source:gifts/smithson/photo", bucketCopiers},
+	{"S3 PUT /gifts/smith/film?uploadId={upload}&partNumber={part} X-Amz-Copy-Source:gifts/smithson/photo", bucketDeleters},
 	{"S3 DELETE /gifts/smith/{old}?tagging", smithDeleters},
 	{"S3 DELETE /gifts/smith/{old}", smithDeleters},
 	{"S3 DELETE /gifts/smithson/{old}", bucketDeleters},
 	{"S3 DELETE /gifts/smith/{old}?versionId=0000000000000001", smithPurgers},
+	{"S3 DELETE /gifts/smith/{old}?versionId=null", smithDeleters},
+	{"S3 DELETE /gifts/smith", bucketDeleters},
 	{"S3 POST /gifts?delete", bucketDeleters},
+	{"S3 PUT /gifts/smithson/{old}?tagging", bucketDeleters},
+	{"S3 PUT /gifts/smithson/{old}?acl X-Amz-Acl:private", bucketCopiers},
+	{"S3 GET /gifts/smithson/photo?legal-hold", bucketReaders},
+	{"S3 GET /gifts/smithson/photo?retention", bucketReaders},
+	{"S3 GET /gifts?versioning", bucketUsers},
+	{"S3 GET /gifts?object-lock", bucketUsers},
+	{"S3 PUT /gifts?versioning", bucketWriters},
+	{"S3 PUT /gifts?acl X-Amz-Acl:private", bucketWriters},
+	{"S3 PUT /gifts?encryption", bucketWriters},
+	{"S3 PUT /gifts?cors", bucketDeleters},
+	{"S3 PUT /gifts?tagging", bucketDeleters},
+	{"S3 DELETE /gifts?cors", bucketDeleters},
+}
+
+// listSettingCases has the rows of the bucket settings that only exist with their default value.
+func listSettingCases() (rows []routeCase) {
+	for _, setting := range strings.Fields("ownershipControls policy replication website publicAccessBlock encryption") {
+		rows = append(rows, routeCase{"S3 GET /gifts?" + setting, bucketReaders}, routeCase{"S3 DELETE /gifts?" + setting, bucketWriters})
+	}
+	for _, setting := range strings.Fields("acl lifecycle accelerate logging notification requestPayment analytics intelligent-tiering inventory metrics policyStatus") {
+		rows = append(rows, routeCase{"S3 GET /gifts?" + setting, bucketReaders})
+	}
+	return rows
+}
+
+var requestSeriesPattern = regexp.MustCompile(`(?m)^holdfast_(\w+)_requests_total\{operation="(\w+)",status="(\d+)"\}`)
+
+// requireEveryOperationRefused fails for an operation of either API that has no row, because each row refuses some credential.
+func (c testCluster) requireEveryOperationRefused() {
+	// PostObject has its credential in its form, and its own test. The others need none.
+	isRefused := map[string]bool{"s3 PostObject": true, "http health": true, "http preflight": true, "http unrouted": true}
+	for _, match := range requestSeriesPattern.FindAllStringSubmatch(string(c.RequireStatus(http.StatusOK, http.MethodGet, "/metrics", nil).Body), -1) {
+		operation := match[1] + " " + match[2]
+		isRefused[operation] = isRefused[operation] || match[3] == "403"
+	}
+	if !isRefused["http read"] || !isRefused["s3 GetObject"] {
+		c.T.Errorf("the metrics lack the reads of an API: %v", isRefused)
+	}
+	for operation, hasRow := range isRefused {
+		if !hasRow {
+			c.T.Errorf("routeCases has no row for the operation %s", operation)
+		}
+	}
 }
 
 // sendAs repeats a request that gets 503. headers are NAME:VALUE.
@@ -233,6 +289,12 @@ func makeBody(fields []string, key string) []byte {
 	switch method, path := fields[0], fields[1]; {
 	case strings.HasSuffix(path, "?delete"):
 		return fmt.Appendf(nil, "<Delete><Object><Key>smithson/%s</Key></Object></Delete>", key)
+	case method == http.MethodPost && strings.Contains(path, "?uploadId"):
+		return []byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>absent</ETag></Part></CompleteMultipartUpload>")
+	case strings.HasSuffix(path, "?tagging") && method == http.MethodPut:
+		return []byte("<Tagging><TagSet></TagSet></Tagging>")
+	case strings.HasSuffix(path, "?cors") && method == http.MethodPut:
+		return []byte("<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
 	case method == http.MethodPut && strings.HasSuffix(path, "/takedown"):
 		return []byte(`{"reason": "test"}`)
 	case method == http.MethodPut && len(fields) == 2 && (path == "/v1/files" || strings.Contains(path, "partNumber") ||
@@ -260,12 +322,17 @@ func TestEveryRouteAdmitsExactlyItsCredentials(t *testing.T) {
 	}
 	hash, spareHash, uploadID := fmt.Sprintf("%x", sha256.Sum256(content)), c.Upload(clustertest.MakeContent(100)).Hash, c.createUpload(senders["write"], "gifts/smith/film")
 	number := 0
-	for _, row := range routeCases {
+	for _, row := range slices.Concat(routeCases, listSettingCases()) {
 		for label, sender := range senders {
 			number++
 			oldKey := fmt.Sprint("old", number)
 			request := strings.NewReplacer("{new}", fmt.Sprint("new", number), "{old}", oldKey, "{hash}", hash, "{spare}", spareHash,
 				"{upload}", uploadID, "{part}", fmt.Sprint(number)).Replace(row.request)
+			for placeholder, creator := range map[string]credential{"{own}": sender, "{other}": senders["write"]} {
+				if strings.Contains(request, placeholder) {
+					request = strings.ReplaceAll(request, placeholder, c.createUpload(creator, "gifts/smith/film"))
+				}
+			}
 			for _, directory := range []string{"smith/", "smithson/"} {
 				if strings.Contains(request, directory+oldKey) {
 					c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("gifts/"+directory+oldKey)+"?copy_from=staff/photo", nil)
@@ -286,6 +353,7 @@ func TestEveryRouteAdmitsExactlyItsCredentials(t *testing.T) {
 			}
 		}
 	}
+	c.requireEveryOperationRefused()
 	// The operations that every credential may call omit the other names.
 	for path, isS3 := range map[string]bool{
 		"/v1/buckets": false, "/v1/usage": false, "/v1/deleted": false, "/v1/files/" + hash + "/names": false, "/": true,
@@ -336,9 +404,10 @@ func TestCommandsWorkWithinPrefix(t *testing.T) {
 func TestCredentialAndItsLinksExpire(t *testing.T) {
 	c := startCluster(t, 1)
 	c.putObject("gifts/photo", []byte("photo"))
+	c.putObject("gifts/photo/large", []byte("photo"))
 	lasting, expiring := c.createCredential("--lifetime", "2h", "--prefix", "gifts/photo"), c.createCredential("--lifetime", "1s")
 	var link client.Link
-	c.Require(json.Unmarshal(c.sendAs(lasting, false, http.MethodGet, "/v1/buckets/gifts/links/photo", nil).Body, &link))
+	c.Require(json.Unmarshal(c.sendAs(lasting, false, http.MethodGet, "/v1/buckets/gifts/links/photo/large", nil).Body, &link))
 	if remaining := time.Until(link.ExpiresAt); remaining > 2*time.Hour || remaining < time.Hour {
 		t.Errorf("the link expires in %v; expected the rest of the credential's 2 h", remaining)
 	}

@@ -3,6 +3,7 @@
 package invitations
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -140,4 +141,32 @@ func TestBulkInvitationsAreListedWithTheirUse(t *testing.T) {
 	c.Require(c.KillNode(c.ListNodes(localcluster.RoleCoordinator)[0]))
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "invite", "--gateway-addresses", "127.0.0.1:1")
 	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "invite", "--gateway-addresses", "127.0.0.1:1", "--max-uses", "1", "--timeout", "100ms")
+}
+
+func TestPersonalInvitationCountsComputers(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) { options.Peers = localcluster.GeneratePeers(3) })
+	text := c.CreateInvitation("--name", "ada", "--max-uses", "1")
+	for index, keyByte := range []byte{1, 1, 2} {
+		isAdmitted, err := enrollKey(t.Context(), text, 0, bytes.Repeat([]byte{keyByte}, ed25519.PublicKeySize))
+		if c.Require(err); isAdmitted != (keyByte == 1) {
+			t.Errorf("enrolment %d, of key %d, was admitted: %t; expected only the first key", index, keyByte, isAdmitted)
+		}
+	}
+}
+
+func TestRevocationOfInvitationSucceedsOnlyIfEnforced(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.Peers, options.GatewayCount = localcluster.GeneratePeers(3), 3
+	})
+	invitation, err := identity.ParseInvitation(c.CreateInvitation())
+	c.Require(err)
+	id, mistypedID := fmt.Sprintf("%016x", invitation.ID), fmt.Sprintf("%016x", invitation.ID^1)
+	c.RequireOperatorCommand(cliutil.ExitNotFound, nil, "revoke", "invitation", mistypedID)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "revoke", "invitation", mistypedID, "--confirm")
+	c.Require(c.KillNode("gateway-2"))
+	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "revoke", "invitation", id)
+	c.Require(c.StartNode("gateway-2"))
+	c.WaitUntil(func() error {
+		return clustertest.RunOperatorCommand(t.Context(), c.Manifest().ClusterFile, cliutil.ExitSuccess, nil, "revoke", "invitation", id)
+	})
 }

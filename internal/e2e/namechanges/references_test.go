@@ -217,13 +217,12 @@ func getErrorCode(err error) string {
 
 func TestAppendOnlyCredentialReplacesNoPart(t *testing.T) {
 	c, content := startCluster(t), makeContent()
-	upload := c.prepareUpload(c.NewS3Client(0), "video", content)
-	other := *upload
-	_, other.api = c.createCredential("scanner", "--append-only")
-	if err := other.sendPart(makeContent()); getErrorCode(err) != "AccessDenied" {
+	_, api := c.createCredential("scanner", "--append-only")
+	upload := c.prepareUpload(api, "video", content)
+	if err := upload.sendPart(makeContent()); getErrorCode(err) != "AccessDenied" {
 		t.Errorf("another part returned %v; expected AccessDenied", err)
 	}
-	c.Require(other.sendPart(content))
+	c.Require(upload.sendPart(content))
 	c.Require(upload.sendCompletion())
 	c.requireContent(makeObjectPath("video"), content)
 }

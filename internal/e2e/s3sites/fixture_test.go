@@ -40,6 +40,7 @@ func TestSites(t *testing.T) {
 	})
 	for name, run := range map[string]func(site){
 		"acls": testACLs, "browser": testBrowser, "cors": testCORS, "defaults": testDefaults, "form": testForm, "form-refusals": testFormRefusals,
+		"url-encoding": testURLEncoding, "version-selection": testVersionSelection,
 		"public-url": testPublicURL, "tags": testTags, "version-listing": testVersionListing, "version-permissions": testVersionPermissions,
 		"versions": testVersions, "equal-versions": testEqualVersions, "presigned-put": testPresignedPut,
 		"private-prefix": testPrivatePrefix, "omeka": testOmekaRequests, "ruby-sdk": testRubySDK, "javascript-sdk": testJavaScriptSDK,

@@ -126,6 +126,7 @@ func testACLs(s site) {
 }
 
 func testPrivatePrefix(s site) {
+	s.putObject("a,\u00fc/first", "A prefix with a comma needs a key.")
 	s.setBucket("--public-read", "--private-prefix", "backups", "--private-prefix", "a,\u00fc/")
 	s.setBucket("--public-read", "--max-age", "1s")
 	for key, isPublic := range map[string]bool{"backups/archive": false, "a,\u00fc/c": false, "a,u\u0308/c": false, "backups": true, "backups-old/archive": true} {

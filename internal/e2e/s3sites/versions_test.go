@@ -40,7 +40,7 @@ func testVersions(s site) {
 	}
 	first, second := s.putObject(key, "first"), s.putObject(key, "second")
 	s.expectEqual("the reads", []string{s.readObject(key, first), s.readObject(key, second), s.readObject(key, new("null")), s.readObject(key, new("x"))},
-		"[first second second InvalidArgument]")
+		"[first second NoSuchVersion InvalidArgument]")
 	secondDate := requireResult(s.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: s.bucket, Key: &key}))(s).LastModified
 	marker := s.deleteVersion(key, nil).VersionId
 	s.expectEqual("HEAD of the deleted key", s.describeHead("/photo"), "404 "+*marker+" true")

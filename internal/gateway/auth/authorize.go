@@ -93,7 +93,7 @@ func SomeKey(bucket string) Resource { return Resource{kind: kindSomeKey, bucket
 // SomeBucket returns a resource that every credential has. Its request must filter what it returns.
 func SomeBucket() Resource { return Resource{kind: kindSomeBucket} }
 
-// scope is a bucket, or with a prefix the keys under that and the key without its final slash.
+// scope is a bucket, or with a prefix the keys under that.
 type scope struct{ bucket, prefix string }
 
 func (s scope) hasResource(resource Resource) bool {
@@ -102,11 +102,14 @@ func (s scope) hasResource(resource Resource) bool {
 		return true
 	case resource.kind == kindCluster || resource.bucket != s.bucket:
 		return false
-	case resource.kind == kindSomeKey || strings.HasPrefix(resource.text, s.prefix):
-		return true
 	}
-	// Clients look up the name of a directory before they list it.
-	return resource.kind == kindKey && resource.text == s.prefix[:len(s.prefix)-1]
+	return resource.kind == kindSomeKey || strings.HasPrefix(resource.text, s.prefix)
+}
+
+// IsDirectoryLookup reports whether action is refused only because resource is the key of one of the credential's prefixes
+// without its final slash. Clients look that key up before they list the directory, so the caller answers that it has no object.
+func (c *Credential) IsDirectoryLookup(action Action, resource Resource) bool {
+	return resource.kind == kindKey && !c.Allows(action, resource) && c.Allows(action, Prefix(resource.bucket, resource.text+"/"))
 }
 
 // Allows reports whether the credential may do all of action to resource. It is the only place that decides that.

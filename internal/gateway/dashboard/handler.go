@@ -100,8 +100,10 @@ func (d *Dashboard) authenticateRequest(request *http.Request) error {
 	if err == nil {
 		err = credential.Authorize(auth.ActionMonitor, auth.Cluster())
 	}
-	// With 401, the page asks for another token.
-	if errors.Is(err, auth.ErrNoToken) || errors.Is(err, auth.ErrInvalidCredential) || errors.Is(err, auth.ErrForbidden) {
+	switch {
+	case errors.Is(err, auth.ErrForbidden):
+		return &apiError{http.StatusForbidden, "forbidden", err.Error()}
+	case errors.Is(err, auth.ErrNoToken) || errors.Is(err, auth.ErrInvalidCredential):
 		return &apiError{http.StatusUnauthorized, "unauthorized", err.Error()}
 	}
 	return err

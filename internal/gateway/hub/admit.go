@@ -51,7 +51,8 @@ func (p *peerHandler) enrollPeer(ctx context.Context, request *wire.EnrollReques
 		return nil, newRevokedInvitationError(invitationID)
 	}
 	if isLimited {
-		if err := p.hub.config.UseInvitation(ctx, invitationID, peerID); err != nil {
+		// A use is a computer's key. All computers that have a personal invitation get the same peerID.
+		if err := p.hub.config.UseInvitation(ctx, invitationID, authority.DerivePeerID("", request.PublicKey)); err != nil {
 			return nil, err
 		}
 	}

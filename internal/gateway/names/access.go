@@ -18,6 +18,24 @@ func checkAccess(ctx context.Context, action auth.Action, name Name) error {
 	return auth.AuthorizeActor(ctx, action, auth.Key(name.Bucket, name.Key))
 }
 
+// NewDirectoryError answers a read for which auth.Credential.IsDirectoryLookup is true, whether or not name has an object.
+func NewDirectoryError(name Name) error {
+	return fmt.Errorf("%w: the credential has only the keys under %v/", ErrNoObject, name)
+}
+
+// checkUploadAccess lets an actor without auth.ActionDelete extend, complete or abort only an upload of its own credential.
+// An upload of an earlier release has no creator, so such an actor may continue it, but not abort it.
+func checkUploadAccess(ctx context.Context, name Name, upload *Upload, isAbort bool) error {
+	actor := auth.GetActor(ctx)
+	if actor == nil || upload.CreatorAccessKey == actor.AccessKey || upload.CreatorAccessKey == "" && !isAbort {
+		return nil
+	}
+	if err := checkAccess(ctx, auth.ActionDelete, name); err != nil {
+		return fmt.Errorf("%w, and another credential has started this upload", err)
+	}
+	return nil
+}
+
 // checkChangeAccess is checkAccess for the action of a change.
 func checkChangeAccess(ctx context.Context, change *wire.ChangeName) error {
 	action := auth.ActionWrite
@@ -76,7 +94,7 @@ func haveEqualContentAndHeaders(first, second *Object) bool {
 		!slices.ContainsFunc(first.Headers, func(header *wire.ObjectHeader) bool { return GetHeader(second, header.Name) != string(header.Value) })
 }
 
-// getAuditAction returns "" for a change that can neither remove nor restore an object's content.
+// getAuditAction returns "" for a change that can neither remove, restore nor modify an object.
 func getAuditAction(change *wire.ChangeName) string {
 	switch condition := change.Condition; {
 	case change.IsPurge || change.RemovedVersionId != nil:
@@ -85,9 +103,14 @@ func getAuditAction(change *wire.ChangeName) string {
 		return "undelete"
 	case change.Kind == wire.ChangeName_KIND_DELETE:
 		return "delete"
-	// A put that names the version it follows keeps that version's content.
-	case change.Kind != wire.ChangeName_KIND_PUT || condition.GetIsAbsent() || condition.GetIsEqual() || len(condition.GetReference()) > 0:
+	case change.Kind != wire.ChangeName_KIND_PUT || condition.GetIsAbsent() || condition.GetIsEqual():
 		return ""
+	// A put that names the version it follows keeps that version's content. One that names itself only looks up its request key.
+	case len(condition.GetReference()) > 0:
+		if bytes.Equal(condition.Reference, change.Object.GetReference()) {
+			return ""
+		}
+		return "update"
 	}
 	return "overwrite"
 }
@@ -113,7 +136,7 @@ func (s *Store) logIntent(ctx context.Context, change *wire.ChangeName) {
 func (s *Store) logChange(ctx context.Context, change *wire.ChangeName, result *wire.NameResult, err error) {
 	hasEffect := result.GetHasReplaced() || change.IsPurge && len(result.GetReferences()) > 0 ||
 		change.RemovedVersionId != nil && (len(result.GetReferences()) > 0 || result.GetVersionId() != 0) ||
-		change.Restored != nil && result != nil && result.Status == wire.NameResult_STATUS_OK
+		(change.Restored != nil || change.SetsOnlyTags) && result != nil && result.Status == wire.NameResult_STATUS_OK
 	isUnknown := errors.Is(err, gateway.ErrUnavailable) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED
 	if action := getAuditAction(change); action != "" && (hasEffect || isUnknown) {
 		if isUnknown {

@@ -157,6 +157,10 @@ func (s *Store) CreateBucket(ctx context.Context, bucket string) error {
 		}
 		if isNew {
 			record.CreatedMs, record.Settings = time.Now().UnixMilli(), nil
+			// Retained versions outlive their bucket, so what kept them private does too.
+			if prefixes := current.Settings.GetPrivatePrefixes(); len(prefixes) > 0 {
+				record.Settings = &wire.BucketSettings{PrivatePrefixes: prefixes}
+			}
 		}
 		// An unchanged record is committed too, so that no late attempt of this request creates the bucket again.
 		switch isDone, isRepeated, err := s.commitBucket(ctx, shards[0], "create_bucket", bucket, current, record); {

@@ -29,12 +29,19 @@ func (s *Store) getDirectory() *wire.Directory {
 
 // submitChange commits a new name together with the uploads in progress. Any other change gets a call of its own.
 func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
+	// A batch takes only a put of an absent key. Of those, only an undelete is audited.
+	isUndelete := change.Restored != nil
+	if isUndelete {
+		s.logIntent(ctx, change)
+	}
 	if change.Kind == wire.ChangeName_KIND_PUT && s.config.Files != nil {
 		if result, err := s.config.Files.ChangeName(ctx, shard.index, change, callTimeout); result != nil || err != nil {
 			return result, err
 		}
 	}
-	s.logIntent(ctx, change)
+	if !isUndelete {
+		s.logIntent(ctx, change)
+	}
 	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
 }
 

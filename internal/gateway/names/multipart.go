@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -49,6 +50,9 @@ func (s *Store) CreateUpload(ctx context.Context, name Name, upload *Upload) (up
 	}
 	nowMs := time.Now().UnixMilli()
 	upload.CreatedMs, upload.ModifiedMs = nowMs, nowMs
+	if actor := auth.GetActor(ctx); actor != nil {
+		upload.CreatorAccessKey = actor.AccessKey
+	}
 	// IDs have one length, so none is a prefix of another, and they sort by age.
 	uploadID = fmt.Sprintf("%012x%.26s", nowMs, rand.Text())
 	_, err = s.changeName(ctx, shard, &wire.ChangeName{
@@ -57,7 +61,7 @@ func (s *Store) CreateUpload(ctx context.Context, name Name, upload *Upload) (up
 	return uploadID, err
 }
 
-// StatUpload returns a multipart upload's description, or ErrNoUpload.
+// StatUpload returns a multipart upload's description, or ErrNoUpload. For a change, it checks that the actor may continue the upload.
 func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Upload, error) {
 	shard, err := s.findShard(ctx, name)
 	if err != nil {
@@ -68,6 +72,8 @@ func (s *Store) StatUpload(ctx context.Context, name Name, uploadID string) (*Up
 	found, err := result.decodeInto(upload)
 	if err == nil && !found {
 		err = s.explainAbsence(ctx, shard, name.Bucket, newNoUploadError(name, uploadID))
+	} else if err == nil {
+		err = checkUploadAccess(ctx, name, upload, false)
 	}
 	return upload, err
 }
@@ -135,6 +141,15 @@ func (s *Store) ListParts(ctx context.Context, name Name, uploadID string) (uplo
 // AbortUpload ends a multipart upload and releases its parts.
 func (s *Store) AbortUpload(ctx context.Context, name Name, uploadID string) error {
 	shard, err := s.findShard(ctx, name)
+	if err == nil && checkAccess(ctx, auth.ActionDelete, name) != nil {
+		// The shard answers for an upload that has ended, because it knows whether this request ended it.
+		var upload *Upload
+		if upload, err = s.StatUpload(ctx, name, uploadID); err == nil {
+			err = checkUploadAccess(ctx, name, upload, true)
+		} else if errors.Is(err, ErrNoUpload) {
+			err = nil
+		}
+	}
 	if err == nil {
 		_, err = s.changeName(ctx, shard, &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID}, nil)
 	}

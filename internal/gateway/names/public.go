@@ -28,7 +28,7 @@ const (
 )
 
 // PublicBucket describes a bucket that allows anonymous reads by name. It is immutable.
-type PublicBucket struct{ cacheControl, privatePrefixes []string }
+type PublicBucket struct{ cacheControl []string }
 
 // GetCacheControl returns the Cache-Control of an anonymous read of object. The caller must not modify it.
 func (b *PublicBucket) GetCacheControl(object *Object) []string {
@@ -42,23 +42,40 @@ func (b *PublicBucket) GetCacheControl(object *Object) []string {
 // and a private bucket cannot be told from an absent one.
 type publicSnapshot struct {
 	// buckets has nil for a private bucket.
-	buckets      map[string]*PublicBucket
-	corsRules    map[string][]*wire.CorsRule
-	scannedAt    time.Time
+	buckets   map[string]*PublicBucket
+	corsRules map[string][]*wire.CorsRule
+	// privatePrefixes are in normalization form C.
+	privatePrefixes map[string][]string
+	scannedAt       time.Time
+	// lease also ends while the machine is suspended.
+	lease        syncutil.Lease
 	isRefreshing atomic.Bool
 }
 
-func (p *publicSnapshot) findBucket(name Name) *PublicBucket {
-	bucket := p.buckets[name.Bucket]
-	if bucket == nil || len(bucket.privatePrefixes) == 0 {
-		return bucket
+func (p *publicSnapshot) hasPrivatePrefix(name Name) bool {
+	prefixes := p.privatePrefixes[name.Bucket]
+	if len(prefixes) == 0 {
+		return false
 	}
 	// A prefix covers every spelling that looks equal, because its operator cannot see which one is stored.
 	key := norm.NFC.String(name.Key)
-	if slices.ContainsFunc(bucket.privatePrefixes, func(prefix string) bool { return strings.HasPrefix(key, norm.NFC.String(prefix)) }) {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+func (p *publicSnapshot) findBucket(name Name) *PublicBucket {
+	if p.hasPrivatePrefix(name) {
 		return nil
 	}
-	return bucket
+	return p.buckets[name.Bucket]
+}
+
+// HasPrivatePrefix reports whether name is under a private prefix of its bucket, at the cost of FindPublicBucket.
+func (s *Store) HasPrivatePrefix(ctx context.Context, name Name) (bool, error) {
+	snapshot, err := s.getFreshSnapshot(ctx)
+	if err != nil {
+		return false, err
+	}
+	return snapshot.hasPrivatePrefix(name), nil
 }
 
 // FindPublicBucket returns nil unless name's bucket allows anonymous reads of its key, or of any key if that is empty. Under
@@ -82,13 +99,12 @@ func (s *Store) FindCORSRules(ctx context.Context, name Name) (rules []*wire.Cor
 
 func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
 	for calledAt := time.Now(); ; {
-		if snapshot := s.publicSnapshot.Load(); snapshot != nil {
-			if age := calledAt.Sub(snapshot.scannedAt); age < snapshotLifetime {
-				if age > snapshotRefreshAge && !snapshot.isRefreshing.Swap(true) {
-					s.startPublicScan()
-				}
-				return snapshot, nil
+		// A scan that began after this call is current for it, whatever the wall clock has done since.
+		if snapshot := s.publicSnapshot.Load(); snapshot != nil && (snapshot.lease.IsValidAt(calledAt) || snapshot.scannedAt.After(calledAt)) {
+			if calledAt.Sub(snapshot.scannedAt) > snapshotRefreshAge && !snapshot.isRefreshing.Swap(true) {
+				s.startPublicScan()
 			}
+			return snapshot, nil
 		}
 		select {
 		case <-ctx.Done():
@@ -104,7 +120,10 @@ func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
 // startPublicScan joins the scan in progress, if there is one.
 func (s *Store) startPublicScan() <-chan singleflight.Result {
 	return s.publicScans.DoChan("", func() (any, error) {
-		snapshot := &publicSnapshot{buckets: map[string]*PublicBucket{}, corsRules: map[string][]*wire.CorsRule{}, scannedAt: time.Now()}
+		snapshot := &publicSnapshot{
+			buckets: map[string]*PublicBucket{}, corsRules: map[string][]*wire.CorsRule{}, privatePrefixes: map[string][]string{}, scannedAt: time.Now(),
+		}
+		snapshot.lease.Renew(snapshot.scannedAt.Add(snapshotLifetime))
 		buckets, err := s.ListBuckets(s.ctx)
 		if err != nil {
 			return nil, err
@@ -114,9 +133,10 @@ func (s *Store) startPublicScan() <-chan singleflight.Result {
 				snapshot.corsRules[bucket.Name] = rules
 			}
 			if snapshot.buckets[bucket.Name] = nil; bucket.Settings.GetPublicRead() {
-				snapshot.buckets[bucket.Name] = &PublicBucket{
-					[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}, bucket.Settings.GetPrivatePrefixes(),
-				}
+				snapshot.buckets[bucket.Name] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}}
+			}
+			for _, prefix := range bucket.Settings.GetPrivatePrefixes() {
+				snapshot.privatePrefixes[bucket.Name] = append(snapshot.privatePrefixes[bucket.Name], norm.NFC.String(prefix))
 			}
 		}
 		s.publicSnapshot.Store(snapshot)

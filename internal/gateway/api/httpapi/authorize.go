@@ -46,9 +46,9 @@ func (o *operation) setScope(value scope) *operation {
 	return o
 }
 
-// allowAnonymous returns read, which then needs no token in a public bucket, or under Config.PublicRead.
+// allowAnonymous returns read, which then needs no token in a public bucket, or under Config.PublicRead, except below a private prefix.
 func (h *Handler) allowAnonymous(read *operation) *operation {
-	if read.allowsAnonymous = true; h.config.PublicRead {
+	if read.allowsAnonymous = true; h.config.PublicRead && read.scope == scopeNamedFile {
 		read.action = noAction
 	}
 	return read
@@ -76,10 +76,15 @@ func (o *operation) getResource(current *exchange) auth.Resource {
 	}
 }
 
-// authorizeRequest sets current.credential or current.publicBucket, unless the operation has noAction.
+// authorizeRequest sets current.credential or current.publicBucket, unless the operation has noAction or Config.PublicRead admits it.
 func (h *Handler) authorizeRequest(current *exchange, found *operation) (err error) {
 	if found.action == noAction {
 		return nil
+	}
+	if found.allowsAnonymous && h.config.PublicRead {
+		if isPrivate, err := h.config.Names.Store.HasPrivatePrefix(current.ctx, current.name); err != nil || !isPrivate {
+			return err
+		}
 	}
 	current.credential, err = h.authenticateRequest(current.request)
 	if errors.Is(err, auth.ErrNoToken) && found.allowsAnonymous {
@@ -89,8 +94,12 @@ func (h *Handler) authorizeRequest(current *exchange, found *operation) (err err
 	}
 	if found.scope == scopeNamedFile && !current.credential.Allows(found.action, auth.Cluster()) {
 		err = h.authorizeByName(current, found.action)
+	} else if resource := found.getResource(current); found.action&auditedActions == 0 && current.credential.IsDirectoryLookup(found.action, resource) {
+		if current.isDirectoryLookup = true; found.scope == scopeKey {
+			err = names.NewDirectoryError(current.name)
+		}
 	} else {
-		err = current.credential.Authorize(found.action, found.getResource(current))
+		err = current.credential.Authorize(found.action, resource)
 	}
 	if found.action&auditedActions != 0 {
 		current.ctx = auth.NewActorContext(current.ctx, current.request, current.credential, current.requestID)

@@ -47,7 +47,7 @@ type Config struct {
 	Metrics *prometheus.Registry
 	// MaxFileBytes is the largest upload.
 	MaxFileBytes int64
-	// PublicRead allows GET and HEAD of files without a token.
+	// PublicRead allows GET and HEAD of files without a token: by hash, and by name outside the private prefixes.
 	PublicRead bool
 	// StallTimeout is the time that a client has for each 256 KiB of a body. The default is 30 s.
 	StallTimeout time.Duration
@@ -71,6 +71,8 @@ type exchange struct {
 	credential *auth.Credential
 	// publicBucket is set if a bucket's settings authorized an anonymous request.
 	publicBucket *names.PublicBucket
+	// isDirectoryLookup is set if the request names a key that must appear to have no version; see auth.Credential.IsDirectoryLookup.
+	isDirectoryLookup bool
 	// preflightStatus is the result of cors.AllowOrigin.
 	preflightStatus int
 }
@@ -134,7 +136,7 @@ func NewHandler(config Config) *Handler {
 		return &operation{action: action, serve: serve, metrics: metrics.bindOperation(name), ignoresQuery: action&(auth.ActionWrite|auth.ActionDelete) == 0}
 	}
 	h.fileRoute = &route{hasHash: true, allow: "GET, HEAD, DELETE",
-		get: h.allowAnonymous(define("read", auth.ActionRead, h.serveRoutedRead).setScope(scopeNamedFile)), delete: define("delete", auth.ActionDelete, h.serveDelete)}
+		get: h.allowAnonymous(define("read", auth.ActionRead, h.serveRoutedRead).setScope(scopeNamedFile)), delete: define("delete", auth.ActionDelete|auth.ActionPurge, h.serveDelete)}
 	h.subresourceRoutes = map[string]*route{}
 	addSubresource := func(name string, get *operation) {
 		h.subresourceRoutes[name] = &route{hasHash: true, allow: "GET, HEAD", get: get}

@@ -21,6 +21,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -105,6 +106,7 @@ func (s *jobStream) Write(data []byte) (int, error) {
 func (h *Handler) serveBackup(current exchange) (int, error) {
 	session, stream := h.config.OpenSession(h.config.Logger), &jobStream{handler: h, current: current, contentType: "application/octet-stream"}
 	defer session.Close()
+	auth.GetActor(current.ctx).LogIntent(h.config.Logger, "backup")
 	buffered := bufio.NewWriterSize(stream, backupBufferBytes)
 	_, err := session.WriteBackup(current.ctx, buffered)
 	if err == nil {
@@ -185,17 +187,31 @@ func (h *Handler) serveInvitation(current exchange) (int, error) {
 	}
 	session := h.config.OpenSession(h.config.Logger)
 	defer session.Close()
-	directory, err := session.GetCurrentDirectory(current.ctx)
-	if err != nil {
-		return 0, convertJobError(err)
+	directory, err := confirmCredential(current.ctx, session)
+	if err = cmp.Or(err, convertJobError(options.Validate())); err != nil {
+		return 0, err
 	}
 	options.GatewayAddresses = directory.GatewayAddresses
+	actor, subject := auth.GetActor(current.ctx), []any{"count", options.Count, "max_uses", options.MaxUses, "label", options.Label}
+	actor.LogIntent(h.config.Logger, "invite", subject...)
 	issued, err := session.CreateInvitations(current.ctx, options)
-	if err != nil {
-		return 0, convertJobError(err)
+	if err = convertJobError(err); err == nil {
+		// Only the response has the invitations' texts, so a revocation that preceded the commit still withholds them.
+		_, err = confirmCredential(current.ctx, session)
 	}
-	auth.GetActor(current.ctx).LogChange(h.config.Logger, "invite", nil, "count", options.Count, "max_uses", options.MaxUses, "label", options.Label)
+	if actor.LogChange(h.config.Logger, "invite", err, subject...); err != nil {
+		return 0, err
+	}
 	return h.writeJSON(current, http.StatusCreated, client.NewInvitations{Invitations: issued, GatewayAddresses: options.GatewayAddresses}), nil
+}
+
+// confirmCredential returns the root group's current directory, if that has the request's credential.
+func confirmCredential(ctx context.Context, session OperatorSession) (*wire.Directory, error) {
+	directory, err := session.GetCurrentDirectory(ctx)
+	if err != nil {
+		return nil, convertJobError(err)
+	}
+	return directory, changeguard.CheckCredential(ctx, func() *wire.Directory { return directory }, 0)
 }
 
 func (h *Handler) serveInvitationList(current exchange) (int, error) {

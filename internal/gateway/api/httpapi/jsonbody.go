@@ -27,6 +27,10 @@ func (h *Handler) readChargedJSONBody(current exchange, maxBytes int64, charge i
 		} else if err != nil || int64(len(data)) > maxBytes {
 			return newRequestError("the body is incomplete, or has more than %d bytes", maxBytes)
 		}
+		// The credential may have been revoked, or have expired, while the client sent the body.
+		if _, err := h.authenticateRequest(current.request); err != nil {
+			return err
+		}
 		return decodeJSON(data, result)
 	})
 }

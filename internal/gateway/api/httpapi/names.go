@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -158,11 +159,19 @@ func (h *Handler) serveBucketList(current exchange) (int, error) {
 			settings := client.BucketSettings{PublicRead: bucket.Settings.GetPublicRead(), MaxAgeSeconds: int(bucket.Settings.GetMaxAgeS())}
 			list.Buckets = append(list.Buckets, client.Bucket{
 				Name: bucket.Name, CreatedAt: bucket.CreatedAt.UTC(), BucketSettings: settings, RetentionSeconds: bucket.Retention.Seconds(),
-				CORSOrigins: cors.ListOrigins(bucket.Settings.GetCorsRules()), PrivatePrefixes: bucket.Settings.GetPrivatePrefixes(),
+				CORSOrigins: cors.ListOrigins(bucket.Settings.GetCorsRules()), PrivatePrefixes: listVisiblePrivatePrefixes(current.credential, bucket),
 			})
 		}
 	}
 	return h.writeJSON(current, http.StatusOK, list), nil
+}
+
+// listVisiblePrivatePrefixes omits each prefix under which the credential has no key.
+func listVisiblePrivatePrefixes(credential *auth.Credential, bucket names.Bucket) []string {
+	return slices.DeleteFunc(slices.Clone(bucket.Settings.GetPrivatePrefixes()), func(prefix string) bool {
+		return !credential.Allows(auth.ActionDiscover, auth.Prefix(bucket.Name, prefix)) &&
+			!slices.ContainsFunc(credential.ListScopes(), func(scope string) bool { return strings.HasPrefix(scope, bucket.Name+"/"+prefix) })
+	})
 }
 
 func (h *Handler) serveBucketCreation(current exchange) (int, error) {

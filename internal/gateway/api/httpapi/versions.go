@@ -64,6 +64,8 @@ func (h *Handler) serveVersionList(current exchange) (int, error) {
 		return 0, newRequestError("key must not be empty, and cannot be combined with prefix")
 	case afterVersionID != nil && query.Get("after") == "":
 		return 0, newRequestError("after_version needs after")
+	case current.isDirectoryLookup:
+		return h.writeJSON(current, http.StatusOK, describeVersionPage(bucket, names.Page{})), nil
 	}
 	page, err := h.config.Names.Store.ListVersions(current.ctx, bucket, names.VersionListOptions{
 		Key: query.Get("key"), Prefix: query.Get("prefix"), After: query.Get("after"), AfterVersionID: afterVersionID, Limit: limit,

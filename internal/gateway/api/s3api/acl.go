@@ -30,8 +30,12 @@ var aclOperations = []string{"PutObject", "PostObject", "CopyObject", "CreateMul
 
 // isPublic reports whether anyone can read version, which is nil for the current object of the request's key, or for those of its bucket.
 func (h *Handler) isPublic(e *exchange, version *names.Object) (bool, error) {
-	if isRetained := version.GetRetention() != nil; isRetained || h.PublicRead {
-		return !isRetained, nil
+	if version.GetRetention() != nil {
+		return false, nil
+	}
+	if h.PublicRead {
+		isPrivate, err := h.Names.HasPrivatePrefix(e.ctx, e.name)
+		return !isPrivate, err
 	}
 	publicBucket, err := h.Names.FindPublicBucket(e.ctx, e.name)
 	return publicBucket != nil, err
@@ -53,8 +57,8 @@ func (h *Handler) checkACL(e *exchange, acl string, version *names.Object) error
 		return nil
 	case version.GetRetention() != nil:
 		cause = "no anonymous client can read a retained version"
-	case h.PublicRead:
-		cause = "the gateway runs with --public-read, so anyone can read every object; remove that flag, or " + omitACLAdvice
+	case isPublic && h.PublicRead:
+		cause = "the gateway runs with --public-read, so anyone can read every object outside a private prefix; remove that flag, or " + omitACLAdvice
 	case isPublic:
 		cause = fmt.Sprintf("anyone can read %v; keep it private with holdfast bucket set %s --private-prefix DIRECTORY or --public-read=false, or %s",
 			e.name, bucket, omitACLAdvice)

@@ -6,15 +6,18 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
 
 // authorizeAnonymous admits only GetObject and HeadObject of a current object. found is nil for an unknown operation.
 func (h *Handler) authorizeAnonymous(e *exchange, found *operation, isRead bool) (err error) {
-	if found != nil && found.level == levelObject && found.subresource == "" && isRead && e.versionID == nil {
+	if found != nil && found.level == levelObject && found.subresource == "" && isRead && !e.query.Has("versionId") {
 		if h.PublicRead {
-			return nil
-		}
-		if e.publicBucket, err = h.Names.FindPublicBucket(e.ctx, e.name); e.publicBucket != nil {
+			var isPrivate bool
+			if isPrivate, err = h.Names.HasPrivatePrefix(e.ctx, e.name); err == nil && !isPrivate {
+				return nil
+			}
+		} else if e.publicBucket, err = h.Names.FindPublicBucket(e.ctx, e.name); e.publicBucket != nil {
 			httpheader.AllowCrossOriginRead(e.writer.Header())
 			return nil
 		}
@@ -32,13 +35,17 @@ func (e *exchange) authorizeCredential(found *operation, isRead bool) error {
 	if !isRead {
 		e.ctx = auth.NewActorContext(e.ctx, e.request, credential, e.requestID)
 	}
-	return credential.Authorize(e.describeAccess(found, isRead))
+	action, resource := e.describeAccess(found, isRead)
+	if isRead && credential.IsDirectoryLookup(action, resource) {
+		return names.NewDirectoryError(e.name)
+	}
+	return credential.Authorize(action, resource)
 }
 
 // describeAccess returns what an operation needs. One that is not named here needs its whole key or bucket.
 func (e *exchange) describeAccess(found *operation, isRead bool) (auth.Action, auth.Resource) {
 	bucket, action := e.name.Bucket, auth.ActionWrite
-	// An uploader resumes by listing the parts of an upload, whose ID is secret.
+	// An uploader resumes by listing the parts of its upload.
 	if isRead && (found.name != "ListParts" || e.signature.credential.Allows(auth.ActionRead, auth.SomeBucket())) {
 		action = auth.ActionRead
 	}

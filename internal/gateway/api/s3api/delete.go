@@ -1,10 +1,10 @@
 package s3api
 
 import (
-	"cmp"
+	"errors"
 	"net/http"
-	"strings"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -12,9 +12,17 @@ import (
 // maxDeleteKeys is the most keys of a DeleteObjects.
 const maxDeleteKeys = 1000
 
-// deleteVersion deletes a name's object if versionID is nil, and otherwise purges that version. markerID is the ID of the
+// deleteVersion deletes a name's object if versionText is nil, and otherwise purges that version. markerID is the ID of the
 // delete marker that it added or removed, or zero.
-func (h *Handler) deleteVersion(e *exchange, name names.Name, versionID *uint64, condition *names.Condition) (markerID uint64, err error) {
+func (h *Handler) deleteVersion(e *exchange, name names.Name, versionText *string, condition *names.Condition) (markerID uint64, err error) {
+	var versionID *uint64
+	if versionText != nil {
+		if versionID, err = h.resolveVersionID(e, name.Bucket, *versionText); errors.Is(err, names.ErrNoVersion) {
+			return 0, auth.AuthorizeActor(e.ctx, auth.ActionDelete, auth.Key(name.Bucket, name.Key))
+		} else if err != nil {
+			return 0, err
+		}
+	}
 	if versionID == nil {
 		return h.Names.AddDeleteMarker(e.ctx, name, condition)
 	}
@@ -32,28 +40,33 @@ func (h *Handler) deleteObject(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	switch markerID, err := h.deleteVersion(e, e.name, e.versionID, condition); {
+	var versionText *string
+	if e.query.Has("versionId") {
+		versionText = new(e.query.Get("versionId"))
+	}
+	switch markerID, err := h.deleteVersion(e, e.name, versionText, condition); {
 	case err != nil:
 		return err
 	case markerID != 0:
 		e.setDeleteMarkerHeaders(markerID)
-	case e.versionID != nil:
-		e.writer.Header().Set(versionIDHeader, wire.FormatVersionID(*e.versionID))
+	case versionText != nil:
+		e.writer.Header().Set(versionIDHeader, *versionText)
 	}
 	return e.writeEmpty(http.StatusNoContent)
 }
 
 type deleteEntry struct {
-	Key, ETag, LastModifiedTime, Size string
-	VersionID                         string `xml:"VersionId"`
+	Key, LastModifiedTime, Size string
+	ETag                        *string
+	VersionID                   *string `xml:"VersionId"`
 }
 
 type deleteOutcome struct {
 	Key           *exactText
-	VersionID     string `xml:"VersionId,omitempty"`
-	DeleteMarker  bool   `xml:",omitempty"`
-	MarkerID      string `xml:"DeleteMarkerVersionId,omitempty"`
-	Code, Message string `xml:",omitempty"`
+	VersionID     *string `xml:"VersionId"`
+	DeleteMarker  bool    `xml:",omitempty"`
+	MarkerID      string  `xml:"DeleteMarkerVersionId,omitempty"`
+	Code, Message string  `xml:",omitempty"`
 }
 
 func (h *Handler) deleteObjects(e *exchange) error {
@@ -95,16 +108,12 @@ func (h *Handler) deleteObjects(e *exchange) error {
 }
 
 func (h *Handler) deleteListedObject(e *exchange, entry deleteEntry) (markerID uint64, err error) {
-	versionID, versionErr := parseVersionID(entry.VersionID)
 	if entry.LastModifiedTime != "" || entry.Size != "" {
-		err = newError(codeNotImplemented, "conditions on LastModifiedTime and Size are not supported")
-	}
-	if err := cmp.Or(err, versionErr); err != nil {
-		return 0, err
+		return 0, newError(codeNotImplemented, "conditions on LastModifiedTime and Size are not supported")
 	}
 	var condition *names.Condition
-	if entityTag := strings.Trim(entry.ETag, `"`); entityTag != "" {
-		condition = &names.Condition{EntityTag: entityTag}
+	if entry.ETag != nil {
+		condition = &names.Condition{EntityTag: parseEntityTag(*entry.ETag)}
 	}
-	return h.deleteVersion(e, names.Name{Bucket: e.name.Bucket, Key: entry.Key}, versionID, condition)
+	return h.deleteVersion(e, names.Name{Bucket: e.name.Bucket, Key: entry.Key}, entry.VersionID, condition)
 }

@@ -38,7 +38,7 @@ type Config struct {
 	Keyring *auth.Keyring
 	// MaxFileBytes is the size of the largest object.
 	MaxFileBytes int64
-	// PublicRead allows GetObject and HeadObject without a signature in every bucket.
+	// PublicRead allows GetObject and HeadObject without a signature in every bucket, except under its private prefixes.
 	PublicRead bool
 	// Domains are the endpoint's host names, whose subdomains are buckets, as ParseDomain returns them.
 	Domains []string
@@ -70,6 +70,10 @@ func NewHandler(config Config) *Handler {
 	h.durations = prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "holdfast_s3_request_duration_seconds", Help: "Time from an S3 request's header to the end of its response.",
 	}, []string{"operation"})
+	// Every operation has a series from the start, as those of the HTTP API have.
+	for _, listed := range h.operations {
+		h.requests.WithLabelValues(listed.name, strconv.Itoa(http.StatusOK))
+	}
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(h.requests, h.durations)
 	}
@@ -206,6 +210,10 @@ func (h *Handler) admitRequest(e *exchange, now time.Time) (found *operation, er
 	default:
 		err = e.authorizeCredential(found, isRead)
 	}
+	// A delete of no version succeeds, so that operation resolves the ID itself.
+	if err == nil && e.query.Has("versionId") && found.name != "DeleteObject" {
+		e.versionID, err = h.resolveVersionID(e, e.name.Bucket, e.query.Get("versionId"))
+	}
 	if err != nil {
 		return found, err
 	}
@@ -225,9 +233,6 @@ func (h *Handler) authenticateRequest(e *exchange, isRead bool, now time.Time) (
 		// The parameter changes no authority, so a visitor may append it to a link.
 		delete(e.query, httpheader.PlayerParameter)
 		e.signature, err = h.verifier.verifyRequest(request, e.query, now)
-	}
-	if err == nil {
-		e.versionID, err = parseVersionID(e.query.Get("versionId"))
 	}
 	return err
 }
@@ -254,7 +259,8 @@ func (h *Handler) checkRequest(e *exchange, operationName string, isRead bool) e
 // parseQuery takes isURLRead for a read without an Authorization header. It drops the tracking parameters of a link, so its
 // signature does not cover them, and all that select no operation in a public URL.
 func (h *Handler) parseQuery(rawQuery string, isURLRead bool) (url.Values, error) {
-	query, err := url.ParseQuery(rawQuery)
+	// RFC 3986 allows a semicolon in a query, and S3 takes it for data. url.ParseQuery refuses it.
+	query, err := url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B"))
 	switch {
 	case isURLRead && !query.Has("X-Amz-Algorithm") && !query.Has("AWSAccessKeyId"):
 		maps.DeleteFunc(query, func(parameter string, _ []string) bool {

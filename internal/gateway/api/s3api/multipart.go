@@ -101,7 +101,7 @@ func (h *Handler) uploadPart(e *exchange) error {
 }
 
 func (h *Handler) copyPart(e *exchange) error {
-	source, versionID, sourceErr := parseCopySource(e.request.Header)
+	source, versionID, sourceErr := h.resolveCopySource(e)
 	partNumber, upload, err := h.preparePart(e)
 	if err := cmp.Or(sourceErr, err); err != nil {
 		return err

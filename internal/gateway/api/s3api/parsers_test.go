@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"io"
 	"mime/multipart"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -134,6 +135,17 @@ func FuzzSettingsXML(f *testing.F) {
 		}
 		if acl, err := parseAccessControlPolicy([]byte(text)); err == nil && acl != aclPrivate && acl != aclPublicRead {
 			t.Errorf("the policy equals the ACL %q", acl)
+		}
+	})
+}
+
+func FuzzCopySource(f *testing.F) {
+	f.Add("summer 1998+1.jpg?versionId=", "null")
+	f.Fuzz(func(t *testing.T, key, version string) {
+		_, _, _ = parseCopySource(key)
+		source, versionText, err := parseCopySource("bucket/" + url.QueryEscape(key) + "?versionId=" + version)
+		if key != "" && (err != nil || source.Bucket != "bucket" || source.Key != key || *versionText != version) {
+			t.Errorf("the source is %q with the error %v; expected the key %q and the version %q", source, err, key, version)
 		}
 	})
 }

@@ -19,12 +19,23 @@ const (
 	versioningEnabled   = "Enabled"
 )
 
-// parseVersionID returns nil for the current object. No response has the ID "null", so a client that sends it takes the
-// bucket for unversioned.
-func parseVersionID(text string) (*uint64, error) {
-	if text == "" || text == "null" {
-		return nil, nil
+// nullVersionID names the version that S3 writes without versioning. No response has it.
+const nullVersionID = "null"
+
+// resolveVersionID takes a version ID that a request has sent for a key of bucket. It returns nil for the current object, which
+// nullVersionID selects only while the bucket has no versioning. In any other bucket that ID fails with names.ErrNoVersion.
+func (h *Handler) resolveVersionID(e *exchange, bucket, text string) (*uint64, error) {
+	if text != nullVersionID {
+		return parseVersionID(text)
 	}
+	described, err := h.Names.StatBucket(e.ctx, bucket)
+	if err == nil && described.Retention > 0 {
+		err = fmt.Errorf("%w has the ID null, because bucket %q has versioning; omit the version ID to address the current object", names.ErrNoVersion, bucket)
+	}
+	return nil, err
+}
+
+func parseVersionID(text string) (*uint64, error) {
 	id, err := wire.ParseVersionID(text)
 	if err != nil {
 		return nil, newError(codeInvalidArgument, "%v", err)
@@ -187,7 +198,11 @@ func (l *versionListing) addVersions(page names.Page, afterID *uint64) {
 
 func (h *Handler) listVersions(e *exchange) (err error) {
 	result := versionListing{Name: e.name.Bucket, VersionIDMarker: e.query.Get("version-id-marker")}
-	afterID, markerErr := parseVersionID(result.VersionIDMarker)
+	var afterID *uint64
+	var markerErr error
+	if marker := result.VersionIDMarker; marker != "" && marker != nullVersionID {
+		afterID, markerErr = parseVersionID(marker)
+	}
 	result.listing, err = e.parseListing("max-keys", e.query.Get("key-marker"))
 	if err := cmp.Or(markerErr, err); err != nil {
 		return err

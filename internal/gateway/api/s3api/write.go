@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -69,10 +70,14 @@ func parseCondition(header http.Header) (*names.Condition, error) {
 	}
 	condition := &names.Condition{IsAbsent: nonMatches != nil}
 	if matches != nil {
-		// No object has the tag `""`, while an empty field would be no condition.
-		condition.EntityTag = cmp.Or(strings.ToValidUTF8(strings.Trim(matches[0], `"`), "?"), `""`)
+		condition.EntityTag = parseEntityTag(matches[0])
 	}
 	return condition, nil
+}
+
+// parseEntityTag returns `""`, which no object has, for an empty tag. An empty field would be no condition.
+func parseEntityTag(text string) string {
+	return cmp.Or(strings.ToValidUTF8(strings.Trim(text, `"`), "?"), `""`)
 }
 
 func (h *Handler) putObject(e *exchange) error {
@@ -111,15 +116,28 @@ func (e *exchange) setStoredHeaders(object *names.Object) {
 	setChecksumHeaders(e.writer.Header(), object)
 }
 
-// parseCopySource returns a nil versionID for the source's current object.
-func parseCopySource(header http.Header) (source names.Name, versionID *uint64, err error) {
-	text := header.Get("X-Amz-Copy-Source")
-	escaped, versionText, _ := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(escaped)
+// parseCopySource returns a nil versionText for the source's current object. As in S3, a plus sign stands for a space.
+func parseCopySource(text string) (source names.Name, versionText *string, err error) {
+	escaped, suffix, hasVersion := strings.Cut(text, "?versionId=")
+	if hasVersion {
+		versionText = &suffix
+	}
+	path, err := url.QueryUnescape(escaped)
 	if source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/"); err != nil || source.Key == "" {
 		return source, nil, newError(codeInvalidArgument, "x-amz-copy-source is %.200q; expected a URL-encoded BUCKET/KEY", text)
 	}
-	versionID, err = parseVersionID(versionText)
+	return source, versionText, nil
+}
+
+// resolveCopySource returns a nil versionID for the source's current object.
+func (h *Handler) resolveCopySource(e *exchange) (source names.Name, versionID *uint64, err error) {
+	source, versionText, err := parseCopySource(e.request.Header.Get("X-Amz-Copy-Source"))
+	if err == nil {
+		err = auth.AuthorizeActor(e.ctx, auth.ActionRead, auth.Key(source.Bucket, source.Key))
+	}
+	if err == nil && versionText != nil {
+		versionID, err = h.resolveVersionID(e, source.Bucket, *versionText)
+	}
 	return source, versionID, err
 }
 
@@ -177,7 +195,7 @@ func newCopyResult(object *names.Object) copyResult {
 
 func (h *Handler) copyObject(e *exchange) error {
 	header := e.request.Header
-	source, versionID, sourceErr := parseCopySource(header)
+	source, versionID, sourceErr := h.resolveCopySource(e)
 	headers, headersErr := parseStoredHeaders(header)
 	tags, tagsErr := parseTaggingHeader(header.Get(taggingHeader))
 	condition, conditionErr := parseCondition(header)

@@ -139,7 +139,7 @@ async function loadResource(name) {
   const result = await fetchJSON(...request, signal, resources[name].timeoutMs).then((data) => ({ data }), (error) => ({ error }));
   if (signal.aborted) return;
   delete controllers[name];
-  if (result.error?.status === 401) return signOut(`Signed out: ${result.error.message}.`);
+  if ([401, 403].includes(result.error?.status)) return signOut(`Signed out: ${result.error.message}.`);
   results[name] = result;
   resources[name].draw(result);
 }
@@ -209,7 +209,7 @@ async function signIn(enteredToken, view) {
   // Any failure but a refused token is shown in the panels.
   const refusal = !/^[!-~]+$/.test(token) ? "the token is invalid" : await fetchJSON("overview", {}).then((overview) => {
     if (overview.churn_group_count > maxDefaultChurnGroups) getElement("group").value = "time_zone";
-  }, (error) => error.status === 401 && error.message);
+  }, (error) => [401, 403].includes(error.status) && error.message);
   history.replaceState(refusal || getSignOutCount() === null ? null : { token, signOutCount: getSignOutCount(), view }, "");
   if (refusal) {
     getElement("sign-in").disabled = false;
