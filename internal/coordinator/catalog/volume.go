@@ -98,6 +98,8 @@ type Volume struct {
 	LiveBytes, FileBytes int64
 	// Holders are in the order in which they were added or rejoined.
 	Holders []Holder
+	// EmptiedHolders is shared between versions, so a change replaces it.
+	EmptiedHolders []*catalogpb.EmptiedHolder
 }
 
 // FindPlacement returns the holder with a placement number, or nil.
@@ -195,7 +197,7 @@ func (v *Volume) encode() *catalogpb.VolumeRecord {
 		Version: v.Version, LastGeneration: v.LastGeneration, LastPlacement: v.LastPlacement,
 		Live: []byte(v.Live), Pending: []byte(v.Pending), LiveBytes: v.LiveBytes, FileBytes: v.FileBytes,
 		Unknown: []byte(v.Unknown), Inherited: []byte(v.Inherited), Purged: []byte(v.Purged),
-		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)),
+		Holders: make([]*catalogpb.HolderRecord, len(v.Holders)), EmptiedHolders: v.EmptiedHolders,
 	}
 	for index, holder := range v.Holders {
 		record.Holders[index] = &catalogpb.HolderRecord{
@@ -213,7 +215,7 @@ func decodeVolume(id uint64, record *catalogpb.VolumeRecord) *Volume {
 		ID: id, Version: record.Version, LastGeneration: record.LastGeneration, LastPlacement: record.LastPlacement,
 		Live: seqset.Set(record.Live), Pending: seqset.Set(record.Pending), LiveBytes: record.LiveBytes, FileBytes: record.FileBytes,
 		Unknown: seqset.Set(record.Unknown), Inherited: seqset.Set(record.Inherited), Purged: seqset.Set(record.Purged),
-		Holders: make([]Holder, len(record.Holders)),
+		Holders: make([]Holder, len(record.Holders)), EmptiedHolders: record.EmptiedHolders,
 	}
 	for index, holder := range record.Holders {
 		volume.Holders[index] = Holder{

@@ -6,6 +6,7 @@ package shardleader
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -22,6 +23,21 @@ func (r *releaseScheduler) checkLostFiles(volume *catalog.Volume, leaving *catal
 		lost = volume.Live
 	}
 	return r.checkReadable(volume, lost.Subtract(leaving.Undelivered).Subtract(leaving.Corrupt))
+}
+
+// checkEmptiedVolumes fails if a leaving peer lost a volume within the departure timeout, and no holder can serve one of its files.
+func (r *releaseScheduler) checkEmptiedVolumes(leaving *peerState) error {
+	timeout := r.Settings.GetDepartureTimeout()
+	start := time.Now().Add(-r.PeerTable.ConvertToRealTime(timeout, timeout))
+	for _, state := range r.index.volumeList {
+		if !state.volume.WasEmptiedAfter(leaving.ID, start) {
+			continue
+		}
+		if err := r.checkReadable(state.volume, state.volume.Live); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkOfflineSiblings covers a shared invitation, with which the mount point gets a peer ID of its own. It fails if an

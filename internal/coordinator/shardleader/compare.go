@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -19,7 +20,7 @@ func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, pla
 	var mutex sync.Mutex
 	wasCompared := true
 	for key, files := range plan {
-		files = files.Intersect(volume.Live).Subtract(j.compared[key]).Subtract(j.verified[key.remainingPeerID])
+		files = files.Intersect(volume.Live).Subtract(j.compared[key]).Subtract(j.listVerifiedFiles(key.remainingPeerID))
 		if key.remainingPeerID == 0 || files.IsEmpty() {
 			continue
 		}
@@ -30,7 +31,8 @@ func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, pla
 		j.compared[key], wasCompared = j.compared[key].Union(files), false
 		comparisons.Go(func() {
 			holder := volume.FindPeer(key.peerID)
-			identical := j.peerClient.listIdenticalCopies(ctx, volume.ID, key, entries, volume.ListCopies(holder))
+			copies := slices.DeleteFunc(entries, func(file *wire.FileEntry) bool { return !holder.HasFile(file.Generation) })
+			identical := j.peerClient.observeIdenticalCopies(ctx, volume.ID, key, copies)
 			var empty seqset.Set
 			if unrecorded := files.Intersect(holder.Missing).Subtract(holder.Corrupt); !unrecorded.IsEmpty() {
 				if intact, damaged, err := j.peerClient.listStoredFiles(ctx, makeHolderKey(volume, holder)); err == nil {
@@ -39,7 +41,7 @@ func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, pla
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			j.identical[key], j.empty[key] = j.identical[key].Union(identical), j.empty[key].Union(empty)
+			j.identical[key], j.empty[key] = addObservation(j.identical[key], identical), j.empty[key].Union(empty)
 		})
 	}
 	comparisons.Wait()

@@ -216,15 +216,15 @@ func (s *volumeState) mayBeFenced(job *copyJob) bool {
 	return holder != nil && s.work.cleanup.isRunning() && (holder.Missing == s.volume.Live || !holder.SelectReserved(job.files).Subtract(holder.Undelivered).IsEmpty())
 }
 
-// planTransfer returns a job without sources for the files that listUseful returns for its destination's churn group, or
+// planTransfer returns a job without sources for the files that listUseful returns for its destination, or
 // nil if no peer can take any. It prefers one of holders to a new holder.
-func (t *transferScheduler) planTransfer(state *volumeState, holders []remainingHolder, listUseful func(group int32) seqset.Set) *copyJob {
+func (t *transferScheduler) planTransfer(state *volumeState, holders []remainingHolder, listUseful func(peerID uint64, factors policy.Factors) seqset.Set) *copyJob {
 	volume := state.volume
 	job := &copyJob{volumeID: volume.ID}
 	var indexes []policy.PeerIndex
 	for _, holder := range holders {
 		indexes = append(indexes, holder.peer.Index)
-		files := listUseful(holder.group).Intersect(t.index.listReceivableFiles(volume, holder.Holder)).Subtract(t.index.listArrivingFiles(state, holder.Holder))
+		files := listUseful(holder.PeerID, holder.factors).Intersect(t.index.listReceivableFiles(volume, holder.Holder)).Subtract(t.index.listArrivingFiles(state, holder.Holder))
 		if holder.peer.IsOnline() && holder.peer.Accepting && !state.isFailedDestination(holder.PeerID) && files.Count() > job.files.Count() {
 			job.files, job.destination = files, *holder.Holder
 		}
@@ -233,11 +233,12 @@ func (t *transferScheduler) planTransfer(state *volumeState, holders []remaining
 		return job
 	}
 	t.placer.plan(func(table *peertable.Table) {
-		listFiles := func(index policy.PeerIndex) seqset.Set { return listUseful(table.Population.GetFactors(index).Group) }
+		listFiles := func(index policy.PeerIndex) seqset.Set {
+			return listUseful(table.Peers[index].ID, table.Population.GetFactors(index))
+		}
 		index, isFound := t.placer.planner.SelectAdditionalHolder(indexes, volume.LiveBytes, func(index policy.PeerIndex) bool {
 			peerID := table.Peers[index].ID
-			hasReleased := t.index.releases[peerID] != nil && time.Since(t.index.releases[peerID].dropTime) < releaseRetention
-			return !hasReleased && volume.FindPeer(peerID) == nil && !state.isFailedDestination(peerID) && !listFiles(index).IsEmpty()
+			return volume.FindPeer(peerID) == nil && !state.isFailedDestination(peerID) && !listFiles(index).IsEmpty()
 		})
 		if isFound {
 			job.files, job.destination = listFiles(index), catalog.Holder{PeerID: table.Peers[index].ID, State: catalog.HolderStaged}
@@ -259,5 +260,5 @@ func (t *transferScheduler) planAdditionalCopies(state *volumeState, files seqse
 	if files = files.Intersect(receivable); files.IsEmpty() {
 		return nil
 	}
-	return t.planTransfer(state, holders, func(int32) seqset.Set { return files })
+	return t.planTransfer(state, holders, func(uint64, policy.Factors) seqset.Set { return files })
 }

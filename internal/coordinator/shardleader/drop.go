@@ -87,7 +87,13 @@ func (r *remover) finishDrop(ctx context.Context, volume *catalog.Volume, holder
 	if err != nil {
 		return fmt.Errorf("drop volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errPeerRequestFailed, err)
 	}
-	return r.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FINISH_DROP)
+	command := &catalogpb.ChangeHolder{VolumeId: volume.ID, Placement: holder.Placement, Change: catalogpb.ChangeHolder_CHANGE_FINISH_DROP}
+	// An evicted holder has no slots, but one that lost its copies has.
+	if holder.Missing == volume.Live && !volume.Live.Subtract(holder.Unreserved).Subtract(holder.Unremoved).IsEmpty() {
+		command.EmptiedTimeMs = time.Now().UnixMilli()
+	}
+	_, err = catalog.Propose(ctx, r.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_ChangeHolder{ChangeHolder: command}})
+	return err
 }
 
 // isReleaseStale reports whether a dropping holder still has copies, and the release's decision cannot be used for an

@@ -20,12 +20,12 @@ type evictionPlan map[evictionKey]seqset.Set
 // fileSlot is one holder's slot of one file.
 type fileSlot struct {
 	peer *peertable.Peer
-	// isReadable is a copy that may justify the eviction of another.
+	// isReadable is a copy on an active, online holder that is not known to be damaged.
 	hasCopy, isReadable, isEvictable bool
 	// isSuspect is set if the peer is too slow, or fails audits, the upload or a read of the file. isCorrupt is such a failure on record.
 	isSuspect, isCorrupt bool
-	// isVerified is set once the job has read the copy back.
-	isVerified bool
+	// isVerified is set once the job has read the copy back, and isUnknown once it has given that up without a verdict.
+	isVerified, isUnknown bool
 	// isUnwritten is set for a slot of listUnwrittenSlots, unless the job frees a slot for a repair.
 	isUnwritten bool
 }
@@ -74,13 +74,14 @@ func (j *trimJob) describeFirstFile(table *peertable.Table, volume *catalog.Volu
 			continue
 		}
 		peer := table.Find(holder.PeerID)
-		isUsable, isDamaged := classifyHolder(holder, peer).includes(classWritable|classOnline), splitBy(j.unreadable[peer.ID].Union(holder.Corrupt))
+		isUsable, isDamaged := classifyHolder(holder, peer).includes(classWritable|classOnline), splitBy(j.readBacks[peer.ID].unreadable.Union(holder.Corrupt))
 		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
+			isUnknown:   splitBy(j.readBacks[peer.ID].unknown),
 			isCorrupt:   splitBy(holder.Corrupt),
 			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID) && (!j.isForRepair || splitBy(j.obstructingSlots[peer.ID])),
-			isVerified:  j.isForUpload && j.verified[peer.ID].Contains(generation),
+			isVerified:  j.isForUpload && j.listVerifiedFiles(peer.ID).Contains(generation),
 			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
 			isUnwritten: !j.isForRepair && splitBy(j.slots.listUnwrittenSlots(volume, holder).Union(j.slots.listEmptyRestoredSlots(volume, holder))),
 		})
@@ -90,7 +91,6 @@ func (j *trimJob) describeFirstFile(table *peertable.Table, volume *catalog.Volu
 
 // selectEvictedSlots returns the slots that one file loses, and the remaining holder whose copy justifies that.
 func (j *trimJob) selectEvictedSlots(table *peertable.Table, slots []fileSlot) (evicted []fileSlot, remainingPeerID uint64) {
-	listReadable := func() []fileSlot { return filterSlots(slots, func(slot fileSlot) bool { return slot.isReadable }) }
 	for len(slots) > j.slotCount {
 		candidates := filterSlots(slots, func(slot fileSlot) bool { return j.canEvict(table, slots, slot) })
 		if len(candidates) == 0 && j.isForUpload {
@@ -103,7 +103,7 @@ func (j *trimJob) selectEvictedSlots(table *peertable.Table, slots []fileSlot) (
 		evicted, slots = append(evicted, worst), filterSlots(slots, func(slot fileSlot) bool { return slot != worst })
 	}
 	// The holder that rejoined last is preferred, so that it replaces another only with copies that it has.
-	if readable := listReadable(); len(readable) > 0 {
+	if readable := filterSlots(slots, fileSlot.canJustifyEviction); len(readable) > 0 {
 		slices.Reverse(readable)
 		remainingPeerID = slices.MaxFunc(readable, compareSlotValues).peer.ID
 	}
@@ -113,7 +113,7 @@ func (j *trimJob) selectEvictedSlots(table *peertable.Table, slots []fileSlot) (
 func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSlot) bool {
 	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
 	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted && !slot.isCorrupt ||
-		slot.hasCopy && !slices.ContainsFunc(others, func(other fileSlot) bool { return other.isReadable }) {
+		slot.hasCopy && !slices.ContainsFunc(others, fileSlot.canJustifyEviction) {
 		return false
 	}
 	if !j.isForUpload {
@@ -122,6 +122,8 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
 	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slot, slots, others))
 }
+
+func (s fileSlot) canJustifyEviction() bool { return s.isReadable && !s.isUnknown }
 
 // mayBeFilled is false for a slot that is known to be empty.
 func (s fileSlot) mayBeFilled() bool { return !s.isUnwritten }
@@ -132,7 +134,7 @@ func (s fileSlot) mayBeFilled() bool { return !s.isUnwritten }
 func (j *trimJob) canReplaceCopy(table *peertable.Table, evicted fileSlot, slots, others []fileSlot) bool {
 	// A holder that failed the upload but returned its copy has not lost its group.
 	isWorking := func(slot fileSlot) bool { return j.isUploadTarget(slot) || slot.isVerified && !slot.peer.Distrusted }
-	isIntact := func(slot fileSlot) bool { return slot.isReadable && isWorking(slot) }
+	isIntact := func(slot fileSlot) bool { return slot.canJustifyEviction() && isWorking(slot) }
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
 		return len(filterSlots(slots, fileSlot.mayBeFilled)) > j.Settings.GetCopyLimit()
 	}

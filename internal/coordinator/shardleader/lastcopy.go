@@ -25,20 +25,16 @@ const (
 	// one verification in each maxRereadDelay.
 	rereadRate     = 64 << 10
 	maxRereadDelay = time.Hour
-	// probeWindow is the number of concurrent small requests to one peer.
-	probeWindow = 32
+	// renewalAge leaves evidence the time for the request of a fencing token.
+	renewalAge = evidenceLifetime - 5*time.Second
+	// maxEvidenceRounds lets the guard read back the files whose earlier evidence it failed to renew.
+	maxEvidenceRounds = 2
 )
-
-// remainingCopies is files that one connection of a peer was verified to have.
-type remainingCopies struct {
-	peerID, connectionID uint64
-	files                seqset.Set
-	time                 time.Time
-}
 
 // removalEvidence is what permits removals from one holder.
 type removalEvidence struct {
-	copies []remainingCopies
+	// observations are of the other holders, and of any age.
+	observations []observation
 	// releaseTime is when a release last found floor verified copies in three groups, or zero once a request has used that.
 	releaseTime time.Time
 	// failedRequestCount counts the requests since the last that succeeded. After two, each verification delays the next until nextReadTime.
@@ -63,7 +59,6 @@ func (t *evidenceTable) editEntry(key holderKey, edit func(*removalEvidence)) {
 	}
 	entry := t.entries[key]
 	entry.editTime = time.Now()
-	entry.copies = slices.DeleteFunc(entry.copies, func(copies remainingCopies) bool { return time.Since(copies.time) > evidenceLifetime })
 	edit(entry)
 }
 
@@ -94,25 +89,37 @@ type removalGuard struct {
 	evidence evidenceTable
 }
 
-// noteRemainingCopies records that remainingPeerID's copies of files were just verified for a removal from the holder key.
-func (g *removalGuard) noteRemainingCopies(key holderKey, remainingPeerID uint64, files seqset.Set) {
-	copies := remainingCopies{remainingPeerID, g.PeerTable.GetPeer(remainingPeerID).ConnectionID, files, time.Now()}
-	g.evidence.editEntry(key, func(entry *removalEvidence) { entry.copies = append(entry.copies, copies) })
+// noteObservations offers observations of other holders for a removal from the holder key.
+func (g *removalGuard) noteObservations(key holderKey, observations ...observation) {
+	g.evidence.editEntry(key, func(entry *removalEvidence) {
+		for _, added := range observations {
+			entry.observations = addObservation(entry.observations, added)
+		}
+	})
 }
 
-// listRedundantFiles returns the files that have a freshly verified copy on a holder other than key, which is still on
-// record and has stayed connected.
-func (g *removalGuard) listRedundantFiles(key holderKey) (files seqset.Set) {
-	var verified []remainingCopies
-	g.evidence.editEntry(key, func(entry *removalEvidence) { verified = slices.Clone(entry.copies) })
+// selectUsableObservations returns the intact copies among files that are still on record for active, online holders. Each file is
+// in one result, and the latest observation comes first.
+func (g *removalGuard) selectUsableObservations(key holderKey, observations []observation, files seqset.Set) (usable []observation) {
 	volume := g.getVolume(key.volumeID)
-	for _, copies := range verified {
-		holder, peer := volume.FindPeer(copies.peerID), g.PeerTable.GetPeer(copies.peerID)
-		if holder != nil && holder.IsWritable() && peer.IsOnline() && peer.ConnectionID == copies.connectionID {
-			files = files.Union(copies.files.Intersect(volume.ListCopies(holder)))
+	for _, result := range slices.Backward(observations) {
+		holder := volume.FindPeer(result.peerID)
+		if holder == nil || holder.PeerID == key.peerID || !g.getClass(holder).includes(classWritable|classOnline) {
+			continue
+		}
+		if result.intact = result.intact.Intersect(files).Intersect(volume.ListCopies(holder)); !result.intact.IsEmpty() {
+			usable, files = append(usable, result), files.Subtract(result.intact)
 		}
 	}
-	return files
+	return usable
+}
+
+// listRedundantFiles returns the files of which another holder's current connection had an intact copy within maxAge.
+func (g *removalGuard) listRedundantFiles(key holderKey, maxAge time.Duration) seqset.Set {
+	var observations []observation
+	g.evidence.editEntry(key, func(entry *removalEvidence) { observations = slices.Clone(entry.observations) })
+	observations = slices.DeleteFunc(observations, func(result observation) bool { return time.Since(result.time) > maxAge || !g.isConnected(result) })
+	return listIntactFiles(g.selectUsableObservations(key, observations, g.getVolume(key.volumeID).Live))
 }
 
 // removalVerdict divides the live files of a request. A file that is in none of the sets has no bytes on the holder.
@@ -131,19 +138,19 @@ type removalVerdict struct {
 func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
 	// stored is the files of which the holder may have bytes.
 	stored := files.Intersect(g.getVolume(key.volumeID).Live)
-	if !stored.Subtract(g.listRedundantFiles(key)).IsEmpty() {
+	if !stored.Subtract(g.listRedundantFiles(key, renewalAge)).IsEmpty() {
 		intact, damaged, err := g.peerClient.listStoredFiles(ctx, key)
 		if err != nil {
 			return verdict, err
 		}
 		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged))
-		g.verifyRemainingCopies(ctx, key, stored.Subtract(g.listRedundantFiles(key)))
+		g.verifyRemainingCopies(ctx, key, stored)
 	}
 	if verdict.fencingToken, err = g.peerClient.fetchFencingToken(ctx, key); err != nil {
 		return verdict, err
 	}
 	// The evidence is assessed after the token was issued, so that no pause of this process lets it age unnoticed.
-	verdict.redundant = g.listRedundantFiles(key)
+	verdict.redundant = g.listRedundantFiles(key, evidenceLifetime)
 	verdict.needed, err = g.peerClient.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(g.getVolume(key.volumeID).Live))
 	return verdict, err
 }
@@ -153,17 +160,44 @@ func newNeededBytesError(key holderKey, needed seqset.Set) error {
 		key.peerID, needed.Count(), key.volumeID, errPeerRequestFailed)
 }
 
-// verifyRemainingCopies reads one complete copy of each of files back from the holders other than key, and notes those that pass.
+// verifyRemainingCopies gathers fresh evidence of one copy of each of files on the holders other than key. It reads back the files
+// that have no evidence. That can take hours, so proofs then renew the evidence of all files together.
 func (g *removalGuard) verifyRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) {
 	var initial removalEvidence
-	g.evidence.editEntry(key, func(entry *removalEvidence) {
-		initial = *entry
-		initial.copies = slices.Clone(entry.copies)
-	})
-	if files.IsEmpty() || time.Now().Before(initial.nextReadTime) {
+	g.evidence.editEntry(key, func(entry *removalEvidence) { initial = *entry })
+	isVerified := func() bool {
+		files = files.Intersect(g.getVolume(key.volumeID).Live)
+		return files.Subtract(g.listRedundantFiles(key, renewalAge)).IsEmpty()
+	}
+	if time.Now().Before(initial.nextReadTime) {
 		return
 	}
-	verified, readBytes := map[uint64]seqset.Set{}, int64(0)
+	observations, checkedBytes := initial.observations, int64(0)
+	for round := 0; round < maxEvidenceRounds && !isVerified(); round++ {
+		observations = g.selectUsableObservations(key, observations, files)
+		unobserved := files.Subtract(listIntactFiles(observations))
+		added, readBytes := g.readRemainingCopies(ctx, key, unobserved)
+		observations, checkedBytes = append(observations, added...), checkedBytes+readBytes
+		if g.noteObservations(key, observations...); isVerified() {
+			break
+		}
+		// A file that no holder has returned needs no renewal, and no second round.
+		if files = files.Intersect(listIntactFiles(observations)); isVerified() {
+			return
+		}
+		var provenBytes int64
+		observations, provenBytes = g.peerClient.renewObservations(ctx, key.volumeID, observations)
+		checkedBytes += provenBytes
+		g.noteObservations(key, observations...)
+	}
+	if initial.failedRequestCount > 1 && checkedBytes > 0 && isVerified() {
+		delay := time.Duration(min(checkedBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second
+		g.evidence.editEntry(key, func(entry *removalEvidence) { entry.nextReadTime = time.Now().Add(delay) })
+	}
+}
+
+// readRemainingCopies reads one complete copy of each of files back from the holders other than key.
+func (g *removalGuard) readRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) (observations []observation, readBytes int64) {
 	volume := g.getVolume(key.volumeID)
 	for _, peerID := range g.orderSources(volume, g.getClass, files, key.peerID) {
 		holder := volume.FindPeer(peerID)
@@ -171,31 +205,16 @@ func (g *removalGuard) verifyRemainingCopies(ctx context.Context, key holderKey,
 		if !g.getClass(holder).includes(classWritable) || job.files.IsEmpty() {
 			continue
 		}
-		if err := g.copier.verifyStoredCopies(ctx, job); err != nil {
+		result, err := g.copier.observeCopies(ctx, job)
+		if err != nil {
 			g.Logger.Debug("a remaining copy failed verification", "error", err)
 		}
-		verified[peerID], files, readBytes = job.copied, files.Subtract(job.copied), readBytes+job.transferredBytes
+		observations, files, readBytes = append(observations, result), files.Subtract(result.intact), readBytes+job.transferredBytes
 	}
-	if readBytes == 0 {
-		return
+	if readBytes > 0 {
+		g.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: readBytes})
 	}
-	g.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: readBytes})
-	for peerID, copies := range verified {
-		g.noteRemainingCopies(key, peerID, copies)
-	}
-	g.evidence.editEntry(key, func(entry *removalEvidence) {
-		if !files.IsEmpty() {
-			return
-		}
-		// This verification completes the earlier ones, which must not have expired during it.
-		for _, copies := range initial.copies {
-			copies.time = time.Now()
-			entry.copies = append(entry.copies, copies)
-		}
-		if entry.failedRequestCount > 1 {
-			entry.nextReadTime = time.Now().Add(time.Duration(min(readBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
-		}
-	})
+	return observations, readBytes
 }
 
 // selectFilesConcurrently returns the generations of the files that satisfy isSelected.

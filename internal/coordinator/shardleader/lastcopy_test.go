@@ -309,7 +309,7 @@ func TestReleaseEndsAfterInterruptedVerification(t *testing.T) {
 		if files[0].volumeID != files[1].volumeID {
 			s.t.Fatal("the files are in different volumes")
 		}
-		s.editPeers(func(peer *mockPeer) { peer.uplink = fileSize / int64(readTime/time.Second) }, 2, 3, 4)
+		s.editPeers(func(peer *mockPeer) { peer.answersProofs, peer.uplink = true, fileSize/int64(readTime/time.Second) }, 2, 3, 4)
 		s.setLeaving(true, 1)
 		time.Sleep(readTime + 5*time.Second)
 		s.setOnline(false, 2, 3, 4)

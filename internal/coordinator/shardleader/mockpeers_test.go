@@ -118,6 +118,8 @@ type mockPeer struct {
 	hasUnlinkedPacks bool
 	// answersProofs permits proofs of more than one byte. It is off by default, because most tests have files that are too large to be proved part by part.
 	answersProofs bool
+	// checksChunks fails the proof of a bad chunk, as after damage that the checksums show.
+	checksChunks bool
 	// uplink, if not 0, is the bytes per second that the peer reports, and at which it is a source.
 	uplink      int64
 	hidesUplink bool
@@ -515,6 +517,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		}
 		index, isBad := pack.badChunks[generation]
 		isBad = isBad && int64(index)*crypt.SealedChunkSize/wire.PartSize == request.Offset/wire.PartSize
+		if isBad && peer.checksChunks {
+			return nil, link.Errorf(link.CodeCorrupt, "chunk %d is damaged", index)
+		}
 		return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
 	})
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {

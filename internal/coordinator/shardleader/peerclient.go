@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +17,23 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+// listPageTimeout covers one page of a listing at minServingRate.
+const listPageTimeout = 3 * peerCallTimeout
+
 // peerClient asks peers what they store. It changes nothing.
 type peerClient struct {
 	*shardAccess
+}
+
+// fetchInventory returns a peer's generations in the volumes of this shard, which usually take a few bytes each.
+func (c *peerClient) fetchInventory(ctx context.Context, peerID uint64) (*wire.InventoryResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	response, err := wire.Inventory.Call(ctx, c.Network.Route(peerID), &wire.InventoryRequest{Shard: c.Shard.GetMeta().Shard})
+	if err != nil {
+		return nil, fmt.Errorf("inventory of peer %016x: %w", peerID, err)
+	}
+	return response, nil
 }
 
 // checkNoUnknownCopies fails if a holder has a generation that the catalog has no record of. Dropping the holder would
@@ -30,11 +43,9 @@ func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.V
 	if unknown.IsEmpty() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
-	response, err := wire.Inventory.Call(ctx, c.Network.Route(holder.PeerID), &wire.InventoryRequest{Shard: wire.GetVolumeShard(volume.ID)})
+	response, err := c.fetchInventory(ctx, holder.PeerID)
 	if err != nil {
-		return fmt.Errorf("inventory of peer %016x: %w", holder.PeerID, err)
+		return err
 	}
 	for _, inventory := range response.Volumes {
 		if inventory.VolumeId != volume.ID {
@@ -86,8 +97,9 @@ func (c *peerClient) visitListedFiles(ctx context.Context, key holderKey, visit 
 // visitRequestedPages advances request.AfterGeneration.
 func (c *peerClient) visitRequestedPages(ctx context.Context, peerID uint64, request *wire.ListFilesRequest, visit func(*wire.ListFilesResponse) error) error {
 	for {
-		page, err := wire.ListFiles.Call(ctx, c.Network.Route(peerID), request)
-		if err != nil {
+		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)
+		page, err := wire.ListFiles.Call(pageContext, c.Network.Route(peerID), request)
+		if cancel(); err != nil {
 			return err
 		}
 		previous := request.AfterGeneration
@@ -100,39 +112,26 @@ func (c *peerClient) visitRequestedPages(ctx context.Context, peerID uint64, req
 	}
 }
 
-// listIdenticalCopies returns those of entries that are in copies, and for each part of which the two peers of key give the
-// same proof under a fresh nonce. It stops at the first part that differs or fails.
-func (c *peerClient) listIdenticalCopies(ctx context.Context, volumeID uint64, key evictionKey, entries []*wire.FileEntry, copies seqset.Set) seqset.Set {
-	parts, ctx := errgroup.WithContext(ctx)
-	parts.SetLimit(probeWindow)
-	nonce, equalBytes := wire.NewProofNonce(), make([]atomic.Int64, len(entries))
-	for index, file := range entries {
-		for offset := int64(0); offset < file.SealedSize && copies.Contains(file.Generation) && ctx.Err() == nil; offset += wire.PartSize {
-			request := &wire.ProveRequest{VolumeId: volumeID, File: file, Offset: offset, Length: min(wire.PartSize, file.SealedSize-offset), Nonce: nonce}
-			parts.Go(func() error {
-				err := c.compareProofs(ctx, key, request)
-				if err == nil {
-					equalBytes[index].Add(request.Length)
-				}
-				return err
-			})
+// observeIdenticalCopies finds those of entries for each part of which the two peers of key give the same proof under a fresh
+// nonce. The remaining peer's copy is then no worse than the other. It stops at the first part that differs or fails.
+func (c *peerClient) observeIdenticalCopies(ctx context.Context, volumeID uint64, key evictionKey, entries []*wire.FileEntry) observation {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	result := c.beginObservation(key.remainingPeerID)
+	result.intact, result.time = proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
+		err := c.compareProofs(ctx, key, request)
+		if err != nil {
+			cancel(err)
 		}
-	}
-	if err := parts.Wait(); err != nil {
+		return err
+	})
+	if err := context.Cause(ctx); err != nil {
 		c.Logger.Debug("two copies were not shown to be equal", "error", err)
 	}
-	var identical []uint64
-	for index, file := range entries {
-		if equalBytes[index].Load() == file.SealedSize {
-			identical = append(identical, file.Generation)
-		}
-	}
-	return seqset.Of(identical...)
+	return result
 }
 
 func (c *peerClient) compareProofs(ctx context.Context, key evictionKey, request *wire.ProveRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
 	var calls errgroup.Group
 	var digests [2][]byte
 	for index, peerID := range [...]uint64{key.peerID, key.remainingPeerID} {
@@ -168,24 +167,14 @@ func (c *peerClient) fetchFencingToken(ctx context.Context, key holderKey) (int6
 // listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
 // volume's index.
 func (c *peerClient) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
 	addDamaged := func() error {
 		generations, err := c.fetchDamagedCopies(ctx, key)
 		damaged = damaged.Union(generations)
 		return err
 	}
-	addIntact := func() error {
-		return c.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
-			var generations []uint64
-			for _, file := range files {
-				if file.Generation < seqset.MaxValue {
-					generations = append(generations, file.Generation)
-				}
-			}
-			intact = intact.Union(seqset.Of(generations...))
-			return nil
-		})
+	addIntact := func() (err error) {
+		intact, err = c.listIntactCopies(ctx, key)
+		return err
 	}
 	// A copy can move between the two lists in either direction.
 	for _, addList := range []func() error{addDamaged, addIntact, addDamaged} {
@@ -196,7 +185,27 @@ func (c *peerClient) listStoredFiles(ctx context.Context, key holderKey) (intact
 	return intact, damaged, nil
 }
 
+func (c *peerClient) listIntactCopies(ctx context.Context, key holderKey) (intact seqset.Set, err error) {
+	response, err := c.fetchInventory(ctx, key.peerID)
+	if err != nil {
+		return "", err
+	}
+	for _, inventory := range response.Volumes {
+		if inventory.VolumeId == key.volumeID {
+			return seqset.Parse(inventory.Generations)
+		}
+	}
+	// An inventory also omits a volume whose index is unreadable. Its listing fails.
+	err = c.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
+		intact = intact.Union(wire.ListGenerations(slices.DeleteFunc(files, func(file *wire.FileEntry) bool { return file.Generation >= seqset.MaxValue })))
+		return nil
+	})
+	return intact, err
+}
+
 func (c *peerClient) fetchDamagedCopies(ctx context.Context, key holderKey) (seqset.Set, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
 	response, err := wire.ListDamagedCopies.Call(ctx, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
 	if err != nil {
 		return "", err
@@ -218,6 +227,9 @@ func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations
 		case err == nil:
 			return nil
 		case len(files) == 0 || !generation.Intersect(c.getVolume(job.volumeID).Live).IsEmpty():
+			// A route fails with other codes.
+			code := link.GetCode(err)
+			job.hasPeerFailed = job.hasPeerFailed || len(files) > 0 && (code == link.CodeNotFound || code == link.CodeCorrupt || code == link.CodeInternal)
 			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)
 		}
 	}
@@ -270,8 +282,6 @@ func (c *peerClient) probeRead(ctx context.Context, key holderKey, files seqset.
 
 // listDamagedCopies asks the peer, whose findings may not be on record yet. A peer of release 1 does not answer.
 func (c *peerClient) listDamagedCopies(ctx context.Context, volumeID, peerID uint64) seqset.Set {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
 	damaged, err := c.fetchDamagedCopies(ctx, holderKey{volumeID, peerID})
 	if err != nil {
 		c.Logger.Debug("a peer did not list its damaged copies", "error", err)

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -87,7 +88,7 @@ func (r *releaseScheduler) pollPeer(ctx context.Context, peer *peerState, releas
 		Shard: r.Shard.GetMeta().Shard, ShardCount: r.Settings.ShardCount, HeldVolumeCount: int64(len(peer.volumes)), WaitReason: release.waitReason,
 	}
 	if request.HeldVolumeCount == 0 {
-		if err := r.checkOfflineSiblings(peer); err != nil {
+		if err := cmp.Or(r.checkEmptiedVolumes(peer), r.checkOfflineSiblings(peer)); err != nil {
 			request.HeldVolumeCount, request.WaitReason = 1, err.Error()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -29,10 +30,14 @@ type releaseStep struct {
 
 // verification is the files that one boot of a holder returned intact since startTime.
 type verification struct {
-	files        seqset.Set
+	observations []observation
 	bootID       uint64
 	startTime    time.Time
 	failureCount int
+}
+
+func (p *volumeRelease) listVerifiedFiles(placement uint32) seqset.Set {
+	return listIntactFiles(p.verified[placement].observations)
 }
 
 // redundancy counts the copies and the churn groups of the files that a releasing holder has.
@@ -70,8 +75,8 @@ func (r *redundancy) listUseful(group int32) seqset.Set {
 // remainingHolder is an active holder that stays, or leaves later.
 type remainingHolder struct {
 	*catalog.Holder
-	peer  *peerState
-	group int32
+	peer    *peerState
+	factors policy.Factors
 }
 
 // planReleaseStep returns the next step, or an error that says why none is possible now.
@@ -115,6 +120,7 @@ func (r *releaseScheduler) lacksSlot(volume *catalog.Volume, step releaseStep) b
 }
 
 // planStepWithHolders returns the drop if holders are verified, else their verification if they suffice on record, else a copy.
+// A copy that keeps the files' zones and networks precedes the first two.
 func (r *releaseScheduler) planStepWithHolders(state *volumeState, leaving *catalog.Holder, progress *volumeRelease, holders []remainingHolder) (releaseStep, error) {
 	volume, floor := state.volume, r.Settings.GetUrgentFloor()
 	// Bytes that failed verification may still be the best that is left of a file.
@@ -122,34 +128,46 @@ func (r *releaseScheduler) planStepWithHolders(state *volumeState, leaving *cata
 	verified, reachable, expected := newRedundancy(files, floor), newRedundancy(files, floor), newRedundancy(files, floor)
 	for _, holder := range holders {
 		copies := volume.ListCopies(holder.Holder)
-		expected.add(holder.group, copies.Union(r.index.listArrivingFiles(state, holder.Holder)))
+		expected.add(holder.factors.Group, copies.Union(r.index.listArrivingFiles(state, holder.Holder)))
 		if holder.peer.IsOnline() {
-			reachable.add(holder.group, copies)
-			verified.add(holder.group, copies.Intersect(progress.verified[holder.Placement].files))
+			reachable.add(holder.factors.Group, copies)
+			verified.add(holder.factors.Group, copies.Intersect(progress.listVerifiedFiles(holder.Placement)))
+		}
+	}
+	if reachable.isSufficient() {
+		if step := r.planDiversityCopy(state, leaving, holders); step.job != nil {
+			return step, nil
 		}
 	}
 	switch {
 	case verified.isSufficient():
-		return r.planDrop(volume, leaving), nil
+		return r.planDrop(volume, leaving, progress), nil
 	case reachable.isSufficient():
-		return r.planVerification(volume, leaving, holders, verified, progress), nil
+		return r.planVerification(volume, holders, verified, progress), nil
 	case expected.isSufficient():
 		return releaseStep{}, fmt.Errorf("other holders of volume %016x are reconnecting or still receiving it", volume.ID)
 	}
 	return r.planCopy(state, holders, expected)
 }
 
-func (r *releaseScheduler) planDrop(volume *catalog.Volume, leaving *catalog.Holder) releaseStep {
+func (r *releaseScheduler) planDrop(volume *catalog.Volume, leaving *catalog.Holder, progress *volumeRelease) releaseStep {
 	release := r.index.releases[leaving.PeerID]
+	var observations []observation
+	for _, result := range progress.verified {
+		observations = append(observations, result.observations...)
+	}
 	return releaseStep{
-		run:    func(ctx context.Context) error { return r.remover.beginDrop(ctx, volume, leaving) },
+		run: func(ctx context.Context) error {
+			r.guard.noteObservations(makeHolderKey(volume, leaving), observations...)
+			return r.remover.beginDrop(ctx, volume, leaving)
+		},
 		finish: func(error) { release.dropTime = time.Now() },
 	}
 }
 
 // planVerification reads back only as many copies as are needed in addition to the verified ones, from the
 // holders with the fastest uplinks.
-func (r *releaseScheduler) planVerification(volume *catalog.Volume, leaving *catalog.Holder, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
+func (r *releaseScheduler) planVerification(volume *catalog.Volume, holders []remainingHolder, planned *redundancy, progress *volumeRelease) releaseStep {
 	// After a failure the order stays random, so that a holder that reports a fast uplink cannot block the release.
 	if progress.blocker == nil {
 		getUplink := func(holder remainingHolder) int64 {
@@ -161,18 +179,24 @@ func (r *releaseScheduler) planVerification(volume *catalog.Volume, leaving *cat
 	// A holder that was passed over while groups were lacking may be needed to reach floor.
 	for _, holder := range slices.Concat(holders, holders) {
 		job := cmp.Or(jobs[holder.Placement], &copyJob{volumeID: volume.ID, sourcePeerIDs: []uint64{holder.PeerID}})
-		files := volume.ListCopies(holder.Holder).Intersect(planned.listUseful(holder.group))
-		if files = files.Subtract(progress.verified[holder.Placement].files).Subtract(job.files); holder.peer.IsOnline() && !files.IsEmpty() {
-			planned.add(holder.group, files)
+		files := volume.ListCopies(holder.Holder).Intersect(planned.listUseful(holder.factors.Group))
+		if files = files.Subtract(progress.listVerifiedFiles(holder.Placement)).Subtract(job.files); holder.peer.IsOnline() && !files.IsEmpty() {
+			planned.add(holder.factors.Group, files)
 			job.files = job.files.Union(files)
 			jobs[holder.Placement], bootIDs[holder.Placement] = job, holder.peer.BootID
 		}
 	}
+	observations := map[uint32]*observation{}
 	return releaseStep{
 		run: func(ctx context.Context) error {
 			var group errgroup.Group
-			for _, job := range jobs {
-				group.Go(func() error { return r.copier.verifyStoredCopies(ctx, job) })
+			for placement, job := range jobs {
+				result := &observation{}
+				observations[placement] = result
+				group.Go(func() (err error) {
+					*result, err = r.copier.observeCopies(ctx, job)
+					return err
+				})
 			}
 			if err := group.Wait(); err != nil {
 				return fmt.Errorf("verify the other holders: %w", err)
@@ -181,13 +205,15 @@ func (r *releaseScheduler) planVerification(volume *catalog.Volume, leaving *cat
 		},
 		finish: func(error) {
 			for placement, job := range jobs {
-				result := cmp.Or(progress.verified[placement], verification{bootID: bootIDs[placement], startTime: time.Now()})
-				result.files = result.files.Union(job.copied)
+				result, exists := progress.verified[placement]
+				if !exists {
+					result = verification{bootID: bootIDs[placement], startTime: time.Now()}
+				}
+				result.observations = addObservation(result.observations, *observations[placement])
 				if result.failureCount++; job.files.Subtract(job.copied).Intersect(r.getVolume(volume.ID).Live).IsEmpty() {
 					result.failureCount = 0
 				}
 				progress.verified[placement] = result
-				r.guard.noteRemainingCopies(makeHolderKey(volume, leaving), job.sourcePeerIDs[0], job.copied)
 			}
 		},
 	}
@@ -195,12 +221,27 @@ func (r *releaseScheduler) planVerification(volume *catalog.Volume, leaving *cat
 
 // planCopy repairs the files that would lack copies or groups, on a remaining holder if possible and else on a new one.
 func (r *releaseScheduler) planCopy(state *volumeState, holders []remainingHolder, expected *redundancy) (releaseStep, error) {
+	step := r.planReplacement(state, holders, func(_ uint64, factors policy.Factors) seqset.Set { return expected.listUseful(factors.Group) })
+	if step.job == nil {
+		return step, fmt.Errorf("volume %016x needs %d copies in %d churn groups on other peers, and no suitable peer is online",
+			state.volume.ID, expected.floor, wire.AcknowledgementGroups)
+	}
+	return step, nil
+}
+
+// planReplacement returns the step that copies the readable files among those that listUseful returns for some peer. It has no job
+// if no peer can take any. A peer that has recently released a volume becomes no holder, so that two cannot keep exchanging one.
+func (r *releaseScheduler) planReplacement(state *volumeState, holders []remainingHolder, listUseful func(peerID uint64, factors policy.Factors) seqset.Set) releaseStep {
 	volume, readable := state.volume, r.index.listReadableFiles(state.volume)
-	job := r.transfers.planTransfer(state, holders, func(group int32) seqset.Set { return expected.listUseful(group).Intersect(readable) })
+	job := r.transfers.planTransfer(state, holders, func(peerID uint64, factors policy.Factors) seqset.Set {
+		if release := r.index.releases[peerID]; release != nil && time.Since(release.dropTime) < releaseRetention && volume.FindPeer(peerID) == nil {
+			return ""
+		}
+		return listUseful(peerID, factors).Intersect(readable)
+	})
 	if job == nil {
-		return releaseStep{}, fmt.Errorf("volume %016x needs %d copies in %d churn groups on other peers, and no suitable peer is online",
-			volume.ID, expected.floor, wire.AcknowledgementGroups)
+		return releaseStep{}
 	}
 	job.sourcePeerIDs = r.index.listSources(volume, job.files, job.destination.PeerID)
-	return releaseStep{run: func(ctx context.Context) error { return r.writer.repair(ctx, job) }, job: job}, nil
+	return releaseStep{run: func(ctx context.Context) error { return r.writer.repair(ctx, job) }, job: job}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
@@ -53,22 +54,27 @@ func (r *remover) removeFilesInBackground(ctx context.Context, volume *catalog.V
 	return r.removeFiles(ctx, volume, holder)
 }
 
-// removeEvictedCopies sends the request for those of the evicted files that pass the guard. The others keep their slots,
-// and are a source for a reconstruction.
+// removeEvictedCopies sends requests for those of the evicted files that pass the guard, which decides each request by itself.
+// The others keep their slots, and are a source for a reconstruction.
 func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, evicted seqset.Set) error {
-	if evicted.IsEmpty() {
-		return nil
-	}
 	key := makeHolderKey(volume, holder)
-	verdict, err := r.guard.guardRemoval(ctx, key, evicted)
-	if permitted := evicted.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
-		err = r.sendRemoval(ctx, volume, holder, permitted, &verdict)
-		r.guard.evidence.noteRequestResult(key, err)
+	var needed seqset.Set
+	for generations := range slices.Chunk(slices.Collect(evicted.All()), maxRemovalFiles) {
+		batch := seqset.Of(generations...)
+		verdict, err := r.guard.guardRemoval(ctx, key, batch)
+		if permitted := batch.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
+			err = r.sendRemoval(ctx, volume, holder, permitted, &verdict)
+			r.guard.evidence.noteRequestResult(key, err)
+		}
+		if err != nil {
+			return err
+		}
+		needed = needed.Union(verdict.needed)
 	}
-	if err == nil && !verdict.needed.IsEmpty() {
-		return newNeededBytesError(key, verdict.needed)
+	if !needed.IsEmpty() {
+		return newNeededBytesError(key, needed)
 	}
-	return err
+	return nil
 }
 
 // sendRemoval requests the removal of evicted copies that have passed the guard with verdict or, if that is nil, of dead generations.

@@ -261,7 +261,7 @@ func (x *stateIndex) listRemainingHolders(volume *catalog.Volume, includesLeavin
 			holder := &volume.Holders[index]
 			peer := x.peers[holder.PeerID]
 			if x.getAssessedClass(holder).includes(classWritable|classPresumed) && !peer.IsPartitioned && (includesLeaving || !x.isReleasing(peer, volume.ID)) {
-				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index).Group})
+				holders = append(holders, remainingHolder{holder, peer, table.Population.GetFactors(peer.Index)})
 			}
 		}
 	})

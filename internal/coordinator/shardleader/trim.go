@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
@@ -52,19 +54,54 @@ type trimJob struct {
 
 	// unresponsivePeerIDs failed a request of this job.
 	unresponsivePeerIDs []uint64
-	// verified and unreadable are the files that each peer returned to this job, and failed to return.
-	verified, unreadable map[uint64]seqset.Set
+	// readBacks is keyed by peer ID.
+	readBacks map[uint64]holderReadBack
 	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
-	compared, identical, empty evictionPlan
+	compared, empty evictionPlan
+	identical       map[evictionKey][]observation
 	// background has the discards and the records of bytes read. They run beside the later steps, so that they do not prolong the excess.
 	background sync.WaitGroup
+}
+
+// holderReadBack is what a trimJob has learned from reading one holder's copies.
+type holderReadBack struct {
+	observations []observation
+	// unreadable is the files that are damaged, or that the peer itself kept failing to return.
+	unreadable seqset.Set
+	// unknown is the files whose reads kept failing for other causes. They justify no eviction, but are no reason for one either.
+	unknown seqset.Set
+	// failureCount counts the reads in a row that gave no verdict.
+	failureCount int
+}
+
+// listDecidedFiles returns the files that the job does not read again.
+func (r holderReadBack) listDecidedFiles() seqset.Set {
+	return listIntactFiles(r.observations).Union(r.unreadable).Union(r.unknown)
+}
+
+// addResult notes a read of files. isPeerAtFault reports that the peer failed it without losing its connection.
+func (r *holderReadBack) addResult(files seqset.Set, result observation, isPeerAtFault bool) {
+	r.observations, r.unreadable = addObservation(r.observations, result), r.unreadable.Union(result.damaged)
+	undecided := files.Subtract(result.intact).Subtract(result.damaged)
+	if r.failureCount++; undecided != files {
+		r.failureCount = 0
+	}
+	switch {
+	case r.failureCount >= maxVerificationFailures && isPeerAtFault:
+		r.unreadable = r.unreadable.Union(undecided)
+	case r.failureCount >= maxVerificationFailures || r.failureCount > 0 && time.Since(result.time) >= peerCallTimeout:
+		r.unknown = r.unknown.Union(undecided)
+	}
+}
+
+func (j *trimJob) listVerifiedFiles(peerID uint64) seqset.Set {
+	return listIntactFiles(j.readBacks[peerID].observations)
 }
 
 // run takes each step from the current volume, so that changes during a long verification do not waste it.
 func (j *trimJob) run(ctx context.Context) error {
 	defer j.background.Wait()
-	j.verified, j.unreadable = map[uint64]seqset.Set{}, map[uint64]seqset.Set{}
-	j.compared, j.identical, j.empty = evictionPlan{}, evictionPlan{}, evictionPlan{}
+	j.readBacks, j.compared, j.empty, j.identical = map[uint64]holderReadBack{}, evictionPlan{}, evictionPlan{}, map[evictionKey][]observation{}
 	for range maxTrimSteps {
 		if err := j.slots.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
 			return err
@@ -147,7 +184,7 @@ func (j *trimJob) listSuspectCopies(volume *catalog.Volume, plan evictionPlan) m
 		if holder == nil || slices.Contains(j.unresponsivePeerIDs, peerID) {
 			continue
 		}
-		if files := evicted.Intersect(volume.ListCopies(holder)).Subtract(j.unreadable[peerID]); !files.IsEmpty() {
+		if files := evicted.Intersect(volume.ListCopies(holder)).Subtract(j.readBacks[peerID].unreadable); !files.IsEmpty() {
 			copies[peerID] = files
 		}
 	}
@@ -183,7 +220,7 @@ func (j *trimJob) probeHolders(ctx context.Context, volume *catalog.Volume, plan
 func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
 	jobs := map[uint64]*copyJob{}
 	addRead := func(peerID uint64, files seqset.Set) {
-		if files = files.Subtract(j.verified[peerID]); peerID == 0 || files.IsEmpty() {
+		if files = files.Subtract(j.readBacks[peerID].listDecidedFiles()); peerID == 0 || files.IsEmpty() {
 			return
 		}
 		if jobs[peerID] == nil {
@@ -198,26 +235,33 @@ func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan
 		addRead(peerID, files)
 	}
 	var reads sync.WaitGroup
-	for _, job := range jobs {
+	var mutex sync.Mutex
+	earlier := maps.Clone(j.readBacks)
+	for peerID, job := range jobs {
 		reads.Go(func() {
-			if err := j.copier.verifyStoredCopies(ctx, job); err != nil {
+			readBack := earlier[peerID]
+			if readBack.failureCount > 0 {
+				syncutil.Sleep(ctx, time.Duration(readBack.failureCount)*minRetryDelay) // The peer table has the time to show a lost connection.
+			}
+			result, err := j.copier.observeCopies(ctx, job)
+			if err != nil {
 				j.Logger.Debug("a remaining copy failed verification", "error", err)
 			}
 			j.background.Go(func() { j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes}) })
+			mutex.Lock()
+			defer mutex.Unlock()
+			readBack.addResult(job.files, result, job.hasPeerFailed && j.isConnected(result))
+			j.readBacks[peerID] = readBack
 		})
 	}
 	reads.Wait()
-	for peerID, job := range jobs {
-		j.verified[peerID] = j.verified[peerID].Union(job.copied)
-		j.unreadable[peerID] = j.unreadable[peerID].Union(job.files.Subtract(job.copied))
-	}
 	return len(jobs) == 0
 }
 
 // listUnprovenFiles returns those of an eviction's files whose remaining copy must be read back.
 func (j *trimJob) listUnprovenFiles(volume *catalog.Volume, key evictionKey, files seqset.Set) seqset.Set {
 	holder := volume.FindPeer(key.peerID)
-	return files.Subtract(j.identical[key]).Subtract(j.empty[key].Intersect(holder.Missing).Subtract(holder.Corrupt))
+	return files.Subtract(listIntactFiles(j.identical[key])).Subtract(j.empty[key].Intersect(holder.Missing).Subtract(holder.Corrupt))
 }
 
 func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, plan evictionPlan) error {
@@ -231,7 +275,7 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 			}
 		}
 		if key.remainingPeerID != 0 {
-			j.guard.noteRemainingCopies(holderKey{volume.ID, key.peerID}, key.remainingPeerID, files.Intersect(j.verified[key.remainingPeerID].Union(j.identical[key])))
+			j.guard.noteObservations(holderKey{volume.ID, key.peerID}, slices.Concat(j.readBacks[key.remainingPeerID].observations, j.identical[key])...)
 		}
 		batch.Commands = append(batch.Commands, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_EvictCopies{EvictCopies: &catalogpb.EvictCopies{
 			VolumeId: volume.ID, Placement: volume.FindPeer(key.peerID).Placement, Generations: []byte(files), SlotCount: uint32(j.slotCount),
