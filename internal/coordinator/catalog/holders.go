@@ -7,7 +7,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // hasFreeSlot reports whether every present and future file of a volume has a free slot.
@@ -97,7 +96,7 @@ func (t *shardTransaction) changeHolder(command *catalogpb.ChangeHolder) Result 
 	if isRemoved || isRenumbered {
 		volume.Holders = slices.DeleteFunc(volume.Holders, func(other Holder) bool { return other.Placement == holder.Placement })
 	}
-	if command.Change == catalogpb.ChangeHolder_CHANGE_FINISH_DROP && t.meta.CatalogVersion >= wire.CatalogVersion5 {
+	if command.Change == catalogpb.ChangeHolder_CHANGE_FINISH_DROP && t.hasCatalogVersion5() {
 		volume.setEmptiedTime(holder.PeerID, command.EmptiedTimeMs)
 	}
 	if isRemoved && !holder.Undelivered.IsEmpty() {

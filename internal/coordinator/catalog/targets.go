@@ -11,7 +11,7 @@ import (
 func (t *shardTransaction) raiseTarget(target uint32) {
 	if periods := t.meta.TargetPeriods; len(periods) == 0 || periods[len(periods)-1].Target < target {
 		period := &catalogpb.TargetPeriod{FirstVolumeCounter: t.meta.NextVolumeCounter, Target: target}
-		if t.meta.CatalogVersion >= wire.CatalogVersion5 && t.meta.GenerationBase != 0 {
+		if t.hasCatalogVersion5() && t.meta.GenerationBase != 0 {
 			period.FirstGeneration = t.meta.GenerationBase + 1
 		}
 		t.meta.TargetPeriods = append(periods, period)
