@@ -401,9 +401,11 @@ type CopyFilesRequest struct {
 	// With is_urgent: the files have at most one reachable copy, so they precede all others.
 	IsLastCopy bool `protobuf:"varint,45,opt,name=is_last_copy,json=isLastCopy,proto3" json:"is_last_copy,omitempty"`
 	// The gateway may end the request with is_deferred.
-	IsDeferrable  bool `protobuf:"varint,46,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeferrable bool `protobuf:"varint,46,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	// Limits the mean rate of the request's reads. Zero means no limit.
+	MaxBytesPerSecond int64 `protobuf:"varint,47,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -525,6 +527,13 @@ func (x *CopyFilesRequest) GetIsDeferrable() bool {
 		return x.IsDeferrable
 	}
 	return false
+}
+
+func (x *CopyFilesRequest) GetMaxBytesPerSecond() int64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
 }
 
 type CopyFilesResponse struct {
@@ -1176,7 +1185,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x88\x04\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xb9\x04\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -1191,7 +1200,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x11delays_activation\x18, \x01(\bR\x10delaysActivation\x12 \n" +
 	"\fis_last_copy\x18- \x01(\bR\n" +
 	"isLastCopy\x12#\n" +
-	"\ris_deferrable\x18. \x01(\bR\fisDeferrable\"\xb6\x04\n" +
+	"\ris_deferrable\x18. \x01(\bR\fisDeferrable\x12/\n" +
+	"\x14max_bytes_per_second\x18/ \x01(\x03R\x11maxBytesPerSecond\"\xb6\x04\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +

@@ -952,8 +952,10 @@ type VerifyPeerCopiesRequest struct {
 	MaxBytes int64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Counts as a failure what would otherwise set is_deferred.
 	RefusesDeferral bool `protobuf:"varint,6,opt,name=refuses_deferral,json=refusesDeferral,proto3" json:"refuses_deferral,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Limits the rate of a batch that exceeds max_bytes. Zero means no limit.
+	MaxBytesPerSecond int64 `protobuf:"varint,7,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VerifyPeerCopiesRequest) Reset() {
@@ -1026,6 +1028,13 @@ func (x *VerifyPeerCopiesRequest) GetRefusesDeferral() bool {
 		return x.RefusesDeferral
 	}
 	return false
+}
+
+func (x *VerifyPeerCopiesRequest) GetMaxBytesPerSecond() int64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
 }
 
 type VerifyPeerCopiesResponse struct {
@@ -1168,14 +1177,15 @@ const file_wire_verification_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x04 \x01(\x03R\fpendingBytes\x12\x19\n" +
 	"\bhas_work\x18\x05 \x01(\bR\ahasWork\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\a \x01(\tR\x05state\"\xcf\x01\n" +
+	"\x05state\x18\a \x01(\tR\x05state\"\x80\x02\n" +
 	"\x17VerifyPeerCopiesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x03R\x05jobId\x12\x17\n" +
 	"\apeer_id\x18\x03 \x01(\x06R\x06peerId\x12&\n" +
 	"\x0ffirst_volume_id\x18\x04 \x01(\x06R\rfirstVolumeId\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12)\n" +
-	"\x10refuses_deferral\x18\x06 \x01(\bR\x0frefusesDeferral\"\xa7\x01\n" +
+	"\x10refuses_deferral\x18\x06 \x01(\bR\x0frefusesDeferral\x12/\n" +
+	"\x14max_bytes_per_second\x18\a \x01(\x03R\x11maxBytesPerSecond\"\xa7\x01\n" +
 	"\x18VerifyPeerCopiesResponse\x12$\n" +
 	"\x0enext_volume_id\x18\x01 \x01(\x06R\fnextVolumeId\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12+\n" +
