@@ -18,8 +18,18 @@ func (p *Population) estimateRelativeLoss(volume *Volume) float64 {
 	}
 	for _, holders := range [...][]PeerIndex{volume.Holders, volume.UndeliveredHolders} {
 		for _, holder := range holders {
-			loss *= 1 - (1-massDepartureShare)*float64(p.estimateSurvival(holder))
+			survival := 1.0
+			if p.mayBeLost(holder) {
+				survival = float64(p.estimateSurvival(holder))
+			}
+			loss *= 1 - (1-massDepartureShare)*survival
 		}
 	}
 	return loss
+}
+
+// mayBeLost reports whether a peer's absence has lasted a day and is no longer ordinary, or has reached DepartureTimeout. Until
+// then it is no reason to replace a copy, so no history of other peers can make a night start repairs.
+func (p *Population) mayBeLost(index PeerIndex) bool {
+	return p.getAbsence(index) >= min(day, p.settings.DepartureTimeout) && p.isOverdue(index)
 }

@@ -11,11 +11,11 @@ var highFloorSettings = Settings{Target: 8, Spare: 4, Floor: 6, DepartureTimeout
 
 func TestSurvivalFollowsHowAbsencesEnded(t *testing.T) {
 	for _, returningShare := range []float64{0.2, 0.8} {
-		// Every peer but the first departs on day 2. Some return after 5 days, and the others never.
+		// Every peer but the first departs on day 8. Some return after 5 days, and the others never.
 		const peerCount = 1000
 		population := newOnlinePopulation(highFloorSettings, peerCount)
 		replaySchedule(population, 30*day, 6*time.Hour, func(index int, now time.Duration) bool {
-			return index == 0 || now < 2*day || now >= 7*day && float64(index) < returningShare*peerCount
+			return index == 0 || now < 8*day || now >= 13*day && float64(index) < returningShare*peerCount
 		})
 		population.Observe(0, Offline, 30*day)
 		population.Advance(34 * day)
@@ -76,5 +76,37 @@ func TestVolumeWaitsInClusterWithFewerPeersThanFloor(t *testing.T) {
 	volumes := []Volume{{Holders: listRange(0, 4)}}
 	if transfers := NewPlanner(newOnlinePopulation(highFloorSettings, 4), 1, 1).PlanRepairs(volumes); len(transfers) > 0 || volumes[0].WaitUntil != minWait {
 		t.Errorf("got %v and WaitUntil %v; expected no transfer and %v", transfers, volumes[0].WaitUntil, minWait)
+	}
+}
+
+// newPopulationWithLeavers returns 60 peers that are offline at night, at midnight of day 21. 180 others were always online
+// for tenure, and have left for good.
+func newPopulationWithLeavers(tenure time.Duration) *Population {
+	population := newOnlinePopulation(highFloorSettings, 240)
+	replaySchedule(population, 21*day, time.Hour, func(index int, now time.Duration) bool {
+		return index < 60 && (index%2 == 0 || isInDailyPeriod(now, 8, 14)) || now < tenure
+	})
+	return population
+}
+
+func TestVisitorsDoNotLowerSurvivalOfRegularPeers(t *testing.T) {
+	population := newPopulationWithLeavers(3 * time.Hour)
+	visitor := addOnlinePeer(population, PeerSpec{})
+	population.Observe(visitor, Offline, population.now+time.Hour)
+	if regular, actual := population.estimateSurvival(1), population.estimateSurvival(visitor); regular < 0.98 || actual > 0.7 {
+		t.Errorf("survival is %.2f for a regular peer and %.2f for a visitor; expected over 0.98 and under 0.7", regular, actual)
+	}
+}
+
+func TestNightReplacesNoCopyWhateverOtherPeersDid(t *testing.T) {
+	for _, tenure := range []time.Duration{3 * time.Hour, 3 * day, 8 * day} {
+		population := newPopulationWithLeavers(tenure)
+		// Three holders of the second volume depart for the first time.
+		for _, index := range []PeerIndex{20, 22, 24} {
+			population.Observe(index, Offline, population.now)
+		}
+		if ids := listRepairedIDs(population, Volume{ID: 1, Holders: []PeerIndex{0, 2, 4, 1, 3, 5, 7, 9}}, Volume{ID: 2, Holders: []PeerIndex{0, 2, 4, 20, 22, 24, 1, 3}}); len(ids) > 0 {
+			t.Errorf("volumes %v are repaired after peers with a tenure of %v left; expected none", ids, tenure)
+		}
 	}
 }

@@ -134,7 +134,7 @@ func (p *Population) recordHistory(index PeerIndex) {
 			h.week.addInterval(start, p.now, true)
 		} else {
 			kind = arrival
-			p.survival.addAbsence(startAge, startAge+p.now-start)
+			p.getSurvivalModel(index).addAbsence(startAge, startAge+p.now-start)
 			h.absentHours.addHours(start, min(p.now, start+maxRoutineAbsence-startAge))
 			h.week.addInterval(start, min(p.now, start+maxWeekendAbsence-startAge), false)
 		}
@@ -157,7 +157,7 @@ func (p *Population) recordTransition(index PeerIndex, kind transition) {
 	}
 	longest, hours := &peer.history.longestAbsenceHours, float32(age.Hours())
 	longest[0], longest[1] = max(longest[0], hours), max(longest[1], min(longest[0], hours))
-	if p.survival.addReturn(age); age < maxRoutineAbsence {
+	if p.getSurvivalModel(index).addReturn(age); age < maxRoutineAbsence {
 		peer.history.arrivals[getSlot(p.now)]++
 	}
 }

@@ -12,12 +12,15 @@ const (
 	labelSuspectedNetwork
 	labelKindCount
 
+	// These have a time and no name.
+	labelDiskLoss         LabelKind = 0x20
+	labelRepeatedDiskLoss LabelKind = 0x21
 	// labelRemovalFlag marks the removal of a label. A program ignores the kinds that it does not know.
 	labelRemovalFlag LabelKind = 0x40
 )
 
-// LearnedLabel is a zone or network that an outage has shown. It lasts longer than the stored history of presence, so
-// a coordinator stores it too.
+// LearnedLabel is a zone or network that an outage has shown, or the loss of a disk. The stored history of presence
+// does not keep it, so a coordinator stores it too.
 type LearnedLabel struct {
 	Kind LabelKind
 	Name string
@@ -42,13 +45,14 @@ func (p *Population) ListLearnedLabels(index PeerIndex) (labels []LearnedLabel) 
 			labels = append(labels, LearnedLabel{Kind: LabelKind(kind) | labelRemovalFlag, Time: learned.time})
 		}
 	}
-	return labels
+	return append(labels, p.peers[index].diskLosses.listLabels(p.now)...)
 }
 
 // MergeLearnedLabels takes from a result of ListLearnedLabels, of any Population, what is later than the peer's own
 // evidence. So a Population that missed an outage cannot erase what another has learned from it. MergeLearnedLabels
 // needs exclusive access. The factors change when the time next advances.
 func (p *Population) MergeLearnedLabels(index PeerIndex, labels []LearnedLabel) {
+	p.peers[index].diskLosses.mergeLabels(labels)
 	for kind, learned := range p.peers[index].labels.listLearned() {
 		intern := p.labels.internZone
 		if LabelKind(kind) >= labelNetwork {

@@ -244,6 +244,9 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 	if score < s.bestScore && s.gap != nil {
 		score += float64(gapWeight * p.estimateGapRisk(index, s.gap))
 	}
+	if score < s.bestScore && p.population.isVolatile(index) {
+		score += volatilePrice
+	}
 	if score >= s.bestScore {
 		return isUnderLimit
 	}

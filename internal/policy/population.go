@@ -32,8 +32,9 @@ type Population struct {
 	labels      labelTable
 	departures  departureLog
 	calibration calibration
-	survival    survivalModel
 	weekend     weekend
+	// survivalModels is indexed by tenure class.
+	survivalModels [len(tenureClassEnds) + 1]survivalModel
 
 	// hasStaleFactors is set from a change by MergeLearnedLabels until the next learnGroups.
 	hasStaleFactors bool
@@ -62,6 +63,8 @@ type peerStatus struct {
 	presence     Presence
 	// isMember marks an accepting peer that has been online and had not expired at its last update.
 	isMember bool
+	// tenureClass is that at the end of the last session.
+	tenureClass uint8
 }
 
 // placementProfile holds everything that scoring a candidate reads, in two cache lines.
@@ -85,6 +88,7 @@ type peerRecord struct {
 	history        history
 	forecast       forecast
 	labels         peerLabels
+	diskLosses     diskLosses
 	uplink         float64
 	candidateIndex int32
 	isAccepting    bool
@@ -95,7 +99,7 @@ type peerRecord struct {
 func NewPopulation(settings Settings) *Population {
 	p := &Population{settings: settings, labels: newLabelTable()}
 	p.calibration.updateFactors(1)
-	p.survival.updateProbabilities(1)
+	p.updateSurvivalModels(1)
 	return p
 }
 
@@ -147,6 +151,9 @@ func (p *Population) Observe(index PeerIndex, presence Presence, now time.Durati
 	}
 	p.recordPresence(index, presence)
 	p.recordHistory(index)
+	if status.presence == Online {
+		status.tenureClass = getTenureClass(peer.history.observedHours.sum())
+	}
 	absence := p.getAbsence(index)
 	switch {
 	case presence == Online:
@@ -186,7 +193,7 @@ func (p *Population) Advance(now time.Duration) {
 	if elapsed := now.Truncate(calibrationInterval) - previous.Truncate(calibrationInterval); elapsed > 0 {
 		decay := math.Exp(-float64(elapsed) / float64(historyLifetime))
 		p.calibration.updateFactors(decay)
-		p.survival.updateProbabilities(decay)
+		p.updateSurvivalModels(decay)
 		p.assignBands()
 		if now/periodDuration != previous/periodDuration {
 			p.learnWeekend()

@@ -21,7 +21,18 @@ const (
 // absenceBucketEnds are in multiples of survivalStep.
 var absenceBucketEnds = [...]int{3, 6, 12, 18, 24, 36, 48, 72, 96, 132, 180, 252, 360, survivalStepCount}
 
-// survivalModel estimates whether an absent peer returns, from how all peers' absences of that length ended. It
+// tenureClassEnds divide peers by the hours for which they were observed before an absence. Many volunteers try the peer
+// and never return, which says nothing about those who have stayed.
+var tenureClassEnds = [...]float32{newcomerHours, 7 * 24}
+
+func getTenureClass(observedHours float32) (class uint8) {
+	for int(class) < len(tenureClassEnds) && observedHours >= tenureClassEnds[class] {
+		class++
+	}
+	return class
+}
+
+// survivalModel estimates whether an absent peer returns, from how absences of that length ended in its tenure class. It
 // estimates rates of return, so absences that still last are evidence too.
 type survivalModel struct {
 	// returns holds the number of returns in each bucket as actual, and the hours of absence in it as predicted.
@@ -70,6 +81,16 @@ func (m *survivalModel) updateProbabilities(decay float64) {
 	}
 }
 
+func (p *Population) getSurvivalModel(index PeerIndex) *survivalModel {
+	return &p.survivalModels[p.statuses[index].tenureClass]
+}
+
+func (p *Population) updateSurvivalModels(decay float64) {
+	for class := range p.survivalModels {
+		p.survivalModels[class].updateProbabilities(decay)
+	}
+}
+
 // estimateSurvival returns the probability that a holder's copies will be reachable again.
 func (p *Population) estimateSurvival(index PeerIndex) float32 {
 	if p.Classify(index).IsReachable() {
@@ -79,5 +100,5 @@ func (p *Population) estimateSurvival(index PeerIndex) float32 {
 	if absence >= maxAbsence || absence/maxAbsenceTimeouts >= p.settings.DepartureTimeout {
 		return 0
 	}
-	return p.survival.probabilities[absence/survivalStep]
+	return p.getSurvivalModel(index).probabilities[absence/survivalStep]
 }

@@ -140,11 +140,28 @@ func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIn
 			// A volume at risk needs a copy sooner than a group.
 			exists = exists && (best != noPeer || repair.urgency == UrgencyRoutine && !p.isBaseline)
 		}
+		if exists && best != noPeer && population.isVolatile(best) {
+			return p.replaceVolatileDestination(volume, &s, repair, best)
+		}
 		if exists || !s.required.group {
 			return best
 		}
 		s.required.group = false
 	}
+}
+
+// replaceVolatileDestination returns a new holder that is not volatile, or else destination. A routine repair waits for a busy one.
+func (p *Planner) replaceVolatileDestination(volume *Volume, s *search, repair pendingRepair, destination PeerIndex) PeerIndex {
+	s.isEligible = func(index PeerIndex) bool {
+		return !p.population.isVolatile(index) && !slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
+	}
+	switch {
+	case !repair.hasFreeSlot || !p.findCandidate(s, repairSampleCount):
+		return destination
+	case repair.urgency == UrgencyRoutine && p.isBusyDestination(s.best, repair.urgency):
+		return noPeer
+	}
+	return s.best
 }
 
 func (p *Planner) isBusyDestination(index PeerIndex, urgency Urgency) bool {
@@ -183,6 +200,9 @@ func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, requi
 		}
 		exists = true
 		cost := p.set.computeIndependentCost(profile) * p.set.computeOutageMultiplier(profile)
+		if population.isVolatile(holder) {
+			cost += volatilePrice
+		}
 		if (urgency == UrgencyLastCopy || !p.isBusyDestination(holder, urgency)) && cost < bestCost {
 			best, bestCost = holder, cost
 		}

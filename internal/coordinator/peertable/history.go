@@ -22,7 +22,7 @@ const (
 	ModelSaveInterval = 6 * time.Hour
 	// modelVersion must increase when the policy derives other values from the same history.
 	// TestModelVersionMatchesThePolicy detects such a change.
-	modelVersion = 4
+	modelVersion = 5
 )
 
 // History is the root group's record of the peers.

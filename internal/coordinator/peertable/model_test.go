@@ -61,7 +61,7 @@ func TestDecodedPopulationEvolvesLikeTheOriginal(t *testing.T) {
 
 // heapimage detects a change of the model's layout, but not a change of what its fields mean.
 func TestModelVersionMatchesThePolicy(t *testing.T) {
-	const expectedVersion, expectedFingerprint = 4, "e1d92eee2f481a6a"
+	const expectedVersion, expectedFingerprint = 5, "e1d92eee2f481a6a"
 	population, digest := newModelPopulation(), sha256.New()
 	observeDays(population, 0, 20)
 	for index := range policy.PeerIndex(modelPeerCount) {

@@ -30,3 +30,10 @@ func (r *PeerTable) NotePassedProbe(peerID uint64) {
 	peer.PassedProbeCount++
 	r.publish(peer)
 }
+
+// NoteLostDisk tells the policy that a peer was found without any of a shard's copies.
+func (r *PeerTable) NoteLostDisk(peerID uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.table.Population.NoteLostDisk(r.putPeer(peerID, nil).Index)
+}

@@ -67,6 +67,9 @@ func (t *transferScheduler) finishTransfer(kind taskKind, state *volumeState, sl
 	}
 	if err == nil || errors.Is(err, context.Canceled) {
 		state.forgetInterruption(peerID)
+		if err != nil && kind == taskRepair && state.repairBackoff != nil { // The holder that returned may depart again.
+			state.interruption = &interruption{peerID: peerID, endTime: time.Now()}
+		}
 		return
 	}
 	if kind == taskRepair && state.noteInterruption(job, duration) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,9 @@ func (r *reconciler) takeInventory(ctx context.Context, peerID uint64, volumeIDs
 		if !claimed.IsEmpty() {
 			claims = append(claims, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID, Placement: placement, Listed: []byte(claimed)})
 		}
+	}
+	if len(losses) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(stored)), func(files seqset.Set) bool { return !files.IsEmpty() }) {
+		r.PeerTable.NoteLostDisk(peerID)
 	}
 	for batch := range slices.Chunk(losses, maxUpdatesPerCommand) {
 		if err := r.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {

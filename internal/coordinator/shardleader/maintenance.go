@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -142,10 +143,10 @@ func (m *maintenance) applyChanges() {
 	})
 	m.markDueVolumes()
 	for len(m.index.dirty) > 0 {
-		m.placer.plan(func(*peertable.Table) {
+		m.placer.plan(func(table *peertable.Table) {
 			count := 0
 			for state := range m.index.dirty {
-				m.assessVolume(state)
+				m.assessVolume(table.Population, state)
 				delete(m.index.dirty, state)
 				if count++; count == assessBatchSize {
 					return
@@ -158,9 +159,11 @@ func (m *maintenance) applyChanges() {
 }
 
 // assessVolume recounts a volume's copies, and notes whether it needs work. The planner must be locked.
-func (m *maintenance) assessVolume(state *volumeState) {
+func (m *maintenance) assessVolume(population *policy.Population, state *volumeState) {
 	volume := state.volume
-	if state.assessed != volume {
+	// Without a change of the catalog, only a holder's return ends the need for a repair.
+	hasChanged := state.assessed != volume
+	if hasChanged {
 		m.addLoad(state.assessed, -1)
 		if m.addLoad(volume, 1); volume.LiveBytes > 0 || volume.Pending.IsEmpty() {
 			m.placer.endProvisionalLoad(volume.ID)
@@ -200,9 +203,17 @@ func (m *maintenance) assessVolume(state *volumeState) {
 	m.transfers.updateUrgency(state)
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
 	if work.repair != nil {
+		wasNeeded := !work.repair.listNeededFiles().IsEmpty()
 		if work.repair.lacking.Store(&lacking); work.repair.listNeededFiles().IsEmpty() {
 			work.transfer.cancel()
+			if wasNeeded && !hasChanged {
+				state.repairBackoff = cmp.Or(state.repairBackoff, &policy.RepairBackoff{})
+				population.ExtendBackoff(state.repairBackoff)
+			}
 		}
+	}
+	if state.repairBackoff != nil && work.atRisk.IsEmpty() && belowFloor.Intersect(state.counted.listBelow(int(m.Settings.Floor))).IsEmpty() {
+		work.waitUntil = state.repairBackoff.Until
 	}
 }
 

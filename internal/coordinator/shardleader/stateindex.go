@@ -25,6 +25,8 @@ type volumeState struct {
 	failedDestinations map[uint64]destinationFailure
 	// interruption is nil for nearly all volumes.
 	interruption *interruption
+	// repairBackoff is nil for nearly all volumes.
+	repairBackoff *policy.RepairBackoff
 	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
 	isPurged bool
 }

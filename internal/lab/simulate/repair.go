@@ -32,7 +32,7 @@ func (h *shard) startRepairs() {
 			counters.needsRepair, counters.isQueued = false, false
 			continue
 		}
-		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay {
+		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay && !h.isInBackoff(id) {
 			h.candidates = append(h.candidates, policy.Volume{ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders})
 		}
 	}
@@ -57,6 +57,12 @@ func (h *shard) startRepairs() {
 		}
 	}
 	h.repairQueue = slices.DeleteFunc(h.repairQueue, func(id int32) bool { return !h.counters[id].isQueued })
+}
+
+// isInBackoff reports whether a cancelled repair delays the volume's next one.
+func (h *shard) isInBackoff(id int32) bool {
+	return h.simulation.now < h.volumes[id].backoff.Until && int(h.counters[id].reachableCount) >= h.settings.GetUrgentFloor() &&
+		h.countCopies(id) >= h.settings.Floor
 }
 
 func (h *shard) forgetOfflineHolders(id int32) {
@@ -122,6 +128,9 @@ func (h *shard) cancelTransfers() {
 		if isUseful && destination.isOnline && h.random.Float64()*float64(t.plan.Bytes) > t.remainingBytes {
 			h.activateCopy(t)
 			return true
+		}
+		if h.counters[t.plan.VolumeID].reachableCount >= h.stopAt && h.settings.Name == policy.NameHoldfast {
+			h.simulation.population.ExtendBackoff(&h.volumes[t.plan.VolumeID].backoff)
 		}
 		h.finishTransfer(t)
 		h.addLoad(t.plan.Destination, -1)

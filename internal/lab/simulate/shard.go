@@ -14,6 +14,7 @@ type volume struct {
 	// belowFloorSince is valid while needsRepair is set.
 	belowFloorSince time.Duration
 	isTransferring  bool
+	backoff         policy.RepairBackoff
 	// maxCopyCount is the largest number of copies that have existed at once.
 	maxCopyCount int16
 }

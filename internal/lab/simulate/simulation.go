@@ -259,6 +259,10 @@ func (s *simulation) applyEvents() {
 		}
 		p.onlineSince, p.onlineUntil = event.Time, s.trace.Peers[event.Peer].Sessions[p.nextSession].End
 		p.nextSession++
+		if event.Wiped && p.usedBytes > 0 {
+			s.population.Advance(event.Time)
+			s.population.NoteLostDisk(current.peer)
+		}
 		if !p.isSeenOnline {
 			s.population.Advance(event.Time)
 			current.wasExpired = s.population.Classify(current.peer) == policy.StateExpired

@@ -1,0 +1,14 @@
+# Visitors, short absences and wiped peers each caused a repair storm
+
+**Found by** two model testers, on real processes.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After 180 volunteers had tried the peer once, an ordinary day copied 48 to 95% of the store. | One table estimated every absent peer's return, so three sleeping regulars looked like a lost copy. | One table for each of three tenures. Whatever they say, a holder counts in full for its first day away, and while its absence is ordinary. | `TestVisitorsDoNotLowerSurvivalOfRegularPeers`, `TestNightReplacesNoCopyWhateverOtherPeersDid` |
+| Ten short absences of one holder sent a volume at `floor` 3.4 to 4.4 times, and made no copy. | Each absence started the repair, and each return cancelled it without a trace. | A cancellation delays the next routine repair, from 10 minutes to 12 hours, and keeps the destination that has the parts. | `TestShortAbsencesDoNotRestartRepairEachTime` |
+| Four peers that started empty each night drew 160% of the store on the first day, and 30% on the sixth. | They ranked as stable and empty. | A peer that lost its copies twice is the last choice for 30 days. | `TestRepairAvoidsPeersThatKeepLosingTheirDisks`, `TestVolatilePeerIsLastChoice` |
+
+**Rejected.** Tenure alone: volunteers who stay for eight days and leave would start the same storm. A delay before the first repair: the volume has really lost copies, and a small one is done before its holder returns.
+The peers' reported used bytes as the sign of a wipe: gateways publish them in steps of at least 1 MiB.
+
+**Cost.** See [the safety rules](../repair-safety-rules.md). `TestSurvivalFollowsHowAbsencesEnded` now has its departures on day 8 instead of 2, so that all peers have one tenure.
