@@ -79,7 +79,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	p.syncPopulation()
 	p.repairs = p.repairs[:0]
 	for index := range volumes {
-		urgency := p.getUrgency(&volumes[index])
+		urgency := p.GetUrgency(&volumes[index])
 		if p.IsAtTransferLimit(urgency) {
 			continue
 		}

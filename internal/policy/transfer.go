@@ -50,8 +50,8 @@ type transferBudget struct {
 	reservedPlan uint64
 }
 
-// getUrgency returns UrgencyRoutine for every volume of a baseline, which has no budgets by urgency.
-func (p *Planner) getUrgency(volume *Volume) Urgency {
+// GetUrgency returns UrgencyRoutine for every volume of a baseline, which has no budgets by urgency.
+func (p *Planner) GetUrgency(volume *Volume) Urgency {
 	switch reachableCount, _ := p.population.countStates(volume.Holders); {
 	case p.isBaseline || reachableCount >= p.population.settings.GetUrgentFloor():
 		return UrgencyRoutine

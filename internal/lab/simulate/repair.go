@@ -2,6 +2,7 @@ package simulate
 
 import (
 	"slices"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/policy"
 )
@@ -11,6 +12,7 @@ type transfer struct {
 	// source starts as plan.Source, and is replaced if that departs.
 	source         policy.PeerIndex
 	remainingBytes float64
+	startTime      time.Duration
 	// cause is the total that receives the bytes if the transfer completes.
 	cause *float64
 }
@@ -25,6 +27,7 @@ func (h *shard) startRepairs() {
 		}
 	}
 	delete(h.waitingByStep, step)
+	h.updateUrgencies()
 	h.candidates = h.candidates[:0]
 	for _, id := range h.repairQueue {
 		counters := &h.counters[id]
@@ -43,7 +46,9 @@ func (h *shard) startRepairs() {
 	for _, plan := range planRepairs(h.candidates) {
 		id := int32(plan.VolumeID)
 		h.volumes[id].isTransferring = true
-		h.transfers = append(h.transfers, transfer{plan: plan, source: plan.Source, remainingBytes: float64(plan.Bytes), cause: h.findCause(id)})
+		h.transfers = append(h.transfers, transfer{
+			plan: plan, source: plan.Source, remainingBytes: float64(plan.Bytes), startTime: s.now, cause: h.findCause(id),
+		})
 		h.addLoad(plan.Destination, 1)
 		h.totals.startedRepairs++
 		if h.settings.Name == policy.NameTotalRecall {
@@ -57,6 +62,19 @@ func (h *shard) startRepairs() {
 		}
 	}
 	h.repairQueue = slices.DeleteFunc(h.repairQueue, func(id int32) bool { return !h.counters[id].isQueued })
+}
+
+// updateUrgencies moves each running transfer to the budgets of its volume's present urgency.
+func (h *shard) updateUrgencies() {
+	if h.settings.Name != policy.NameHoldfast {
+		return
+	}
+	for index := range h.transfers {
+		plan := &h.transfers[index].plan
+		if urgency := h.planner.GetUrgency(&policy.Volume{Holders: h.volumes[plan.VolumeID].holders}); urgency != plan.Urgency {
+			h.planner.SetUrgency(plan, urgency)
+		}
+	}
 }
 
 // isInBackoff reports whether a cancelled repair delays the volume's next one.

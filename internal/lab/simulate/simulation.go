@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -41,9 +42,8 @@ type peer struct {
 	uplink, readRate, idleRate float64
 	budget                     trafficBudget
 	// usedBytes includes staged transfers.
-	usedBytes     int64
-	nextSession   int32
-	outgoingCount int32
+	usedBytes   int64
+	nextSession int32
 	// uplinkUnits is the uplink, from 1 to requiredUplinkUnits.
 	uplinkUnits       int32
 	hasMeasuredUplink bool
@@ -84,6 +84,9 @@ type simulation struct {
 
 	cappedPeers      []policy.PeerIndex
 	budgetsUpdatedAt time.Duration
+
+	// transferQueue is reused between steps.
+	transferQueue []queuedTransfer
 
 	router   readRouter
 	recorder recorder
@@ -204,7 +207,13 @@ func countMembers(source *trace.Trace) (largest int) {
 
 // runStep advances by one step, lets each shard react, and then runs the transfers through the next step.
 func (s *simulation) runStep() {
-	s.now += s.options.Step
+	s.advanceTo(s.now + s.options.Step)
+	s.advanceTransfers(s.options.Step)
+}
+
+// advanceTo applies the trace up to now, and lets each shard react.
+func (s *simulation) advanceTo(now time.Duration) {
+	s.now = now
 	s.applyEvents()
 	if s.now%time.Hour == 0 {
 		s.reportUplinks()
@@ -222,7 +231,6 @@ func (s *simulation) runStep() {
 		s.sampleReads()
 		s.recordHour()
 	}
-	s.advanceTransfers()
 }
 
 // runShards calls function for every shard, and returns when all calls have returned.
@@ -321,24 +329,38 @@ func (s *simulation) updateAccepting(index policy.PeerIndex) {
 	s.population.SetAccepting(index, hasCapacity && !p.budget.isReadOnly)
 }
 
-// advanceTransfers runs the transfers until the next step. Those from one source share what reads leave of its uplink.
-func (s *simulation) advanceTransfers() {
-	visitTransfers := func(visit func(*shard, *transfer)) {
-		for _, current := range s.shards {
-			for index := range current.transfers {
-				visit(current, &current.transfers[index])
-			}
+// queuedTransfer is a transfer in its source's order.
+type queuedTransfer struct {
+	*transfer
+	owner          *shard
+	reachableCount int16
+}
+
+// advanceTransfers runs the transfers for length. Those from one source get what reads leave of its uplink in the
+// order of its gateway: fewest reachable copies first, and then the earliest.
+func (s *simulation) advanceTransfers(length time.Duration) {
+	s.transferQueue = s.transferQueue[:0]
+	for _, current := range s.shards {
+		for index := range current.transfers {
+			t := &current.transfers[index]
+			s.transferQueue = append(s.transferQueue, queuedTransfer{t, current, current.counters[t.plan.VolumeID].reachableCount})
 		}
 	}
-	visitTransfers(func(_ *shard, t *transfer) { s.peers[t.source].outgoingCount++ })
-	visitTransfers(func(owner *shard, t *transfer) {
+	slices.SortStableFunc(s.transferQueue, func(a, b queuedTransfer) int {
+		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.reachableCount, b.reachableCount), cmp.Compare(a.startTime, b.startTime))
+	})
+	var busySeconds float64
+	for index, t := range s.transferQueue {
+		if index == 0 || t.source != s.transferQueue[index-1].source {
+			busySeconds = 0
+		}
 		source := &s.peers[t.source]
-		rate := max(source.uplink-source.readRate, minRepairShare*source.uplink) / float64(source.outgoingCount)
-		end := min(s.now+s.options.Step, source.onlineUntil, s.peers[t.plan.Destination].onlineUntil)
-		sentBytes := min(rate*max(end-s.now, 0).Seconds(), t.remainingBytes)
+		rate := max(source.uplink-source.readRate, minRepairShare*source.uplink)
+		end := min(s.now+length, source.onlineUntil, s.peers[t.plan.Destination].onlineUntil)
+		sentBytes := min(rate*max((end-s.now).Seconds()-busySeconds, 0), t.remainingBytes)
+		busySeconds += sentBytes / rate
 		t.remainingBytes -= sentBytes
 		source.budget.spentBytes += sentBytes
-		owner.totals.repairBytes += sentBytes
-	})
-	visitTransfers(func(_ *shard, t *transfer) { s.peers[t.source].outgoingCount = 0 })
+		t.owner.totals.repairBytes += sentBytes
+	}
 }
