@@ -212,8 +212,9 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 			}
 		}
 	}
-	if state.repairBackoff != nil && work.atRisk.IsEmpty() && belowFloor.Intersect(state.counted.listBelow(int(m.Settings.Floor))).IsEmpty() {
-		work.waitUntil = state.repairBackoff.Until
+	if backoff := state.repairBackoff; backoff != nil && backoff.Until > m.index.policyTime && work.atRisk.IsEmpty() &&
+		belowFloor.Intersect(state.counted.listBelow(int(m.Settings.Floor))).IsEmpty() {
+		work.waitUntil = backoff.Until
 	}
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	BaselineRepairDelay time.Duration
 	// PeerCount, unless 0, replaces each scenario's own.
 	PeerCount, SeedCount int
+	// SeedOffset is the number of seeds to skip, which earlier evaluations have used.
+	SeedOffset int
 	// StorageScale multiplies the archive's size and every quota.
 	StorageScale    float64
 	UsesTuningSeeds bool
@@ -63,6 +65,9 @@ func NewDefaultOptions() Options {
 func (o *Options) Validate() error {
 	if o.SeedCount < 1 || o.SeedCount > maxSeedCount {
 		return fmt.Errorf("seed count is %d; expected 1 to %d", o.SeedCount, maxSeedCount)
+	}
+	if o.SeedOffset < 0 || o.SeedOffset > maxSeedCount-o.SeedCount {
+		return fmt.Errorf("seed offset is %d; expected 0 to %d", o.SeedOffset, maxSeedCount-o.SeedCount)
 	}
 	if !(o.StorageScale >= minStorageScale && o.StorageScale <= 1) {
 		return fmt.Errorf("storage scale is %v; expected %v to 1", o.StorageScale, minStorageScale)
@@ -90,7 +95,7 @@ func (o *Options) listCases() (cases []*Case) {
 				description.PeerCount, description.Days = cmp.Or(o.PeerCount, scenario.value.peerCount), scenario.value.days+hindsightDays
 				description.HabitChangeShare, description.HabitChangeDay = scenario.value.habitChangeShare, habitChangeDay
 				for offset := range uint64(o.SeedCount) {
-					description.Seed = firstSeed + offset
+					description.Seed = firstSeed + uint64(o.SeedOffset) + offset
 					cases = append(cases, &Case{
 						Scenario: scenario.name, Disaster: disaster.name, Population: population.name, Seed: description.Seed,
 						Uplinks: cmp.Or(description.Uplinks, trace.UplinksTiered), scenario: scenario.value, addDisaster: disaster.value, description: description,

@@ -56,6 +56,7 @@ func TestEachDisasterChangesTheResult(t *testing.T) {
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, modify := range map[string]func(*Options){
 		`scenario is "other"`: func(o *Options) { o.Scenarios = []string{"other"} },
+		"seed offset is 90":   func(o *Options) { o.SeedOffset = 90 },
 		"scenarios is empty":  func(o *Options) { o.Scenarios = nil },
 		`population is "x"`:   func(o *Options) { o.Populations = []string{"x"} },
 		`disaster is "x"`:     func(o *Options) { o.Disasters = []string{"x"} },

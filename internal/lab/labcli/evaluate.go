@@ -40,6 +40,7 @@ The defaults take about two CPU-hours.`,
 	flags.Float64Var(&options.StorageScale, "storage-scale", options.StorageScale, "factor for the archive's size and every quota; running time is about proportional to it")
 	flags.IntVar(&options.PeerCount, "peers", 0, "members of each trace (default: 4,000 for 60 days, and 1,000 for years)")
 	flags.IntVar(&options.SeedCount, "seed-count", options.SeedCount, "traces for each scenario, disaster and population")
+	flags.IntVar(&options.SeedOffset, "seed-offset", 0, "seeds to skip, for traces that no earlier evaluation has used")
 	flags.BoolVar(&options.UsesTuningSeeds, "tuning", false, "generate traces from seed 101 instead of 11; use it whenever a result guides a change")
 	addModelFlags(flags, &options.Model)
 	return command
