@@ -18,7 +18,9 @@ func TestShortAbsencesDoNotRestartRepairEachTime(t *testing.T) {
 		s.editPeers(func(peer *mockPeer) { peer.downlink = largeFileSize / int64(largeTransferTime.Seconds()) }, s.ListOnlinePeers()...)
 		var destinationIDs []uint64
 		s.withLock(func() {
-			s.onBatch = func(request *wire.CopyFilesRequest) { destinationIDs = append(destinationIDs, request.DestinationPeerId) }
+			s.onBatch = func(request *wire.CopyFilesRequest) {
+				destinationIDs = append(destinationIDs, request.DestinationPeerId)
+			}
 		})
 		for range 30 {
 			s.setOnline(false, holderIDs[2])
