@@ -35,7 +35,8 @@ nothing, and can be repeated. It changes nothing unless enough stores answer.
 
 With --accept-loss it continues from the most complete history that it can reach: that of a log store, a coordinator or
 the backup FILE. Later changes are undone, deletes included. It suspends every credential, prints a new one, and closes
-the public buckets. Run recover afterwards. If no history remains, pass the lost cluster's --shards and other settings.
+the public buckets. Run recover afterwards. If two histories conflict, choose one with --only-from. If a group has no
+history, pass the lost cluster's --shards, and its other settings if that is the root group.
 
 Otherwise only --replicas can change, and --target, --spare and --floor can rise.`,
 		Args: cobra.MaximumNArgs(1),
@@ -44,7 +45,8 @@ Otherwise only --replicas can change, and --target, --spare and --floor can rise
 	flags.StringSliceVar(&f.Coordinators, "coordinators", nil, "advertised host:port of each new coordinator (default: the cluster file's)")
 	flags.StringSliceVar(&f.LogStores, "log-stores", nil, "link address of a gateway or log store; restore finds the others through it")
 	flags.BoolVar(&f.acceptsLoss, "accept-loss", false, "continue from an incomplete history, or from none")
-	flags.StringVar(&f.OnlySource, "only-from", "", "with --accept-loss, discard every history but that of this `SOURCE`: \"backup\", or a server's address")
+	flags.StringSliceVar(&f.OnlySources, "only-from", nil,
+		"with --accept-loss, take each group from the first `SOURCE` that has it, and discard its other histories: \"backup\", \"servers\", or a server's address")
 	flags.BoolVar(&f.AllowsUnconfirmedShards, "unconfirmed-shards", false, "with no history left, accept a --shards that the online peers have too few files to confirm")
 	flags.BoolVar(&f.IsDryRun, "dry-run", false, "print each group's source, and change nothing; with FILE and without --accept-loss, only verify FILE")
 	flags.DurationVar(&f.WaitTimeout, "wait", 30*time.Minute, "how long to wait for the coordinators")
@@ -58,14 +60,19 @@ func (f *restoreFlags) checkFlags(hasFile bool) error {
 	switch {
 	case f.hasNoBackup && hasFile:
 		return cliutil.UsageErrorf("expected either a backup FILE or --no-backup")
-	case f.OnlySource != "" && !f.acceptsLoss:
+	case len(f.OnlySources) > 0 && !f.acceptsLoss:
 		return cliutil.UsageErrorf("--only-from requires --accept-loss")
-	case f.OnlySource != "" && hasFile != (f.OnlySource == operator.SourceBackup):
-		return cliutil.UsageErrorf("--only-from is %q; expected \"backup\" with a FILE, and an address without one", f.OnlySource)
+	case slices.Contains(f.OnlySources, operator.SourceBackup) && !hasFile:
+		return cliutil.UsageErrorf("--only-from has %q; expected a backup FILE", operator.SourceBackup)
 	case len(f.Coordinators) == 0:
 		return cliutil.UsageErrorf("--coordinators is empty; expected at least one address")
 	}
-	return errors.Join(rolecli.CheckDialAddresses("--coordinators", f.Coordinators...), rolecli.CheckDialAddresses("--log-stores", f.LogStores...))
+	return errors.Join(rolecli.CheckDialAddresses("--coordinators", f.Coordinators...), rolecli.CheckDialAddresses("--log-stores", f.LogStores...),
+		rolecli.CheckDialAddresses("--only-from", f.listChosenAddresses()...))
+}
+
+func (f *restoreFlags) listChosenAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(f.OnlySources), func(source string) bool { return source == operator.SourceBackup || source == operator.AnyServer })
 }
 
 func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) (err error) {
@@ -92,6 +99,11 @@ func (f *restoreFlags) runRestore(ctx context.Context, run *operatorRun) (err er
 	}
 	result["groups"], result["closed_buckets"] = report.Groups, append([]string{}, report.ClosedBuckets...)
 	text := describeSources(report.Groups)
+	if report.AbsentNameCount > 0 {
+		result["absent_names"], result["first_absent_names"] = report.AbsentNameCount, report.FirstAbsentNames
+		run.command.PrintErrf("%d of the backup's names are absent, as listed above. They may have been deleted or moved since. "+
+			"To get one back, run 'holdfast cp SHA256 BUCKET/KEY'.\n", report.AbsentNameCount)
+	}
 	switch {
 	case f.IsDryRun:
 		run.command.PrintErrln("Nothing was restored.")
@@ -112,9 +124,7 @@ func (f *restoreFlags) restoreCatalog(ctx context.Context, run *operatorRun) (*o
 	if f.EditSettings = f.settings.ApplyToExisting; !f.acceptsLoss {
 		return run.Restore(ctx, f.RestoreOptions)
 	}
-	if f.OnlySource != "" && f.OnlySource != operator.SourceBackup {
-		f.LogStores = append(f.LogStores, f.OnlySource)
-	}
+	f.LogStores = append(f.LogStores, f.listChosenAddresses()...)
 	if run.command.Flags().Changed("shards") {
 		f.Settings = wire.NewDefaultSettings()
 		f.Settings.ReplicaCount = wire.ChooseReplicaCount(len(f.Coordinators))
@@ -147,11 +157,7 @@ func publishCoordinators(ctx context.Context, run *operatorRun, report *operator
 func describeSources(sources []operator.GroupSource) string {
 	var text strings.Builder
 	for _, source := range sources {
-		lastKnownTime := "no known time"
-		if !source.LastKnownTime.IsZero() {
-			lastKnownTime = "last known at " + source.LastKnownTime.Format(time.RFC3339)
-		}
-		fmt.Fprintf(&text, "group %d: %s, from %s\n", source.GroupID, lastKnownTime, strings.TrimSpace(source.Source+" "+source.Address))
+		fmt.Fprintf(&text, "group %d: %s\n", source.GroupID, source.Describe())
 	}
 	return text.String()
 }

@@ -67,15 +67,15 @@ func (t *exportBarrierTable) waitForBarriers(groupID uint32) {
 }
 
 // beginExport is group.BeginExport behind a barrier.
-func (t *exportBarrierTable) beginExport(ctx context.Context, group *consensus.Group) (exportID uint64, err error) {
+func (t *exportBarrierTable) beginExport(ctx context.Context, group *consensus.Group) (export consensus.Export, err error) {
 	barrier := t.addBarrier(group.ID(), group.GetStatus().Term)
-	if exportID, err = group.BeginExport(ctx); err != nil {
+	if export, err = group.BeginExport(ctx); err != nil {
 		barrier.release()
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	barrier.exportID = exportID
-	return exportID, err
+	barrier.exportID = export.ID
+	return export, err
 }
 
 func (c *coordinator) releaseExport(ctx context.Context, request *wire.ReadExportRequest) (*wire.Empty, error) {

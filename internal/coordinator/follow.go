@@ -81,7 +81,8 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 					current.stop()
 				}
 				var err error
-				if current, err = c.startPeerTable(ctx, group, root); err != nil {
+				// An accepted loss may have closed the replica, whose successor then has the history.
+				if current, err = c.startPeerTable(ctx, group, root); err != nil && !group.IsStopped() {
 					return err
 				}
 			} else if current != nil && !proto.Equal(current.settings, directory.Settings) {
@@ -212,6 +213,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 						c.newPositionMonitor(group, current).Run(serveContext)
 					}
 				})
+				worker.Go(func() { c.recordStandaloneStores(serveContext, group) })
 				worker.Go(func() { c.newRolloutController().Run(serveContext) })
 				c.recordHistory(serveContext, group, current)
 			} else {

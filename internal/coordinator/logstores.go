@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -100,6 +101,24 @@ func (c *coordinator) selectLogStores(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// recordStandaloneStores keeps the standalone stores in the directory, until ctx ends. Otherwise a restore that is given a gateway
+// or a backup would not find them.
+func (c *coordinator) recordStandaloneStores(ctx context.Context, root *consensus.Group) {
+	for waitForLogStore(ctx, root) && syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {
+		_, state := c.getRoot()
+		if !state.Directory.HasCatalogVersion(wire.CatalogVersion5) {
+			continue
+		}
+		change := &wire.UpdateDirectoryRequest{}
+		if change.AddLogStore, change.RemoveLogStore = c.logStores.CompareStandalone(state.Directory.LogStoreAddresses, time.Now()); change.AddLogStore+change.RemoveLogStore == "" {
+			continue
+		}
+		if err := c.proposeToRoot(ctx, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_UpdateDirectory{UpdateDirectory: change}}); err != nil {
+			c.config.Logger.Debug("a standalone log store was not recorded", "error", err)
+		}
+	}
 }
 
 // isSettled reports whether a replica leads a group that has the most stores, all of which work.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
@@ -49,16 +48,16 @@ func (c *coordinator) beginExport(ctx context.Context, request *wire.BeginExport
 	if err != nil {
 		return nil, err
 	}
-	response := &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, WithholdsAnswers: request.WithholdsAnswers}
+	var export consensus.Export
 	switch {
 	case request.IsLocal:
-		response.ExportId, err = group.BeginLocalExport(ctx)
+		export, err = group.BeginLocalExport(ctx)
 	case request.WithholdsAnswers:
-		response.ExportId, err = c.exportBarriers.beginExport(ctx, group)
+		export, err = c.exportBarriers.beginExport(ctx, group)
 	default:
-		response.ExportId, err = group.BeginExport(ctx)
+		export, err = group.BeginExport(ctx)
 	}
-	return response, err
+	return &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, WithholdsAnswers: request.WithholdsAnswers, ExportId: export.ID, Ancestry: export.Ancestry}, err
 }
 
 func (c *coordinator) readExport(ctx context.Context, request *wire.ReadExportRequest, _ []byte) (*wire.StateChunk, []byte, error) {
@@ -82,7 +81,8 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 	_, root := c.getRoot()
 	response := &wire.CoordinatorStatus{
 		HasPeerTable: c.getPeerTable() != nil, GroupCount: uint32(len(root.Directory.GetGroups())), LastObservationMs: root.Meta.GetLastObservationMs(),
-		StoreAddresses: slices.Clone(root.Directory.GetGatewayAddresses()),
+		StoreAddresses: slices.Concat(root.Directory.GetGatewayAddresses(), root.Directory.GetLogStoreAddresses()),
+		PreparedEpoch:  uint32(c.host.GetPreparedRestore()),
 	}
 	// The samples omit a pending first watch, so that a restarted coordinator can lead as soon as its gateways respond.
 	response.UnreachedGatewayCount = new(max(c.unreachedGatewayCount.Load(), c.view.CountUnreachedGateways()))
@@ -92,7 +92,7 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 		response.Replicas = append(response.Replicas, &wire.ReplicaStatus{
 			GroupId: group.ID(), Epoch: getEpoch(group), IsLeader: status.IsLeader, IsCurrent: status.HasState && !status.Recovering,
 			Members: &wire.GroupMembers{Voters: status.Voters, Learners: status.Learners},
-			Term:    max(status.Term, status.Ballot), AppliedIndex: status.AppliedIndex, Length: catalog.MeasureHistory(group.StateMachine()), HaltReason: status.HaltReason,
+			Term:    max(status.Term, status.Ballot), AppliedIndex: status.AppliedIndex, HaltReason: status.HaltReason,
 		})
 	}
 	return response, nil

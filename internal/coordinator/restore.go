@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -24,7 +25,9 @@ func (c *coordinator) registerRestoreMethods(mux *link.Mux) {
 	wire.GetConfirmedStatus.Handle(mux, c.getConfirmedStatus)
 	wire.HaltGroups.Handle(mux, c.haltGroups)
 	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
-	wire.FinishRestore.Handle(mux, c.finishRestore)
+	wire.ReadReplicaLog.Handle(mux, c.readReplicaLog)
+	wire.PrepareRestore.Handle(mux, c.prepareRestore)
+	wire.CommitRestore.Handle(mux, c.commitRestore)
 }
 
 // leadershipTimeout is below the timeout of the operator's call.
@@ -36,22 +39,36 @@ func (c *coordinator) getConfirmedStatus(ctx context.Context, request *wire.Empt
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, replica := range status.GetReplicas() {
-		if replica.IsLeader {
-			calls.Go(func() {
-				group := c.host.GetGroup(replica.GroupId)
-				replica.IsLeader = group != nil && group.ConfirmLeadership(ctx) == nil
-			})
+		group := c.host.GetGroup(replica.GroupId)
+		if group == nil {
+			replica.IsLeader, replica.Ancestry = false, &logstorepb.Ancestry{}
+			continue
+		}
+		if replica.Ancestry = group.GetStatus().GetAncestry(); replica.IsLeader {
+			calls.Go(func() { replica.IsLeader = group.ConfirmLeadership(ctx) == nil })
 		}
 	}
 	calls.Wait()
 	return status, err
 }
 
+// haltGroups waits for the commit of an interrupted run, which replaces the replicas.
 func (c *coordinator) haltGroups(context.Context, *wire.Empty) (*wire.Empty, error) {
+	c.bootstrapMutex.Lock()
+	defer c.bootstrapMutex.Unlock()
 	for _, group := range c.host.ListGroups() {
 		group.Halt("holdfast restore --accept-loss has begun; run it again if it was interrupted")
 	}
 	return &wire.Empty{}, nil
+}
+
+func (c *coordinator) readReplicaLog(ctx context.Context, request *wire.ReadReplicaLogRequest) (*logstorepb.ReadEntriesResponse, error) {
+	group, err := c.findGroup(request.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := group.ReadLog(ctx, request.AfterIndex)
+	return &logstorepb.ReadEntriesResponse{Entries: entries}, err
 }
 
 func (c *coordinator) stageRestore(_ context.Context, request *wire.StageRestoreRequest, records []byte) (*wire.Empty, []byte, error) {
@@ -59,14 +76,15 @@ func (c *coordinator) stageRestore(_ context.Context, request *wire.StageRestore
 	return &wire.Empty{}, nil, c.host.ImportChunk(request.Chunk.GetGroupId(), uint64(request.Epoch), chunk)
 }
 
-// finishRestore replaces this coordinator's replicas with those of a new epoch, from the staged records or without any.
-func (c *coordinator) finishRestore(_ context.Context, request *wire.FinishRestoreRequest) (*wire.Empty, error) {
+// prepareRestore creates this coordinator's replicas of a new epoch, from the staged records or without any, but starts none.
+func (c *coordinator) prepareRestore(_ context.Context, request *wire.PrepareRestoreRequest) (*wire.Empty, error) {
 	c.bootstrapMutex.Lock()
 	defer c.bootstrapMutex.Unlock()
 	directory := request.Directory
 	if err := errors.Join(directory.GetSettings().Validate(), catalog.CheckRestoreTime(time.UnixMilli(request.TimeMs))); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
 	}
+	groups := map[uint32]consensus.RestoreOptions{}
 	for index, members := range directory.Groups {
 		if !slices.Contains(members.ListAddresses(), c.config.AdvertiseAddress) {
 			continue
@@ -79,40 +97,33 @@ func (c *coordinator) finishRestore(_ context.Context, request *wire.FinishResto
 		if slices.Contains(request.StagedGroupIds, groupID) {
 			options.ImportID = uint64(directory.Epoch)
 		}
-		if err := c.discardReplacedReplica(c.host.GetGroup(groupID), directory.Epoch); err != nil {
-			return nil, err
-		}
-		if err := c.host.Restore(groupID, options); err != nil {
-			return nil, err
-		}
+		groups[groupID] = options
 	}
-	for _, group := range c.host.ListGroups() {
-		if err := c.discardReplacedReplica(group, directory.Epoch); err != nil {
-			return nil, err
-		}
-	}
-	return &wire.Empty{}, nil
+	return &wire.Empty{}, c.host.PrepareRestore(uint64(directory.Epoch), groups)
 }
 
-// discardReplacedReplica keeps a replica that the new epoch's leader has created. group may be nil.
-func (c *coordinator) discardReplacedReplica(group *consensus.Group, epoch uint32) error {
-	if group == nil || group.GetStatus().HaltReason == "" && (getEpoch(group) == 0 || getEpoch(group) == epoch) {
-		return nil
-	}
-	return c.host.DiscardGroup(group.ID())
+func (c *coordinator) commitRestore(_ context.Context, request *wire.CommitRestoreRequest) (*wire.Empty, error) {
+	c.bootstrapMutex.Lock()
+	defer c.bootstrapMutex.Unlock()
+	return &wire.Empty{}, c.host.CommitRestore(uint64(request.Epoch))
 }
 
 // getLossTime returns a time above that of every known epoch, even if the operator's clock went back.
-func getLossTime(request *wire.FinishRestoreRequest) time.Time {
+func getLossTime(request *wire.PrepareRestoreRequest) time.Time {
 	return time.UnixMilli(max(request.TimeMs, request.Directory.EpochTimeMs))
 }
 
-func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.FinishRestoreRequest) error {
+func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.PrepareRestoreRequest) error {
 	switch isStaged := slices.Contains(request.StagedGroupIds, groupID); {
 	case groupID == wire.RootGroup:
 		return catalog.RestoreRoot(batch, request.Directory)
 	case !isStaged:
 		if err := catalog.SeedShard(batch, wire.GetGroupShard(groupID), request.Directory); err != nil {
+			return err
+		}
+	}
+	if groupID == wire.GetShardGroup(0) {
+		if err := catalog.RestoreBuckets(batch, request.Buckets); err != nil {
 			return err
 		}
 	}

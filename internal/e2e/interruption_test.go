@@ -5,7 +5,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,19 +25,13 @@ type logHook struct {
 	action func()
 }
 
-func (h *logHook) Write(line []byte) (int, error) {
-	if h.action != nil && bytes.Contains(line, []byte(h.text)) {
-		h.action()
-		h.action = nil
-	}
-	return len(line), nil
-}
-
 func (c *testCluster) openSession(hook *logHook) *operator.Session {
-	clusterFile := mustSucceed(identity.LoadClusterFile(c.Manifest().ClusterFile))(c.T)
-	session := operator.NewSession(clusterFile, clustertest.WaitTimeout, slog.New(slog.NewTextHandler(hook, nil)))
-	c.T.Cleanup(session.Close)
-	return session
+	return c.OpenSession(func(line string) {
+		if hook.action != nil && strings.Contains(line, hook.text) {
+			hook.action()
+			hook.action = nil
+		}
+	})
 }
 
 // startBackedUpCluster returns a cluster of two shards with one file, and the path of its backup.

@@ -1,13 +1,11 @@
 package operator
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,19 +15,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const (
-	// maxReplayedGroups bounds the groups that are read from the servers at once, and so the temporary files.
-	maxReplayedGroups = 8
-	// queuedChunkCount chunks of each group wait between the reader of a backup and the coordinators.
-	queuedChunkCount = 4
-)
-
 // LossOptions configure AcceptLoss.
 type LossOptions struct {
 	RestoreOptions
-	// OnlySource, unless it is empty, is SourceBackup or one of LogStores, which may be a coordinator. Other servers' histories are then discarded.
-	OnlySource string
-	// Settings are those of the lost cluster, or nil. They are required if nothing remains of the root group.
+	// OnlySources are the operator's choices, in order of preference: SourceBackup, AnyServer, or one of LogStores, which may be a
+	// coordinator. A group continues from the first that has a history of it.
+	OnlySources []string
+	// Settings are those of the lost cluster, or nil. They are required if nothing remains of a group.
 	Settings *wire.Settings
 	// AllowsUnconfirmedShards accepts the shard count of Settings if the peers' files neither confirm nor refute it.
 	AllowsUnconfirmedShards bool
@@ -42,18 +34,37 @@ type lossAcceptance struct {
 	*Session
 	LossOptions
 	stateQuery *stateQuery
-	report     RestoreReport
-	// restoredEpoch, unless it is zero, began with an earlier run for the same backup, and so includes it.
-	restoredEpoch uint32
+	latestLoss earlierLoss
+	// histories has the chosen history of each group, by group ID.
+	histories []history
+	buckets   bucketCollector
+
+	// reportMutex guards report while the groups are staged.
+	reportMutex sync.Mutex
+	report      RestoreReport
 }
 
-// AcceptLoss starts a new epoch from the most complete history of each group that it can reach, which may be none. It
-// replaces the coordinators' replicas, and can be repeated after an interruption.
+// earlierLoss describes the accepted loss with which the root group's latest history begins. The zero value stands for none.
+type earlierLoss struct {
+	ballot uint64
+	// includesBackup is true if it was given this run's backup.
+	includesBackup bool
+	// isRepeated is true if it may be an interrupted run with this run's choices, whose credential was never printed.
+	isRepeated bool
+}
+
+// AcceptLoss starts a new epoch from the most complete history of each group that it can reach. It replaces the coordinators'
+// replicas only once all their successors are durable, so a repetition after an interruption continues from the same histories.
 func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*RestoreReport, error) {
 	if err := catalog.CheckRestoreTime(time.Now()); err != nil {
 		return nil, err
 	}
-	a := &lossAcceptance{Session: s, LossOptions: options}
+	a := &lossAcceptance{Session: s, LossOptions: options, buckets: bucketCollector{byName: map[string]*bucketCopies{}}}
+	for index := 0; index < len(a.Coordinators) && !a.IsDryRun; index++ {
+		if err := s.waitForCoordinator(ctx, a.Coordinators[index], a.WaitTimeout); err != nil {
+			return nil, err
+		}
+	}
 	if err := a.planEpoch(ctx); err != nil {
 		return nil, fmt.Errorf("%w; nothing was changed", err)
 	}
@@ -69,43 +80,133 @@ func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*Restore
 	return &a.report, nil
 }
 
-// planEpoch sets the state query and the report's directory.
-func (a *lossAcceptance) planEpoch(ctx context.Context) error {
+// findServers sets the state query.
+func (a *lossAcceptance) findServers(ctx context.Context) error {
 	// A coordinator that has just started has not heard from the stores yet. Without any, the loss is only greater.
 	_ = a.waitUntil(ctx, min(a.timeout, electionTimeout), func() error {
 		if a.stateQuery = a.queryServers(ctx, a.RestoreOptions); len(a.stateQuery.stores) == 0 {
 			return fmt.Errorf("no gateway or log store answers at %v", a.stateQuery.addresses)
 		}
-		return nil
+		return a.checkNamedServers()
 	})
-	for _, address := range a.stateQuery.addresses {
-		switch _, isStore := a.stateQuery.stores[address]; {
-		case isStore, a.stateQuery.coordinators[address] != nil:
-		case slices.Contains(a.LogStores, address):
-			return link.Errorf(link.CodeUnavailable, "no server with this cluster's key answers at %s", address)
-		default:
-			a.logger.Warn("a gateway or log store does not answer, so any later history on it is discarded", "address", address)
+	if commitCount, err := a.commitInterruptedEpoch(ctx); err != nil {
+		return err
+	} else if commitCount > 0 {
+		a.stateQuery = a.queryServers(ctx, a.RestoreOptions)
+	}
+	if err := a.checkNamedServers(); err != nil {
+		return err
+	}
+	for _, address := range slices.Concat(a.stateQuery.addresses, a.stateQuery.coordinatorAddresses) {
+		if !a.stateQuery.hasAnswer(address) {
+			a.logger.Warn("a server does not answer, so any later history on it is discarded", "address", address)
 		}
 	}
-	root, err := a.openHistory(ctx, wire.RootGroup)
+	return a.stateQuery.checkAncestries()
+}
+
+// checkNamedServers requires an answer from each of LogStores, and from each coordinator whose replicas the run replaces.
+func (a *lossAcceptance) checkNamedServers() error {
+	required := a.LogStores
+	if !a.IsDryRun {
+		required = slices.Concat(required, a.Coordinators)
+	}
+	for _, address := range required {
+		if !a.stateQuery.hasAnswer(address) {
+			return link.Errorf(link.CodeUnavailable, "no server with this cluster's key answers at %s", address)
+		}
+	}
+	return nil
+}
+
+// commitInterruptedEpoch completes the commit of an epoch that has begun on only some of its coordinators. Those may have
+// discarded histories whose successors only the others have.
+func (a *lossAcceptance) commitInterruptedEpoch(ctx context.Context) (commitCount int, err error) {
+	epochs := a.stateQuery.listEpochs()
+	for address, status := range a.stateQuery.coordinators {
+		if status.PreparedEpoch == 0 || !slices.Contains(epochs, status.PreparedEpoch) || a.IsDryRun {
+			continue
+		}
+		// CodeAborted reports that the interrupted run's own request has ended meanwhile.
+		if err := a.commitEpoch(ctx, address, status.PreparedEpoch); err != nil && link.GetCode(err) != link.CodeAborted {
+			return 0, err
+		}
+		commitCount++
+	}
+	return commitCount, nil
+}
+
+func (a *lossAcceptance) commitEpoch(ctx context.Context, address string, epoch uint32) error {
+	if _, err := wire.CommitRestore.Call(ctx, timeoutCaller{a.pool.Get(address), a.WaitTimeout}, &wire.CommitRestoreRequest{Epoch: epoch}); err != nil {
+		return fmt.Errorf("start the replicas on %s: %w", address, err)
+	}
+	a.logger.Info("replicas started", "address", address)
+	return nil
+}
+
+// planEpoch sets the state query, the histories and the report's directory.
+func (a *lossAcceptance) planEpoch(ctx context.Context) error {
+	if err := a.findServers(ctx); err != nil {
+		return err
+	}
+	// The operator may have chosen another source because this one is damaged.
+	if err := a.describeLatestLoss(ctx); err != nil && len(a.OnlySources) == 0 {
+		return err
+	}
+	if a.stateQuery.coordinators.isServing() && !a.latestLoss.isRepeated {
+		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept")
+	}
+	root, err := a.chooseHistory(ctx, wire.RootGroup)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	// An interrupted run can leave serving groups whose only credential it never printed. Continuing from those loses nothing.
-	credentials := root.directory.GetCredentials()
-	isRepetition := a.OnlySource == "" && len(credentials) == 1 && credentials[0].Name == a.Credential.Name
-	if a.stateQuery.coordinators.isServing() && !isRepetition {
-		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept; to finish an interrupted restore, omit --only-from")
+	stored, err := a.readDirectory(ctx, root)
+	if err != nil {
+		return err
 	}
-	if root.directory == nil {
-		if root.directory, err = a.makeEmptyDirectory(ctx); err != nil {
-			return err
-		}
+	if a.report.Directory, err = a.makeEpochDirectory(stored); err != nil {
+		return err
 	}
-	a.report.LogStores = slices.Sorted(maps.Keys(a.stateQuery.stores))
-	a.report.Directory, err = a.makeEpochDirectory(root.directory)
+	a.histories, err = a.chooseHistories(ctx, root, len(a.report.Directory.Groups))
+	a.report.Groups, a.report.LogStores = nil, slices.Sorted(maps.Keys(a.stateQuery.stores))
+	for _, found := range a.histories {
+		a.report.Groups = append(a.report.Groups, found.GroupSource)
+	}
 	return err
+}
+
+// describeLatestLoss sets latestLoss.
+func (a *lossAcceptance) describeLatestLoss(ctx context.Context) error {
+	roots := a.stateQuery.listHistories(wire.RootGroup)
+	if a.latestLoss = (earlierLoss{}); len(roots) == 0 || roots[0].ancestry.LossBallot == 0 {
+		return nil
+	}
+	directory, err := a.readDirectory(ctx, roots[0])
+	if err != nil {
+		return err
+	}
+	isSameBackup := directory.RestoredBackupMs == a.getBackupTimeMs()
+	isUnused := len(directory.Credentials) == 1 && directory.Credentials[0].Name == a.Credential.Name
+	a.latestLoss = earlierLoss{
+		ballot: roots[0].ancestry.LossBallot, includesBackup: isSameBackup,
+		isRepeated: isUnused && (len(a.OnlySources) == 0 || isSameBackup && slices.Equal(directory.RestoredSources, a.OnlySources)),
+	}
+	return nil
+}
+
+// readDirectory returns the directory in a history of the root group.
+func (a *lossAcceptance) readDirectory(ctx context.Context, root history) (*wire.Directory, error) {
+	switch root.Source {
+	case SourceNothing:
+		return a.makeEmptyDirectory(ctx)
+	case SourceBackup:
+		return a.BackupFile.Directory, nil
+	}
+	replayed, err := a.replayHistory(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	return replayed.getDirectory(), replayed.Close()
 }
 
 // isServing reports whether every group of the coordinators' directory has a leader.
@@ -126,28 +227,42 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	if err := a.stageGroups(ctx); err != nil {
 		return err
 	}
+	// A repetition finds these buckets closed, so they are logged before the commit.
+	for _, bucket := range a.buckets.closedNames {
+		a.logger.Warn("a public bucket is closed", "bucket", bucket)
+	}
+	a.report.ClosedBuckets = a.buckets.closedNames
 	directory := a.report.Directory
-	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli()}
+	request := &wire.PrepareRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli(), Buckets: a.buckets.listCorrections()}
 	request.LostTerm, request.LostIndex = a.stateQuery.findHighestPosition()
-	for _, source := range a.report.Groups {
-		if source.Source != SourceNothing {
-			request.StagedGroupIds = append(request.StagedGroupIds, source.GroupID)
+	for _, found := range a.histories {
+		if found.Source != SourceNothing {
+			request.StagedGroupIds = append(request.StagedGroupIds, found.GroupID)
 		}
 	}
-	var calls errgroup.Group
-	for _, address := range directory.CoordinatorAddresses {
-		calls.Go(func() error {
-			if _, err := wire.FinishRestore.Call(ctx, timeoutCaller{a.pool.Get(address), a.WaitTimeout}, request); err != nil {
-				return fmt.Errorf("create the replicas on %s: %w", address, err)
-			}
-			return nil
-		})
-	}
-	if err := calls.Wait(); err != nil {
+	err := callEachAddress(directory.CoordinatorAddresses, func(address string) error {
+		if _, err := wire.PrepareRestore.Call(ctx, timeoutCaller{a.pool.Get(address), a.WaitTimeout}, request); err != nil {
+			return fmt.Errorf("create the replicas on %s: %w", address, err)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	a.logger.Info("replicas created")
+	if err := callEachAddress(directory.CoordinatorAddresses, func(address string) error { return a.commitEpoch(ctx, address, directory.Epoch) }); err != nil {
+		return err
+	}
 	return a.waitUntil(ctx, a.WaitTimeout, func() error { return checkPlacement(directory, a.GetCoordinatorStatuses(ctx, directory)) })
+}
+
+// callEachAddress calls concurrently, and returns the first error once all calls have ended.
+func callEachAddress(addresses []string, call func(address string) error) error {
+	var calls errgroup.Group
+	for _, address := range addresses {
+		calls.Go(func() error { return call(address) })
+	}
+	return calls.Wait()
 }
 
 // findHighestPosition returns bounds on the terms and indexes of every history that the servers have.
@@ -159,116 +274,8 @@ func (v *stateQuery) findHighestPosition() (term, index uint64) {
 	}
 	for _, status := range v.coordinators {
 		for _, replica := range status.Replicas {
-			term, index = max(term, replica.Term), max(index, replica.AppliedIndex)
+			term, index = max(term, replica.Term), max(index, replica.Ancestry.GetLast().GetIndex())
 		}
 	}
 	return term, index
-}
-
-// stageGroups adds each group's source to the report and, unless the run is dry, sends its records to the coordinators.
-func (a *lossAcceptance) stageGroups(ctx context.Context) error {
-	a.report.Groups = make([]GroupSource, len(a.report.Directory.Groups))
-	// The choice of the root group's history precedes that of the others.
-	err := a.stageGroup(ctx, wire.RootGroup)
-	if err == nil {
-		err = visitConcurrently(ctx, a.report.Directory.Settings.ShardCount, min(runtime.GOMAXPROCS(0), maxReplayedGroups), func(ctx context.Context, shard uint32) error {
-			return a.stageGroup(ctx, wire.GetShardGroup(shard))
-		})
-	}
-	if err != nil || a.IsDryRun || !slices.ContainsFunc(a.report.Groups, func(group GroupSource) bool { return group.Source == SourceBackup }) {
-		return err
-	}
-	return a.stageBackup(ctx)
-}
-
-func (a *lossAcceptance) stageGroup(ctx context.Context, groupID uint32) error {
-	found, err := a.openHistory(ctx, groupID)
-	if err != nil {
-		return err
-	}
-	a.report.Groups[groupID] = found.GroupSource
-	if longest := a.stateQuery.findLongestSource(groupID); longest.Source != SourceNothing && a.OnlySource != "" && longest.Address != found.Address {
-		a.logger.Warn("--only-from discards a history", "group", groupID, "address", longest.Address, "last_known_time", longest.LastKnownTime)
-	}
-	if !a.IsDryRun {
-		err = a.exportHistory(ctx, found, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) })
-	}
-	return errors.Join(err, found.Close())
-}
-
-// stageBackup reads the backup once, and sends the groups that it is the source of in parallel.
-func (a *lossAcceptance) stageBackup(ctx context.Context) error {
-	senders, ctx := errgroup.WithContext(ctx)
-	queues := map[uint32]chan *wire.StateChunk{}
-	for _, group := range a.report.Groups {
-		if group.Source != SourceBackup {
-			continue
-		}
-		queue := make(chan *wire.StateChunk, queuedChunkCount)
-		queues[group.GroupID] = queue
-		senders.Go(func() error {
-			for chunk := range queue {
-				if err := a.stageChunk(ctx, chunk); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	readErr := a.BackupFile.ReadChunks(func(chunk *wire.StateChunk) error {
-		if queues[chunk.GroupId] == nil {
-			return nil
-		}
-		select {
-		case queues[chunk.GroupId] <- chunk:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	})
-	for _, queue := range queues {
-		close(queue)
-	}
-	return cmp.Or(senders.Wait(), readErr)
-}
-
-// exportHistory omits the backup, which is read once for all its groups.
-func (a *lossAcceptance) exportHistory(ctx context.Context, found *history, write func(*wire.StateChunk) error) error {
-	switch server := a.getServer(found.Address); found.Source {
-	case SourceLogStore:
-		return found.replayed.exportChunks(found.GroupID, write)
-	case SourceCoordinator:
-		export, err := wire.BeginExport.Call(ctx, server, &wire.BeginExportRequest{GroupId: found.GroupID, IsLocal: true})
-		if err != nil {
-			return fmt.Errorf("read group %d from %s: %w", found.GroupID, found.Address, err)
-		}
-		return readExport(ctx, server, found.GroupID, export, write)
-	}
-	return nil
-}
-
-// stageChunk closes the public buckets in a chunk, and sends it to its group's members.
-func (a *lossAcceptance) stageChunk(ctx context.Context, chunk *wire.StateChunk) error {
-	buckets, err := closePublicBuckets(chunk)
-	if err != nil {
-		return err
-	}
-	if len(buckets) > 0 { // Only shard 0 has any, so the calls for other groups do not race.
-		a.report.ClosedBuckets = append(a.report.ClosedBuckets, buckets...)
-	}
-	directory := a.report.Directory
-	request := &wire.StageRestoreRequest{Epoch: directory.Epoch, Chunk: &wire.StateChunk{GroupId: chunk.GroupId, Sequence: chunk.Sequence, Last: chunk.Last}}
-	var calls errgroup.Group
-	for _, address := range directory.Groups[chunk.GroupId].ListAddresses() {
-		calls.Go(func() error {
-			if _, _, err := wire.StageRestore.CallWithPayload(ctx, a.getServer(address), request, chunk.Records); err != nil {
-				return fmt.Errorf("send group %d to %s: %w", chunk.GroupId, address, err)
-			}
-			return nil
-		})
-	}
-	if err = calls.Wait(); err == nil && chunk.Last {
-		a.logger.Info("group sent", "group", chunk.GroupId, "groups", len(directory.Groups))
-	}
-	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -35,18 +36,22 @@ func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSumm
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	header := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory}
-	return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error {
-		return s.exportGroups(ctx, len(directory.Groups), write)
-	})
+	header := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory, Ancestries: map[uint32]*logstorepb.Ancestry{}}
+	exports, err := s.fixViews(ctx, len(directory.Groups))
+	if err != nil {
+		return BackupSummary{}, err
+	}
+	for groupID, export := range exports {
+		if export.Ancestry != nil {
+			header.Ancestries[uint32(groupID)] = export.Ancestry
+		}
+	}
+	return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error { return s.exportGroups(ctx, exports, write) })
 }
 
-// exportGroups fixes all groups' views, and then reads the root group, and several shards at a time. It calls write concurrently.
-func (s *Session) exportGroups(ctx context.Context, groupCount int, write func(*wire.StateChunk) error) error {
-	exports, err := s.fixViews(ctx, groupCount)
-	if err != nil {
-		return err
-	}
+// exportGroups reads the root group, and then several shards at a time. It calls write concurrently.
+func (s *Session) exportGroups(ctx context.Context, exports []*wire.BeginExportResponse, write func(*wire.StateChunk) error) (err error) {
+	groupCount := len(exports)
 	ctx, cancel := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
 	defer renewals.Wait()

@@ -66,7 +66,9 @@ func exportThroughFollower(t *testing.T, isLeaderReachable bool, skippedChunkCou
 	defer session.Close()
 	_, err = session.GetDirectory(t.Context())
 	testutil.RequireNoError(t, err)
-	return session.exportGroups(t.Context(), len(directory.Groups), func(*wire.StateChunk) error { return nil })
+	exports, err := session.fixViews(t.Context(), len(directory.Groups))
+	testutil.RequireNoError(t, err)
+	return session.exportGroups(t.Context(), exports, func(*wire.StateChunk) error { return nil })
 }
 
 func TestBackupReachesLeaderThatItCannotDial(t *testing.T) {

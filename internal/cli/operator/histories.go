@@ -2,16 +2,21 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// The histories from which an accepted loss can continue a group.
+// The histories from which an accepted loss can continue a group. It takes one only if that is known to contain the others, or
+// if the operator has chosen it.
 
 // The values of GroupSource.Source.
 const (
@@ -20,6 +25,11 @@ const (
 	SourceCoordinator = "coordinator"
 	SourceNothing     = "nothing"
 )
+
+// AnyServer is the value of LossOptions.OnlySources that prefers the servers' histories to the backup's.
+const AnyServer = "servers"
+
+const backupChoices = "--only-from " + SourceBackup + " takes every group from the backup, and --only-from " + AnyServer + " only those that no server has"
 
 // GroupSource describes the history from which a restore continues a group.
 type GroupSource struct {
@@ -30,22 +40,20 @@ type GroupSource struct {
 	LastKnownTime time.Time `json:"last_known_time,omitzero"`
 }
 
+// Describe names the source and its last known time.
+func (s GroupSource) Describe() string {
+	lastKnownTime := "no known time"
+	if !s.LastKnownTime.IsZero() {
+		lastKnownTime = "last known at " + s.LastKnownTime.Format(time.RFC3339)
+	}
+	return fmt.Sprintf("%s, from %s", lastKnownTime, strings.TrimSpace(s.Source+" "+s.Address))
+}
+
 // history is a group's state in one source.
 type history struct {
 	GroupSource
-	length *wire.HistoryLength
-	// directory is set only for the root group.
-	directory *wire.Directory
-	// replayed is set only for SourceLogStore.
-	replayed *replayedLog
-}
-
-// Close releases the history's temporary files.
-func (h *history) Close() error {
-	if h.replayed == nil {
-		return nil
-	}
-	return h.replayed.Close()
+	// ancestry is nil for SourceNothing and for the backup of an earlier release. A store's lacks BallotStarts.
+	ancestry *logstorepb.Ancestry
 }
 
 func convertTime(unixMs int64) time.Time {
@@ -55,71 +63,138 @@ func convertTime(unixMs int64) time.Time {
 	return time.UnixMilli(unixMs).UTC()
 }
 
-// findLongestSource returns the store or replica that has the most entries of a group.
-func (v *stateQuery) findLongestSource(groupID uint32) GroupSource {
-	source := GroupSource{GroupID: groupID, Source: SourceNothing}
-	address, state := v.findLongestLog(groupID)
-	if state != nil {
-		source = GroupSource{groupID, SourceLogStore, address, convertTime(state.TimeMs)}
+// sortHistories puts first the only history that can contain all others. It keeps the order of equal ones.
+func sortHistories(histories []history) []history {
+	slices.SortStableFunc(histories, func(a, b history) int { return consensus.CompareAncestries(b.ancestry, a.ancestry) })
+	return histories
+}
+
+// listHistories returns the servers' histories of a group, in the order of sortHistories.
+func (v *stateQuery) listHistories(groupID uint32) (histories []history) {
+	for _, address := range v.listStores(groupID) {
+		state := v.stores[address][groupID]
+		ancestry := &logstorepb.Ancestry{Last: state.Last, LossBallot: logstore.GetNewestConfiguration(state).LossBallot}
+		histories = append(histories, history{GroupSource{groupID, SourceLogStore, address, convertTime(state.TimeMs)}, ancestry})
 	}
-	lastIndex := state.GetLast().GetIndex()
-	for address, status := range v.coordinators {
-		if replica := v.coordinators.FindReplica(address, int(groupID)); replica.GetEpoch() != 0 && replica.AppliedIndex > lastIndex {
-			source, lastIndex = GroupSource{groupID, SourceCoordinator, address, convertTime(status.LastObservationMs)}, replica.AppliedIndex
+	for _, address := range slices.Sorted(maps.Keys(v.coordinators)) {
+		if ancestry := v.coordinators.FindReplica(address, int(groupID)).GetAncestry(); ancestry.GetLast().GetIndex() > 0 {
+			histories = append(histories, history{GroupSource{groupID, SourceCoordinator, address, convertTime(v.coordinators[address].LastObservationMs)}, ancestry})
 		}
 	}
-	return source
+	return sortHistories(histories)
 }
 
-// selectServer returns the answers of the server at address alone, or with an empty address all answers.
-func (v *stateQuery) selectServer(address string) *stateQuery {
-	if address == "" {
-		return v
+// checkAncestries refuses the replicas of a release that does not describe their histories.
+func (v *stateQuery) checkAncestries() error {
+	for address, status := range v.coordinators {
+		if len(status.Replicas) > 0 && status.Replicas[0].Ancestry == nil {
+			return link.Errorf(link.CodeConflict, "coordinator %s is of an earlier release; upgrade it, or stop it to discard its histories", address)
+		}
 	}
-	return &stateQuery{coordinators: Statuses{address: v.coordinators[address]}, stores: v.stores, addresses: []string{address}}
+	return nil
 }
 
-// openHistory returns the most complete history of a group, among those of the servers and the backup. The caller must call Close.
-func (a *lossAcceptance) openHistory(ctx context.Context, groupID uint32) (*history, error) {
-	found := &history{GroupSource: a.stateQuery.selectServer(a.OnlySource).findLongestSource(groupID)}
-	if err := a.loadHistory(ctx, found); err != nil {
-		return nil, fmt.Errorf("read group %d from %s %s: %w", groupID, found.Source, found.Address, err)
+// chooseHistory returns CodeConflict if the operator must choose.
+func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (history, error) {
+	servers, choices := a.stateQuery.listHistories(groupID), a.OnlySources
+	var saved *history
+	if a.BackupFile != nil {
+		saved = &history{GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, a.BackupFile.ancestries[groupID]}
 	}
-	if a.BackupFile == nil {
-		return found, nil
+	isOfLatestLoss := len(servers) > 0 && servers[0].ancestry.LossBallot == a.latestLoss.ballot
+	if isOfLatestLoss && a.latestLoss.isRepeated {
+		choices = nil
 	}
-	saved := &history{GroupSource: GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, length: a.BackupFile.lengths[groupID], directory: a.BackupFile.Directory}
-	if groupID == wire.RootGroup && found.directory.GetRestoredBackupMs() == saved.LastKnownTime.UnixMilli() {
-		a.restoredEpoch = found.directory.GetEpoch()
+	for _, choice := range choices {
+		switch index := slices.IndexFunc(servers, func(server history) bool { return server.Address == choice }); {
+		case index >= 0:
+			return servers[index], nil
+		case choice == SourceBackup && saved != nil:
+			return *saved, nil
+		case choice == AnyServer && len(servers) > 0:
+			saved = nil
+		}
 	}
 	switch {
-	case a.restoredEpoch != 0 && found.length.GetEpoch() == a.restoredEpoch:
-		return found, nil
-	case found.length.GetEpochTimeMs() > saved.length.GetEpochTimeMs():
-		return nil, errors.Join(link.Errorf(link.CodeConflict, "%s %s has a history of group %d that began with an accepted loss after the backup, so either may "+
-			"have changes that the other lacks; omit the backup, or pass --only-from backup", found.Source, found.Address, groupID), found.Close())
-	case found.Source == SourceNothing, found.length.Epoch != saved.length.GetEpoch(), found.length.EpochTimeMs < saved.length.GetEpochTimeMs():
-	case found.length.GetChangeCount() >= saved.length.GetChangeCount():
-		return found, nil
+	case len(servers) == 0 && saved == nil:
+		return history{GroupSource: GroupSource{GroupID: groupID, Source: SourceNothing}}, nil
+	case len(servers) == 0:
+		return *saved, nil
+	case saved == nil, isOfLatestLoss && a.latestLoss.includesBackup:
+		return a.findCompleteHistory(ctx, servers)
+	case saved.ancestry == nil:
+		return history{}, newHistoryConflict(servers[0], *saved, "the backup is of an earlier release, which recorded no log positions")
+	case saved.ancestry.LossBallot < servers[0].ancestry.LossBallot:
+		return history{}, newHistoryConflict(servers[0], *saved, "the first began with an accepted loss after the backup")
 	}
-	return saved, found.Close()
+	return a.findCompleteHistory(ctx, sortHistories(append(servers, *saved)))
 }
 
-// loadHistory sets the fields of found that its source determines.
-func (a *lossAcceptance) loadHistory(ctx context.Context, found *history) (err error) {
-	switch server := a.getServer(found.Address); found.Source {
-	case SourceLogStore:
-		if found.replayed, err = replayLog(ctx, server, found.GroupID, a.stateQuery.stores[found.Address][found.GroupID]); err != nil {
-			return err
-		}
-		found.length = catalog.MeasureHistory(found.replayed.machine)
-		if root, isRoot := found.replayed.machine.(*catalog.Root); isRoot {
-			found.directory = root.GetState().Directory
-		}
-	case SourceCoordinator:
-		if found.length = a.stateQuery.coordinators.FindReplica(found.Address, int(found.GroupID)).Length; found.GroupID == wire.RootGroup {
-			found.directory, err = wire.WatchDirectory.Call(ctx, server, &wire.WatchDirectoryRequest{})
+// findCompleteHistory returns the first of sorted, if it contains every other that no accepted loss has replaced.
+func (a *lossAcceptance) findCompleteHistory(ctx context.Context, sorted []history) (first history, err error) {
+	first = sorted[0]
+	ancestry := first.ancestry
+	if first.Source == SourceLogStore {
+		ancestry, err = consensus.ReadStoreAncestry(ctx, a.getServer(first.Address), first.GroupID, a.stateQuery.stores[first.Address][first.GroupID])
+		if err != nil {
+			return history{}, fmt.Errorf("read group %d from %s: %w", first.GroupID, first.Address, err)
 		}
 	}
-	return err
+	for _, other := range sorted[1:] {
+		if other.ancestry.LossBallot == ancestry.LossBallot && !consensus.ContainsHistory(ancestry, other.ancestry) {
+			return history{}, newHistoryConflict(first, other, "they have diverged")
+		}
+	}
+	return first, nil
+}
+
+func newHistoryConflict(a, b history, cause string) error {
+	advice := fmt.Sprintf("add %s or %s to --only-from, which takes the groups that this server lacks from the other sources", a.Address, b.Address)
+	if a.Source == SourceBackup || b.Source == SourceBackup {
+		advice = backupChoices
+	}
+	return link.Errorf(link.CodeConflict, "group %d has two histories (%s; %s), and either may have changes that the other lacks, because %s; %s",
+		a.GroupID, a.Describe(), b.Describe(), cause, advice)
+}
+
+// chooseHistories returns the history of each of groupCount groups, by group ID.
+func (a *lossAcceptance) chooseHistories(ctx context.Context, root history, groupCount int) ([]history, error) {
+	histories := make([]history, groupCount)
+	histories[wire.RootGroup] = root
+	err := visitConcurrently(ctx, uint32(groupCount-1), maxReplayedGroups, func(ctx context.Context, shard uint32) (err error) {
+		histories[wire.GetShardGroup(shard)], err = a.chooseHistory(ctx, wire.GetShardGroup(shard))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var savedIDs, laterIDs, emptyIDs []uint32
+	for _, shard := range histories[wire.GetShardGroup(0):] {
+		switch {
+		case shard.Source == SourceNothing:
+			emptyIDs = append(emptyIDs, shard.GroupID)
+		case shard.Source == SourceBackup:
+			savedIDs = append(savedIDs, shard.GroupID)
+		case a.differsFromBackup(shard):
+			laterIDs = append(laterIDs, shard.GroupID)
+		}
+	}
+	switch {
+	case len(emptyIDs) > 0 && a.Settings == nil && !a.IsDryRun:
+		return nil, link.Errorf(link.CodeUnavailable, "no server that answered has a history of the groups %v; start the other servers or name a backup, "+
+			"or pass --shards %d to start those groups empty, which loses their names", emptyIDs, groupCount-1)
+	case len(savedIDs) > 0 && len(laterIDs) > 0 && len(a.OnlySources) == 0:
+		return nil, link.Errorf(link.CodeConflict, "the servers have the groups %v from after the backup, but not the groups %v, and in a mix of both an object "+
+			"that was moved since can lose both its names; %s, and lists the backup's names that the result lacks", laterIDs, savedIDs, backupChoices)
+	}
+	return histories, nil
+}
+
+// differsFromBackup reports whether found is a server's history that may not be the state in the backup.
+func (a *lossAcceptance) differsFromBackup(found history) bool {
+	if a.BackupFile == nil || found.Address == "" {
+		return false
+	}
+	saved := a.BackupFile.ancestries[found.GroupID]
+	return saved == nil || consensus.CompareAncestries(saved, found.ancestry) != 0
 }

@@ -2,15 +2,10 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -31,26 +26,32 @@ func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Direc
 	if err != nil {
 		return nil, err
 	}
-	timeMs, usedEpochs := advanceEpochTime(time.Now().UnixMilli(), stored.EpochTimeMs), []uint32{stored.Epoch}
+	timeMs, usedEpochs := advanceEpochTime(time.Now().UnixMilli(), stored.EpochTimeMs), append(a.stateQuery.listEpochs(), stored.Epoch)
 	for _, answer := range a.stateQuery.gatewayDirectories {
 		if isLaterDirectory(answer, stored) {
 			addGateways(directory, answer.GatewayAddresses)
 		}
 		directory.Settings.RaiseCopyCounts(answer.Settings)
-		timeMs, usedEpochs = advanceEpochTime(timeMs, answer.EpochTimeMs), append(usedEpochs, answer.Epoch)
+		timeMs = advanceEpochTime(timeMs, answer.EpochTimeMs)
 	}
 	epoch := stored.Epoch
 	for slices.Contains(usedEpochs, epoch) {
 		epoch = 1 + rand.Uint32N(wire.MaxEpoch)
 	}
 	directory.BeginEpoch(epoch, timeMs)
-	if directory.RestoredBackupMs = 0; a.BackupFile != nil {
-		directory.RestoredBackupMs = a.BackupFile.Summary.Created.UnixMilli()
-	}
+	directory.RestoredBackupMs, directory.RestoredSources = a.getBackupTimeMs(), a.OnlySources
 	directory.CatalogVersion, directory.Credentials = wire.CurrentCatalogVersion, []*wire.Credential{a.Credential}
 	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
 	directory.Version++
 	return directory, nil
+}
+
+// getBackupTimeMs returns zero without a backup.
+func (a *lossAcceptance) getBackupTimeMs() int64 {
+	if a.BackupFile == nil {
+		return 0
+	}
+	return a.BackupFile.Summary.Created.UnixMilli()
 }
 
 // isLaterDirectory reports whether answer may have changes that saved lacks. Only versions of one epoch are comparable.
@@ -68,31 +69,6 @@ func addGateways(directory *wire.Directory, addresses []string) {
 			directory.GatewayAddresses = append(directory.GatewayAddresses, address)
 		}
 	}
-}
-
-// closePublicBuckets ends anonymous reads in a chunk of a backup, because they may have been ended since. It returns the
-// buckets that were public.
-func closePublicBuckets(chunk *wire.StateChunk) (buckets []string, err error) {
-	if chunk.GroupId != wire.GetShardGroup(0) {
-		return nil, nil
-	}
-	records := make([]byte, 0, len(chunk.Records))
-	err = consensus.DecodeRecords(chunk.Records, func(key, value []byte) (err error) {
-		if key[0] == byte(wire.NameTable_NAME_TABLE_BUCKETS) {
-			record := &wire.BucketRecord{}
-			if err := proto.Unmarshal(value, record); err != nil {
-				return fmt.Errorf("decode the record of bucket %q: %w", key[1:], err)
-			}
-			if record.ClosePublicRead() {
-				buckets = append(buckets, string(key[1:]))
-			}
-			value, err = proto.Marshal(record)
-		}
-		records = protowire.AppendBytes(protowire.AppendBytes(records, key), value)
-		return err
-	})
-	chunk.Records = records
-	return buckets, err
 }
 
 // advanceEpochTime returns timeMs, unless the clock went back since an earlier epoch began. The time's seconds are the

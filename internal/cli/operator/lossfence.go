@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,9 +24,8 @@ const (
 // freezeHistories halts the coordinators and fences the log stores, so that no group acknowledges a change after its history
 // was read. The fence stops the coordinators that this command cannot reach. It ends with a state query of stopped servers only.
 func (a *lossAcceptance) freezeHistories(ctx context.Context) error {
-	isHalted := map[string]bool{}
 	for range maxFenceRounds {
-		haltedCount, err := a.haltGroups(ctx, isHalted)
+		haltedCount, err := a.haltGroups(ctx)
 		if err != nil {
 			return err
 		}
@@ -33,6 +33,7 @@ func (a *lossAcceptance) freezeHistories(ctx context.Context) error {
 		if err != nil || haltedCount+fenceCount == 0 {
 			return err
 		}
+		a.logger.Info("histories frozen", "halted_coordinators", haltedCount, "fenced_logs", fenceCount)
 		if err := a.planEpoch(ctx); err != nil {
 			return err
 		}
@@ -40,16 +41,16 @@ func (a *lossAcceptance) freezeHistories(ctx context.Context) error {
 	return link.Errorf(link.CodeUnavailable, "the log stores %v are not fenced after %d attempts; stop the former coordinators", a.report.LogStores, maxFenceRounds)
 }
 
-// haltGroups halts the coordinators that have replicas and that isHalted lacks, and adds them to it.
-func (a *lossAcceptance) haltGroups(ctx context.Context, isHalted map[string]bool) (haltedCount int, err error) {
+// haltGroups halts the coordinators that have a replica which is not halted.
+func (a *lossAcceptance) haltGroups(ctx context.Context) (haltedCount int, err error) {
 	for address, status := range a.stateQuery.coordinators {
-		if len(status.Replicas) == 0 || isHalted[address] {
+		if !slices.ContainsFunc(status.Replicas, func(replica *wire.ReplicaStatus) bool { return replica.HaltReason == "" }) {
 			continue
 		}
 		if _, err := wire.HaltGroups.Call(ctx, a.getServer(address), &wire.Empty{}); err != nil {
 			return 0, fmt.Errorf("halt the groups on %s: %w", address, err)
 		}
-		isHalted[address], haltedCount = true, haltedCount+1
+		haltedCount++
 	}
 	return haltedCount, nil
 }

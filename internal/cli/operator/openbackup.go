@@ -6,8 +6,8 @@ import (
 	"io"
 	"os"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -18,11 +18,11 @@ type Backup struct {
 	Summary BackupSummary
 	// Directory is the cluster's directory at the time of the backup.
 	Directory *wire.Directory
-	// lengths has an entry for each group.
-	lengths map[uint32]*wire.HistoryLength
-	key     crypt.Key
-	file    *os.File
-	content *io.SectionReader
+	// ancestries, by group ID, lacks the groups that an earlier release has exported.
+	ancestries map[uint32]*logstorepb.Ancestry
+	key        crypt.Key
+	file       *os.File
+	content    *io.SectionReader
 }
 
 // OpenBackup reads and verifies a whole backup file. The caller must call Close.
@@ -44,24 +44,16 @@ func (b *Backup) verifyContent() error {
 		return err
 	}
 	b.content = io.NewSectionReader(b.file, 0, info.Size())
-	b.lengths = map[uint32]*wire.HistoryLength{}
 	var recordBytes int64
 	header, err := readBackup(b.content, b.key, func(chunk *wire.StateChunk) error {
 		recordBytes += int64(len(chunk.Records))
-		err := consensus.DecodeRecords(chunk.Records, func(key, value []byte) error {
-			length, err := catalog.MeasureRecord(chunk.GroupId, key, value)
-			if length != nil {
-				b.lengths[chunk.GroupId] = length
-			}
-			return err
-		})
-		if err != nil {
+		if err := consensus.DecodeRecords(chunk.Records, func(_, _ []byte) error { return nil }); err != nil {
 			return link.Errorf(link.CodeCorrupt, "the backup is damaged: %v", err)
 		}
 		return nil
 	})
 	if err == nil {
-		b.Summary, b.Directory = summarizeBackup(header, recordBytes), header.Directory
+		b.Summary, b.Directory, b.ancestries = summarizeBackup(header, recordBytes), header.Directory, header.Ancestries
 	}
 	return err
 }

@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -40,12 +39,15 @@ type RestoreReport struct {
 	LogStores []string
 	// ClosedBuckets were public before an accepted loss.
 	ClosedBuckets []string
+	// AbsentNameCount is the number of the backup's objects that the chosen histories lack. FirstAbsentNames has some of them.
+	AbsentNameCount  int64
+	FirstAbsentNames []AbsentName
 }
 
 func (s *Session) queryServers(ctx context.Context, options RestoreOptions) *stateQuery {
 	stores := slices.Concat(options.LogStores, s.ClusterFile.LogStoreAddresses)
 	if options.BackupFile != nil {
-		stores = append(stores, options.BackupFile.Directory.GatewayAddresses...)
+		stores = slices.Concat(stores, options.BackupFile.Directory.GatewayAddresses, options.BackupFile.Directory.LogStoreAddresses)
 	}
 	return s.takeStateQuery(ctx, slices.Concat(options.Coordinators, s.ClusterFile.CoordinatorAddresses), stores)
 }
@@ -100,7 +102,7 @@ func (s *Session) readCompleteDirectory(ctx context.Context, found *stateQuery) 
 		return nil, fmt.Errorf("read the root group from %s: %w", address, err)
 	}
 	defer replayed.Close()
-	directory := replayed.machine.(*catalog.Root).GetState().Directory
+	directory := replayed.getDirectory()
 	if later := findLaterEpoch(directory, found.gatewayDirectories); later != nil {
 		return nil, fmt.Errorf("the log on %s is of epoch %d, which an accepted loss replaced with epoch %d", address, directory.Epoch, later.Epoch)
 	}

@@ -24,6 +24,8 @@ type stateQuery struct {
 	gatewayDirectories []*wire.Directory
 	// addresses are those of all known gateways and log stores, in order.
 	addresses []string
+	// coordinatorAddresses are those of all known coordinators, in order.
+	coordinatorAddresses []string
 }
 
 // takeStateQuery asks the given servers, and those that an answer names.
@@ -68,13 +70,14 @@ func (s *Session) takeStateQuery(ctx context.Context, coordinatorAddresses, stor
 					storeAddresses = slices.Concat(storeAddresses, members.GetStores(), members.GetOldStores())
 				}
 				if directoryErr == nil {
-					found.gatewayDirectories, storeAddresses = append(found.gatewayDirectories, directory), append(storeAddresses, directory.GatewayAddresses...)
+					found.gatewayDirectories = append(found.gatewayDirectories, directory)
+					storeAddresses = slices.Concat(storeAddresses, directory.GatewayAddresses, directory.LogStoreAddresses)
 				}
 			})
 		}
 		calls.Wait()
 	}
-	found.addresses = slices.Sorted(maps.Keys(askedStores))
+	found.addresses, found.coordinatorAddresses = slices.Sorted(maps.Keys(askedStores)), slices.Sorted(maps.Keys(askedCoordinators))
 	return found
 }
 
@@ -97,6 +100,24 @@ func (v *stateQuery) findLongestLog(groupID uint32) (address string, state *logs
 		}
 	}
 	return address, state
+}
+
+func (v *stateQuery) hasAnswer(address string) bool {
+	_, isStore := v.stores[address]
+	return isStore || v.coordinators[address] != nil
+}
+
+// listEpochs returns the epochs that have begun, as far as the replicas and the gateways show.
+func (v *stateQuery) listEpochs() (epochs []uint32) {
+	for _, status := range v.coordinators {
+		for _, replica := range status.Replicas {
+			epochs = append(epochs, replica.Epoch)
+		}
+	}
+	for _, directory := range v.gatewayDirectories {
+		epochs = append(epochs, directory.Epoch)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(epochs)))
 }
 
 // listStores returns the stores that have a log of a group.

@@ -21,7 +21,7 @@ import (
 // replayChunkBytes is the size at which a replayed state's chunk takes no more records.
 const replayChunkBytes = 1 << 20
 
-// replayedLog is a group's state at the end of one store's log, in a temporary directory.
+// replayedLog is a group's state at the end of one server's log, in a temporary directory.
 type replayedLog struct {
 	machine   consensus.StateMachine
 	db        *pebble.DB
@@ -30,14 +30,56 @@ type replayedLog struct {
 
 // replayLog applies a store's entries to its newest snapshot. The caller must call Close.
 func replayLog(ctx context.Context, store link.Caller, groupID uint32, state *logstorepb.State) (*replayedLog, error) {
+	start := logstore.GetNewestSnapshot(state).Position
+	return replayEntries(groupID, func(write func(records []byte) error) error {
+		return logstore.ReadSnapshot(ctx, store, groupID, start, func(records []byte, _ bool) error { return write(records) })
+	}, func(apply func([]logstore.StoredEntry) error) error {
+		return logstore.ReadEntries(ctx, store, groupID, start, state.Last, apply)
+	})
+}
+
+// replayReplica applies a replica's entries, to the end of expected, to its applied state. The caller must call Close.
+func replayReplica(ctx context.Context, coordinator link.Caller, groupID uint32, expected *logstorepb.Ancestry) (*replayedLog, error) {
+	export, err := wire.BeginExport.Call(ctx, coordinator, &wire.BeginExportRequest{GroupId: groupID, IsLocal: true})
+	if err != nil {
+		return nil, err
+	}
+	if export.Ancestry.GetLossBallot() != expected.LossBallot {
+		return nil, link.Errorf(link.CodeAborted, "another restore has replaced the replica")
+	}
+	return replayEntries(groupID, func(write func(records []byte) error) error {
+		return readExport(ctx, coordinator, groupID, export, func(chunk *wire.StateChunk) error { return write(chunk.Records) })
+	}, func(apply func([]logstore.StoredEntry) error) error {
+		request := &wire.ReadReplicaLogRequest{GroupId: groupID, AfterIndex: export.Ancestry.GetLast().GetIndex()}
+		for request.AfterIndex < expected.Last.Index {
+			response, err := wire.ReadReplicaLog.Call(ctx, coordinator, request)
+			if err != nil {
+				return err
+			}
+			if len(response.Entries) == 0 {
+				return link.Errorf(link.CodeAborted, "the log ends at index %d; expected %d", request.AfterIndex, expected.Last.Index)
+			}
+			entries := make([]logstore.StoredEntry, len(response.Entries))
+			for offset, entry := range response.Entries {
+				entries[offset].Entry, request.AfterIndex = entry, entry.Index
+			}
+			if err := apply(entries); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// replayEntries applies the entries of readEntries to the records of readState.
+func replayEntries(
+	groupID uint32, readState func(write func(records []byte) error) error, readEntries func(apply func([]logstore.StoredEntry) error) error,
+) (*replayedLog, error) {
 	directory, err := os.MkdirTemp("", "holdfast-restore-")
 	if err != nil {
 		return nil, err
 	}
-	start := logstore.GetNewestSnapshot(state).Position
-	db, err := consensus.CreateScratchDatabase(directory, func(write func(records []byte) error) error {
-		return logstore.ReadSnapshot(ctx, store, groupID, start, func(records []byte, _ bool) error { return write(records) })
-	})
+	db, err := consensus.CreateScratchDatabase(directory, readState)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
@@ -47,7 +89,7 @@ func replayLog(ctx context.Context, store link.Caller, groupID uint32, state *lo
 	}
 	err = replayed.machine.Load(db)
 	if err == nil {
-		err = logstore.ReadEntries(ctx, store, groupID, start, state.Last, replayed.applyEntries)
+		err = readEntries(replayed.applyEntries)
 	}
 	if err != nil {
 		return nil, errors.Join(err, replayed.Close())
@@ -92,6 +134,11 @@ func (r *replayedLog) exportChunks(groupID uint32, write func(*wire.StateChunk) 
 		}
 	}
 	return nil
+}
+
+// getDirectory requires the root group.
+func (r *replayedLog) getDirectory() *wire.Directory {
+	return r.machine.(*catalog.Root).GetState().Directory
 }
 
 // Close removes the state.

@@ -53,6 +53,9 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 			}
 		}
 	}
+	if next.HasCatalogVersion(wire.CatalogVersion5) {
+		next.LogStoreAddresses = editList(next.LogStoreAddresses, request.AddLogStore, request.RemoveLogStore)
+	}
 	if request.SetTrial != nil {
 		next.Settings.IsTrial = request.SetTrial
 	}

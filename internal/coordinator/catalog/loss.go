@@ -52,6 +52,15 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 	return t.err
 }
 
+// RestoreBuckets replaces the records of buckets, by name, in an indexed batch.
+func RestoreBuckets(batch *pebble.Batch, buckets map[string]*wire.BucketRecord) error {
+	t := transaction{batch: batch}
+	for bucket, record := range buckets {
+		t.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
+	}
+	return t.err
+}
+
 // recordLoss precedes restoreVolume for each volume.
 func (t *shardTransaction) recordLoss(now time.Time) {
 	if !t.hasCatalogVersion4() {

@@ -20,7 +20,7 @@ func TestMemoryTablesLeaveCacheToBlocks(t *testing.T) {
 	var db *database
 	// Together the replicas' memory tables exceed the cache.
 	for groupID := range uint32(2 * MinCacheBytes / minMemTableBytes) {
-		opened, err := host.openDatabase(groupID)
+		opened, err := host.openDatabase(groupID, databaseSuffix)
 		testutil.RequireNoError(t, err)
 		defer opened.Close()
 		for index := range 2 * minMemTableBytes / len(value) {

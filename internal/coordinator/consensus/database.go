@@ -92,8 +92,8 @@ type database struct {
 }
 
 // openDatabase opens or creates a replica's database and checks its format version.
-func (h *Host) openDatabase(groupID uint32) (*database, error) {
-	path := h.getPath(groupID, databaseSuffix)
+func (h *Host) openDatabase(groupID uint32, suffix string) (*database, error) {
+	path := h.getPath(groupID, suffix)
 	if err := h.checkManifestMarker(path); err != nil {
 		return nil, fmt.Errorf("opening database %s: %w", path, err)
 	}

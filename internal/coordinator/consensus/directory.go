@@ -14,7 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
 
-// Each name in the host's directory, except addressFileName, is groupPrefix, the decimal group ID and one of these suffixes.
+// Each name in the host's directory, except addressFileName and restoreFileName, is groupPrefix, the decimal group ID and one of these suffixes.
 const (
 	groupPrefix = "group-"
 
@@ -22,6 +22,7 @@ const (
 	tombstoneSuffix = ".removed"   // formatVersion, then the encoded Membership that excludes this host
 	stagingSuffix   = ".snapshot"  // tables of an incoming snapshot; deleted at start
 	importSuffix    = ".import"    // tables of a restore; deleted at start
+	preparedSuffix  = ".prepared"  // a database that CommitRestore installs
 	discardedSuffix = ".discarded" // the database that the latest DiscardGroup moved aside; never read
 	temporarySuffix = ".tmp"       // a tombstone being written or a database being deleted; deleted at start
 )
@@ -79,11 +80,15 @@ func (h *Host) deleteDatabase(groupID uint32) error {
 	return filesystem.RemoveAll(temporaryPath)
 }
 
-// DiscardGroup stops this host's replica of a group, if it has one, and moves its database aside. It also forgets a removal,
-// so that Restore can follow.
+// DiscardGroup stops this host's replica of a group, if it has one, and moves its database aside. It also forgets a removal.
 func (h *Host) DiscardGroup(groupID uint32) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
+	return h.discardGroup(groupID)
+}
+
+// discardGroup is DiscardGroup for a caller that holds lifecycleMutex.
+func (h *Host) discardGroup(groupID uint32) error {
 	filesystem := h.config.filesystem
 	if group := h.GetGroup(groupID); group != nil {
 		group.cancel()

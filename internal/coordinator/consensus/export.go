@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -24,6 +24,13 @@ type Chunk struct {
 	Sequence uint64
 	IsLast   bool
 	Records  []byte
+}
+
+// Export describes a view of a state machine.
+type Export struct {
+	// ID is the argument of ReadExport.
+	ID       uint64
+	Ancestry *logstorepb.Ancestry
 }
 
 type exportResult struct {
@@ -43,30 +50,36 @@ type exportTable struct {
 	byID  map[uint64]*openExport
 }
 
-// BeginExport fixes a view of every key of the state machine, and returns its ID for ReadExport. The view contains
+// BeginExport fixes a view of every key of the state machine. The view contains
 // every command that was committed before the call. Only the leader exports.
-func (g *Group) BeginExport(ctx context.Context) (exportID uint64, err error) {
+func (g *Group) BeginExport(ctx context.Context) (Export, error) {
 	if err := g.ConfirmLeadership(ctx); err != nil {
-		return 0, err
+		return Export{}, err
 	}
 	return g.BeginLocalExport(ctx)
 }
 
 // BeginLocalExport is BeginExport for whatever this replica has applied, even if it is recovering or halted.
-func (g *Group) BeginLocalExport(ctx context.Context) (exportID uint64, err error) {
-	exportID = rand.Uint64()
+func (g *Group) BeginLocalExport(ctx context.Context) (Export, error) {
+	exportID := rand.Uint64()
+	var ancestry *logstorepb.Ancestry
 	var beginErr error
-	err = g.callInLoop(ctx, func(r *replica) error {
+	err := g.callInLoop(ctx, func(r *replica) error {
 		g.exports.mutex.Lock()
 		defer g.exports.mutex.Unlock()
 		if len(g.exports.byID) >= maxExports {
 			beginErr = link.Errorf(link.CodeOverloaded, "group %d has %d open exports; an abandoned one ends after %v", g.id, maxExports, exportIdleTimeout)
 			return nil
 		}
-		iterator, err := pebbleutil.NewIterator(g.db, &pebble.IterOptions{LowerBound: []byte{firstStatePrefix}})
+		if r.log.applied.Index == 0 {
+			beginErr = link.Errorf(link.CodeNotFound, "the replica of group %d is empty", g.id)
+			return nil
+		}
+		iterator, state, err := g.openState()
 		if err != nil {
 			return err
 		}
+		ancestry = describeAppliedState(state)
 		if g.exports.byID == nil {
 			g.exports.byID = map[uint64]*openExport{}
 		}
@@ -76,9 +89,30 @@ func (g *Group) BeginLocalExport(ctx context.Context) (exportID uint64, err erro
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return Export{}, err
 	}
-	return exportID, beginErr
+	return Export{exportID, ancestry}, beginErr
+}
+
+// ReadLog returns some of this replica's entries after afterIndex, whether or not they are committed, and none at the log's end.
+// An apply is not synced, so after a crash the log can have acknowledged commands that BeginLocalExport lacks.
+func (g *Group) ReadLog(ctx context.Context, afterIndex uint64) ([]*logstorepb.Entry, error) {
+	batch := &entryBatch{}
+	var readErr error
+	err := g.callInLoop(ctx, func(r *replica) error {
+		err := r.drainWorkers()
+		if err == nil && afterIndex < r.log.last.Index {
+			batch, readErr = r.readEntries(afterIndex, r.log.last.Index, logstore.MaxBatchBytes)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if readErr != nil {
+		return nil, link.Errorf(link.CodeAborted, "reading the entries of group %d after %d: %v", g.id, afterIndex, readErr)
+	}
+	return batch.entries, nil
 }
 
 // runExport reads one chunk ahead of the caller.
@@ -90,7 +124,6 @@ func (g *Group) runExport(exportID uint64, iterator *pebbleutil.Iterator, export
 		defer g.exports.mutex.Unlock()
 		delete(g.exports.byID, exportID)
 	}()
-	iterator.First()
 	for sequence, isLast := uint64(0), false; !isLast; sequence++ {
 		records, err := readSnapshotPayload(iterator)
 		isLast = err != nil || !iterator.Valid()

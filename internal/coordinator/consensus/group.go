@@ -56,6 +56,12 @@ type Status struct {
 	WaitReason string
 	// HaltReason is not empty if the group is halted.
 	HaltReason string
+	// LossBallot is the ballot of the accepted loss with which the applied history begins, or zero.
+	LossBallot uint64
+
+	// last is the end of the log, and ballotStarts has the first entry of each of its latest ballots.
+	last         entryID
+	ballotStarts []*logstorepb.Position
 }
 
 // Group is a host's replica of one Raft group.
@@ -169,6 +175,9 @@ func (g *Group) StateMachine() StateMachine { return g.stateMachine }
 
 // Done returns a channel that is closed when the replica stops, because it was removed or the host stopped.
 func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
+
+// IsStopped reports whether Done is closed.
+func (g *Group) IsStopped() bool { return g.ctx.Err() != nil }
 
 // GetStatus returns the replica's current status.
 func (g *Group) GetStatus() Status {

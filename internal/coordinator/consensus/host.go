@@ -4,7 +4,7 @@
 //   - A proposal's result is delivered only after quorums of voters and of log stores have synced the command, and the
 //     state machine has published it.
 //   - No disk is trusted at start. A replica recovers before it votes or acknowledges (see package recovery).
-//   - Only Bootstrap and Restore begin a history. Every other replica starts empty and is filled by a snapshot.
+//   - Only Bootstrap and a restore begin a history. Every other replica starts empty and is filled by a snapshot.
 //
 // Each replica has three goroutines: the Raft loop, which owns all Raft state, a log writer and an applier.
 // Exported methods are safe for concurrent use.
@@ -89,6 +89,11 @@ type Host struct {
 	lifecycleMutex sync.Mutex
 	isCreating     atomic.Bool
 
+	// restoreMutex serializes PrepareRestore and CommitRestore. It is taken before any other mutex.
+	restoreMutex sync.Mutex
+	// prepared describes the prepared replicas, or is nil.
+	prepared atomic.Pointer[consensuspb.PreparedRestore]
+
 	// imports has an *importSlot for each group ID that has had an import.
 	imports sync.Map
 
@@ -129,6 +134,9 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	if err := h.openGroups(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	if err := h.resumeRestore(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
 	deliverMethod.Handle(mux, h.handleDeliver)
 	deliverMethod.HandleInline(mux, func(request *consensuspb.DeliverRequest) (*consensuspb.Empty, []byte, error) {
 		response, err := h.handleDeliver(h.ctx, request)
@@ -155,7 +163,7 @@ func (h *Host) openGroups() (err error) {
 		}
 	}()
 	for _, groupID := range groupIDs {
-		db, err := h.openDatabase(groupID)
+		db, err := h.openDatabase(groupID, databaseSuffix)
 		if err != nil {
 			return err
 		}
@@ -209,6 +217,22 @@ func (h *Host) Bootstrap(groupID uint32, voters, learners []string, seed func(*p
 func (h *Host) seedGroup(
 	groupID uint32, entry entryID, voters, learners []string, ingest func(*pebble.DB) error, seed func(*pebble.Batch) error,
 ) (*Group, error) {
+	initialize, err := h.makeInitializer(groupID, entry, voters, learners, ingest, seed)
+	if err != nil {
+		return nil, err
+	}
+	return h.createGroup(groupID, func(db *pebble.DB) error {
+		if tombstone := h.getTombstone(groupID); tombstone != nil {
+			return link.Errorf(link.CodeConflict, "group %d already exists, with voters %v", groupID, tombstone.Voters)
+		}
+		return initialize(db)
+	})
+}
+
+// makeInitializer checks the members, and returns the function that fills an empty database with the arguments of seedGroup.
+func (h *Host) makeInitializer(
+	groupID uint32, entry entryID, voters, learners []string, ingest func(*pebble.DB) error, seed func(*pebble.Batch) error,
+) (func(*pebble.DB) error, error) {
 	membership := &logstorepb.Configuration{Index: entry.Index, Voters: voters, Learners: learners, LossBallot: recovery.GetBallot(entry.Term)}
 	if err := validateMembership(membership); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "group %d: %v", groupID, err)
@@ -216,17 +240,14 @@ func (h *Host) seedGroup(
 	if !isMember(membership, h.config.Address) {
 		return nil, link.Errorf(link.CodeInvalid, "group %d: address %s is not in voters %v or learners %v", groupID, h.config.Address, voters, learners)
 	}
-	return h.createGroup(groupID, func(db *pebble.DB) error {
-		if tombstone := h.getTombstone(groupID); tombstone != nil {
-			return link.Errorf(link.CodeConflict, "group %d already exists, with voters %v", groupID, tombstone.Voters)
-		}
+	return func(db *pebble.DB) error {
 		if ingest != nil {
 			if err := ingest(db); err != nil {
 				return err
 			}
 		}
 		return writeSeed(db, entry, membership, seed)
-	})
+	}, nil
 }
 
 // createGroup returns the group's replica. If there is none, it creates one and calls initialize, which may be nil.
@@ -243,7 +264,7 @@ func (h *Host) createGroup(groupID uint32, initialize func(*pebble.DB) error) (*
 	if _, err := h.config.filesystem.Stat(h.getPath(groupID, databaseSuffix)); err == nil {
 		return nil, link.Errorf(link.CodeConflict, "%s exists but is not open; restart the coordinator", h.getPath(groupID, databaseSuffix))
 	}
-	db, err := h.openDatabase(groupID)
+	db, err := h.openDatabase(groupID, databaseSuffix)
 	if err != nil {
 		return nil, err
 	}

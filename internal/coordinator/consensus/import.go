@@ -119,26 +119,37 @@ type RestoreOptions struct {
 	Seed     func(*pebble.Batch) error
 }
 
-// Restore creates this host's replica of a restored group, unless the group's leader already has.
+// makeSeedEntry returns the entry with which the restored group begins.
 //
-// The group's first ballot and index grow with options.Time faster than a running group's. So a disk of the lost group
+// Its ballot and index grow with o.Time faster than a running group's. So a disk of the lost group
 // is an ordinary old disk: it wins no election, and a snapshot replaces it.
-func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
+func (o RestoreOptions) makeSeedEntry() entryID {
+	// The index lets a group commit a million entries a second and still stay behind a later restore.
+	return entryID{
+		Term:  recovery.MakeLossBallot(uint64(o.Time.Unix()), o.After.Term),
+		Index: max(uint64(o.Time.UnixMicro()), o.After.Index+lostIndexMargin),
+	}
+}
+
+// consumeImport calls create with the function that ingests a group's complete import, or with nil if importID is zero.
+func (h *Host) consumeImport(groupID uint32, importID uint64, create func(ingest func(*pebble.DB) error) error) error {
 	slot := h.lockImport(groupID)
 	defer slot.mutex.Unlock()
 	var ingest func(*pebble.DB) error
-	if options.ImportID != 0 {
+	if importID != 0 {
 		staged := slot.staged
-		if staged == nil || !staged.isComplete || staged.transferID != options.ImportID {
-			return link.Errorf(link.CodeAborted, "%s has no complete import %x of group %d", h.config.Address, options.ImportID, groupID)
+		if staged == nil || !staged.isComplete || staged.transferID != importID {
+			return link.Errorf(link.CodeAborted, "%s has no complete import %x of group %d", h.config.Address, importID, groupID)
 		}
 		ingest = func(db *pebble.DB) error { return db.Ingest(context.Background(), staged.paths) }
 	}
-	// The index lets a group commit a million entries a second and still stay behind a later restore.
-	entry := entryID{
-		Term:  recovery.MakeLossBallot(uint64(options.Time.Unix()), options.After.Term),
-		Index: max(uint64(options.Time.UnixMicro()), options.After.Index+lostIndexMargin),
-	}
-	_, err := h.seedGroup(groupID, entry, options.Voters, options.Learners, ingest, options.Seed)
-	return errors.Join(err, slot.discardImport())
+	return errors.Join(create(ingest), slot.discardImport())
+}
+
+// Restore creates this host's replica of a restored group, unless it has one. PrepareRestore replaces existing replicas.
+func (h *Host) Restore(groupID uint32, options RestoreOptions) error {
+	return h.consumeImport(groupID, options.ImportID, func(ingest func(*pebble.DB) error) error {
+		_, err := h.seedGroup(groupID, options.makeSeedEntry(), options.Voters, options.Learners, ingest, options.Seed)
+		return err
+	})
 }

@@ -57,7 +57,12 @@ func (r *replica) readCommittedEntries(afterIndex, maxBytes uint64) (*entryBatch
 	case afterIndex == r.log.committedIndex:
 		return &entryBatch{previous: r.log.getPosition(afterIndex)}, nil
 	}
-	stored, err := r.log.Entries(afterIndex+1, r.log.committedIndex+1, maxBytes)
+	return r.readEntries(afterIndex, r.log.committedIndex, maxBytes)
+}
+
+// readEntries returns at least one of the entries after afterIndex, through lastIndex. All are on the disk.
+func (r *replica) readEntries(afterIndex, lastIndex, maxBytes uint64) (*entryBatch, error) {
+	stored, err := r.log.Entries(afterIndex+1, lastIndex+1, maxBytes)
 	if err != nil {
 		return nil, err
 	}

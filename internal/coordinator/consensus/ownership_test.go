@@ -109,7 +109,7 @@ func testCrashBeforeTombstone(t *testing.T) {
 	host := &Host{config: node.host.Load().config, cache: newBlockCache(MinCacheBytes)}
 	defer host.cache.Unref()
 	stopNodes(node)
-	db, err := host.openDatabase(testGroupID)
+	db, err := host.openDatabase(testGroupID, databaseSuffix)
 	testutil.RequireNoError(t, err)
 	state, err := readAppliedState(db)
 	testutil.RequireNoError(t, err)

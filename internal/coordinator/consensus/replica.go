@@ -264,6 +264,9 @@ func (r *replica) publishStatus() {
 		IsRestored:    r.isRestored(),
 		WaitReason:    r.getWaitReason(),
 		HaltReason:    r.haltReason,
+		LossBallot:    r.log.membership.GetLossBallot(),
+		last:          r.log.last,
+		ballotStarts:  r.log.listBallotStarts(),
 	}
 	if r.gate != nil {
 		status.StoreProgress = r.gate.progress

@@ -3,12 +3,14 @@
 package clustertest
 
 import (
+	"log/slog"
 	"path/filepath"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 )
 
 // TakeBackup returns the path of a new backup.
@@ -34,7 +36,8 @@ func (c *Cluster) DestroyNodes(names ...string) {
 // RestoreResult is the output of holdfast restore.
 type RestoreResult struct {
 	Groups        []operator.GroupSource
-	ClosedBuckets []string `json:"closed_buckets"`
+	ClosedBuckets []string              `json:"closed_buckets"`
+	AbsentNames   []operator.AbsentName `json:"first_absent_names"`
 	Token         string
 }
 
@@ -44,4 +47,22 @@ func (c *Cluster) AcceptLoss(arguments ...string) (result RestoreResult) {
 	c.RequireOperatorCommand(cliutil.ExitSuccess, &result, append([]string{"restore", "--accept-loss"}, arguments...)...)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "resume", "--all")
 	return result
+}
+
+// logHook passes each line of a log to a function.
+type logHook func(line string)
+
+func (h logHook) Write(line []byte) (int, error) {
+	h(string(line))
+	return len(line), nil
+}
+
+// OpenSession returns an operator's session that continues from each line of its log only after onLogLine has returned.
+func (c *Cluster) OpenSession(onLogLine func(line string)) *operator.Session {
+	c.T.Helper()
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	session := operator.NewSession(clusterFile, WaitTimeout, slog.New(slog.NewTextHandler(logHook(onLogLine), nil)))
+	c.T.Cleanup(session.Close)
+	return session
 }

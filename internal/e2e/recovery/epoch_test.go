@@ -51,14 +51,16 @@ func testBallotAfterEarlierClock(t *testing.T, hasLogStore bool) {
 	c.Require(err)
 	directory.Version = replaced.Version + 2
 	directory.BeginEpoch(replaced.Epoch%wire.MaxEpoch+1, replaced.EpochTimeMs+time.Hour.Milliseconds())
-	request := &wire.FinishRestoreRequest{Directory: directory, TimeMs: time.Now().Add(-time.Hour).UnixMilli()}
+	request := &wire.PrepareRestoreRequest{Directory: directory, TimeMs: time.Now().Add(-time.Hour).UnixMilli()}
 	if hasLogStore {
 		request.LostTerm, directory.EpochTimeMs = replacedTerm, request.TimeMs
 	}
 	c.WaitUntil(func() error {
-		_, err := wire.FinishRestore.Call(t.Context(), c.GetPool().Get(address), request)
+		_, err := wire.PrepareRestore.Call(t.Context(), c.GetPool().Get(address), request)
 		return err
 	})
+	_, err = wire.CommitRestore.Call(t.Context(), c.GetPool().Get(address), &wire.CommitRestoreRequest{Epoch: directory.Epoch})
+	c.Require(err)
 	// The lower bits of a term are a random suffix and a count of elections.
 	const counterShift = 32
 	if term := c.waitForRootTerm(address); term>>counterShift <= replacedTerm>>counterShift {

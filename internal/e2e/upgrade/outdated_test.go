@@ -95,7 +95,7 @@ func TestOutdatedGatewayOnlyReadsFromPeers(t *testing.T) {
 	if _, isReceived := g.receivedMethods.Load(wire.ConfirmDelete.ID); isReceived {
 		t.Error("the outdated gateway was asked to confirm a delete")
 	}
-	for _, method := range []uint16{wire.BeginUpload.ID, wire.LookupBatch.ID, wire.UpdateDirectory.ID, wire.WatchDirectory.ID, wire.FinishRestore.ID} {
+	for _, method := range []uint16{wire.BeginUpload.ID, wire.LookupBatch.ID, wire.UpdateDirectory.ID, wire.WatchDirectory.ID, wire.CommitRestore.ID} {
 		g.Require(g.checkRefusal("coordinator-0", link.Request{Method: method}))
 	}
 	var search link.Request

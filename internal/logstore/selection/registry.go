@@ -149,6 +149,25 @@ func (r *Registry) ListAnnouncements(now time.Time) (announcements []*logstorepb
 	return announcements
 }
 
+// CompareStandalone returns a running standalone store that recorded lacks, and one of recorded that has been silent for
+// ReplacementTimeout or is no longer standalone. Either may be empty.
+func (r *Registry) CompareStandalone(recorded []string, now time.Time) (added, removed string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, address := range recorded {
+		store := r.getRecord(address, now)
+		if isRunning := store.isAnnouncing(now); isRunning && !store.announcement.IsStandalone || !isRunning && now.Sub(store.availableAt) >= ReplacementTimeout {
+			removed = max(removed, address)
+		}
+	}
+	for address, store := range r.records {
+		if store.isAnnouncing(now) && store.announcement.IsStandalone && !slices.Contains(recorded, address) {
+			added = max(added, address)
+		}
+	}
+	return added, removed
+}
+
 // ListCandidates returns the argument of ChooseStores.
 func (r *Registry) ListCandidates(group Group, now time.Time) (candidates []Candidate) {
 	r.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -24,7 +25,10 @@ var (
 	// GetConfirmedStatus is GetCoordinatorStatus, but a replica is a leader only if its quorums confirm that now.
 	GetConfirmedStatus = link.Method[Empty, CoordinatorStatus]{ID: 366, Name: "GetConfirmedStatus"}
 	// HaltGroups halts every group of which the coordinator has a replica.
-	HaltGroups = link.Method[Empty, Empty]{ID: 365, Name: "HaltGroups"}
+	HaltGroups     = link.Method[Empty, Empty]{ID: 365, Name: "HaltGroups"}
+	ReadReplicaLog = link.Method[ReadReplicaLogRequest, logstorepb.ReadEntriesResponse]{ID: 367, Name: "ReadReplicaLog"}
+	PrepareRestore = link.Method[PrepareRestoreRequest, Empty]{ID: 368, Name: "PrepareRestore"}
+	CommitRestore  = link.Method[CommitRestoreRequest, Empty]{ID: 369, Name: "CommitRestore"}
 )
 
 // ReplaceCoordinators assigns the groups to addresses, and forgets every other coordinator.

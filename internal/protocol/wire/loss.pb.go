@@ -572,69 +572,6 @@ func (x *RestoreGroupRequest) GetStoreAddresses() []string {
 	return nil
 }
 
-// HistoryLength compares states of one group.
-type HistoryLength struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Unix time of the accepted loss that began the epoch, or zero.
-	EpochTimeMs int64 `protobuf:"varint,2,opt,name=epoch_time_ms,json=epochTimeMs,proto3" json:"epoch_time_ms,omitempty"`
-	// A shard's number of commands, or the directory's version.
-	ChangeCount   uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HistoryLength) Reset() {
-	*x = HistoryLength{}
-	mi := &file_wire_loss_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryLength) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryLength) ProtoMessage() {}
-
-func (x *HistoryLength) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_loss_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryLength.ProtoReflect.Descriptor instead.
-func (*HistoryLength) Descriptor() ([]byte, []int) {
-	return file_wire_loss_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *HistoryLength) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *HistoryLength) GetEpochTimeMs() int64 {
-	if x != nil {
-		return x.EpochTimeMs
-	}
-	return 0
-}
-
-func (x *HistoryLength) GetChangeCount() uint64 {
-	if x != nil {
-		return x.ChangeCount
-	}
-	return 0
-}
-
 var File_wire_loss_proto protoreflect.FileDescriptor
 
 const file_wire_loss_proto_rawDesc = "" +
@@ -667,11 +604,7 @@ const file_wire_loss_proto_rawDesc = "" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"Y\n" +
 	"\x13RestoreGroupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\"l\n" +
-	"\rHistoryLength\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\"\n" +
-	"\repoch_time_ms\x18\x02 \x01(\x03R\vepochTimeMs\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount*\xa1\x01\n" +
+	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses*\xa1\x01\n" +
 	"\tCopyClass\x12\x17\n" +
 	"\x13COPY_CLASS_RECORDED\x10\x00\x12\x18\n" +
 	"\x14COPY_CLASS_ADOPTABLE\x10\x01\x12\x18\n" +
@@ -693,7 +626,7 @@ func file_wire_loss_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_loss_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_loss_proto_goTypes = []any{
 	(CopyClass)(0),                  // 0: holdfast.wire.CopyClass
 	(*ClassifyCopiesRequest)(nil),   // 1: holdfast.wire.ClassifyCopiesRequest
@@ -705,14 +638,13 @@ var file_wire_loss_proto_goTypes = []any{
 	(*UploadFoundFileRequest)(nil),  // 7: holdfast.wire.UploadFoundFileRequest
 	(*UploadFoundFileResponse)(nil), // 8: holdfast.wire.UploadFoundFileResponse
 	(*RestoreGroupRequest)(nil),     // 9: holdfast.wire.RestoreGroupRequest
-	(*HistoryLength)(nil),           // 10: holdfast.wire.HistoryLength
-	(*FileEntry)(nil),               // 11: holdfast.wire.FileEntry
+	(*FileEntry)(nil),               // 10: holdfast.wire.FileEntry
 }
 var file_wire_loss_proto_depIdxs = []int32{
-	11, // 0: holdfast.wire.ClassifyCopiesRequest.files:type_name -> holdfast.wire.FileEntry
+	10, // 0: holdfast.wire.ClassifyCopiesRequest.files:type_name -> holdfast.wire.FileEntry
 	0,  // 1: holdfast.wire.ClassifyCopiesResponse.classes:type_name -> holdfast.wire.CopyClass
 	4,  // 2: holdfast.wire.AdoptFilesRequest.files:type_name -> holdfast.wire.FoundFile
-	11, // 3: holdfast.wire.FoundFile.entry:type_name -> holdfast.wire.FileEntry
+	10, // 3: holdfast.wire.FoundFile.entry:type_name -> holdfast.wire.FileEntry
 	4,  // 4: holdfast.wire.UploadFoundFileRequest.file:type_name -> holdfast.wire.FoundFile
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
@@ -733,7 +665,7 @@ func file_wire_loss_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_loss_proto_rawDesc), len(file_wire_loss_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,6 @@ var (
 	ReadExport           = link.Method[ReadExportRequest, StateChunk]{ID: 121, Name: "ReadExport"}
 	RenewExport          = link.Method[ReadExportRequest, Empty]{ID: 126, Name: "RenewExport"}
 	StageRestore         = link.Method[StageRestoreRequest, Empty]{ID: 122, Name: "StageRestore"}
-	FinishRestore        = link.Method[FinishRestoreRequest, Empty]{ID: 123, Name: "FinishRestore"}
 	GetCoordinatorStatus = link.Method[Empty, CoordinatorStatus]{ID: 124, Name: "GetCoordinatorStatus"}
 	FindPeers            = link.Method[FindPeersRequest, FindPeersResponse]{ID: 125, Name: "FindPeers"}
 )

@@ -398,7 +398,7 @@ func (x *ReadExportRequest) GetExportId() uint64 {
 	return 0
 }
 
-// StageRestoreRequest adds a chunk to the state from which FinishRestoreRequest creates a replica.
+// StageRestoreRequest adds a chunk to the state from which PrepareRestoreRequest creates a replica.
 type StageRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The restored cluster's epoch.
@@ -452,8 +452,8 @@ func (x *StageRestoreRequest) GetChunk() *StateChunk {
 	return nil
 }
 
-// FinishRestoreRequest creates a coordinator's replicas in a new epoch.
-type FinishRestoreRequest struct {
+// PrepareRestoreRequest durably creates a coordinator's replicas of a new epoch, beside its current ones.
+type PrepareRestoreRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Unix time of the restore, from which new generations and placement numbers start.
@@ -469,20 +469,20 @@ type FinishRestoreRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FinishRestoreRequest) Reset() {
-	*x = FinishRestoreRequest{}
+func (x *PrepareRestoreRequest) Reset() {
+	*x = PrepareRestoreRequest{}
 	mi := &file_wire_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FinishRestoreRequest) String() string {
+func (x *PrepareRestoreRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FinishRestoreRequest) ProtoMessage() {}
+func (*PrepareRestoreRequest) ProtoMessage() {}
 
-func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
+func (x *PrepareRestoreRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -494,47 +494,47 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
-func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PrepareRestoreRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_wire_recovery_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *FinishRestoreRequest) GetDirectory() *Directory {
+func (x *PrepareRestoreRequest) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
 	}
 	return nil
 }
 
-func (x *FinishRestoreRequest) GetTimeMs() int64 {
+func (x *PrepareRestoreRequest) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
 	}
 	return 0
 }
 
-func (x *FinishRestoreRequest) GetStagedGroupIds() []uint32 {
+func (x *PrepareRestoreRequest) GetStagedGroupIds() []uint32 {
 	if x != nil {
 		return x.StagedGroupIds
 	}
 	return nil
 }
 
-func (x *FinishRestoreRequest) GetLostTerm() uint64 {
+func (x *PrepareRestoreRequest) GetLostTerm() uint64 {
 	if x != nil {
 		return x.LostTerm
 	}
 	return 0
 }
 
-func (x *FinishRestoreRequest) GetLostIndex() uint64 {
+func (x *PrepareRestoreRequest) GetLostIndex() uint64 {
 	if x != nil {
 		return x.LostIndex
 	}
 	return 0
 }
 
-func (x *FinishRestoreRequest) GetBuckets() map[string]*BucketRecord {
+func (x *PrepareRestoreRequest) GetBuckets() map[string]*BucketRecord {
 	if x != nil {
 		return x.Buckets
 	}
@@ -1805,11 +1805,10 @@ type ReplicaStatus struct {
 	Epoch    uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	IsLeader bool   `protobuf:"varint,3,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// False while the replica is empty or may lack entries that it acknowledged.
-	IsCurrent    bool           `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	Members      *GroupMembers  `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
-	Term         uint64         `protobuf:"varint,130,opt,name=term,proto3" json:"term,omitempty"`
-	AppliedIndex uint64         `protobuf:"varint,131,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Length       *HistoryLength `protobuf:"bytes,132,opt,name=length,proto3" json:"length,omitempty"`
+	IsCurrent    bool          `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	Members      *GroupMembers `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
+	Term         uint64        `protobuf:"varint,130,opt,name=term,proto3" json:"term,omitempty"`
+	AppliedIndex uint64        `protobuf:"varint,131,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Empty unless the group is halted.
 	HaltReason string `protobuf:"bytes,133,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// That of the whole log. Only GetConfirmedStatus sets it, and earlier releases omit it.
@@ -1895,13 +1894,6 @@ func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
-}
-
-func (x *ReplicaStatus) GetLength() *HistoryLength {
-	if x != nil {
-		return x.Length
-	}
-	return nil
 }
 
 func (x *ReplicaStatus) GetHaltReason() string {
@@ -2046,15 +2038,15 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x82\x03\n" +
-	"\x14FinishRestoreRequest\x126\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x84\x03\n" +
+	"\x15PrepareRestoreRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12)\n" +
 	"\x10staged_group_ids\x18\x82\x01 \x03(\rR\x0estagedGroupIds\x12\x1c\n" +
 	"\tlost_term\x18\x83\x01 \x01(\x04R\blostTerm\x12\x1e\n" +
 	"\n" +
-	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndex\x12K\n" +
-	"\abuckets\x18\xcc\x03 \x03(\v20.holdfast.wire.FinishRestoreRequest.BucketsEntryR\abuckets\x1aW\n" +
+	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndex\x12L\n" +
+	"\abuckets\x18\xcc\x03 \x03(\v21.holdfast.wire.PrepareRestoreRequest.BucketsEntryR\abuckets\x1aW\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\",\n" +
@@ -2169,7 +2161,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"groupCount\x12/\n" +
 	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMs\x12&\n" +
 	"\x0eprepared_epoch\x18\xcc\x03 \x01(\rR\rpreparedEpochB\x1a\n" +
-	"\x18_unreached_gateway_count\"\x81\x03\n" +
+	"\x18_unreached_gateway_count\"\xd2\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2178,11 +2170,10 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"is_current\x18\x04 \x01(\bR\tisCurrent\x125\n" +
 	"\amembers\x18\x05 \x01(\v2\x1b.holdfast.wire.GroupMembersR\amembers\x12\x13\n" +
 	"\x04term\x18\x82\x01 \x01(\x04R\x04term\x12$\n" +
-	"\rapplied_index\x18\x83\x01 \x01(\x04R\fappliedIndex\x125\n" +
-	"\x06length\x18\x84\x01 \x01(\v2\x1c.holdfast.wire.HistoryLengthR\x06length\x12 \n" +
+	"\rapplied_index\x18\x83\x01 \x01(\x04R\fappliedIndex\x12 \n" +
 	"\vhalt_reason\x18\x85\x01 \x01(\tR\n" +
 	"haltReason\x128\n" +
-	"\bancestry\x18\xcc\x03 \x01(\v2\x1b.holdfast.logstore.AncestryR\bancestry\"0\n" +
+	"\bancestry\x18\xcc\x03 \x01(\v2\x1b.holdfast.logstore.AncestryR\bancestryJ\x06\b\x84\x01\x10\x85\x01\"0\n" +
 	"\x10FindPeersRequest\x12\x1c\n" +
 	"\n" +
 	"name_or_id\x18\x01 \x01(\tR\bnameOrId\"D\n" +
@@ -2210,7 +2201,7 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*ReadReplicaLogRequest)(nil),      // 4: holdfast.wire.ReadReplicaLogRequest
 	(*ReadExportRequest)(nil),          // 5: holdfast.wire.ReadExportRequest
 	(*StageRestoreRequest)(nil),        // 6: holdfast.wire.StageRestoreRequest
-	(*FinishRestoreRequest)(nil),       // 7: holdfast.wire.FinishRestoreRequest
+	(*PrepareRestoreRequest)(nil),      // 7: holdfast.wire.PrepareRestoreRequest
 	(*CommitRestoreRequest)(nil),       // 8: holdfast.wire.CommitRestoreRequest
 	(*ListVolumesResponse)(nil),        // 9: holdfast.wire.ListVolumesResponse
 	(*RecoverVolumeRequest)(nil),       // 10: holdfast.wire.RecoverVolumeRequest
@@ -2233,7 +2224,7 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*FindPeersRequest)(nil),           // 27: holdfast.wire.FindPeersRequest
 	(*FindPeersResponse)(nil),          // 28: holdfast.wire.FindPeersResponse
 	nil,                                // 29: holdfast.wire.BackupHeader.AncestriesEntry
-	nil,                                // 30: holdfast.wire.FinishRestoreRequest.BucketsEntry
+	nil,                                // 30: holdfast.wire.PrepareRestoreRequest.BucketsEntry
 	nil,                                // 31: holdfast.wire.RecoverVolumeRequest.MergesEntry
 	nil,                                // 32: holdfast.wire.RecoverVolumeRequest.MarksEntry
 	nil,                                // 33: holdfast.wire.RecoverVolumeRequest.Sha256Entry
@@ -2244,17 +2235,16 @@ var file_wire_recovery_proto_goTypes = []any{
 	(*Copy)(nil),                       // 38: holdfast.wire.Copy
 	(*FileReference)(nil),              // 39: holdfast.wire.FileReference
 	(*GroupMembers)(nil),               // 40: holdfast.wire.GroupMembers
-	(*HistoryLength)(nil),              // 41: holdfast.wire.HistoryLength
-	(*PeerRecord)(nil),                 // 42: holdfast.wire.PeerRecord
-	(*BucketRecord)(nil),               // 43: holdfast.wire.BucketRecord
+	(*PeerRecord)(nil),                 // 41: holdfast.wire.PeerRecord
+	(*BucketRecord)(nil),               // 42: holdfast.wire.BucketRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
 	35, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
 	29, // 1: holdfast.wire.BackupHeader.ancestries:type_name -> holdfast.wire.BackupHeader.AncestriesEntry
 	36, // 2: holdfast.wire.BeginExportResponse.ancestry:type_name -> holdfast.logstore.Ancestry
 	1,  // 3: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	35, // 4: holdfast.wire.FinishRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	30, // 5: holdfast.wire.FinishRestoreRequest.buckets:type_name -> holdfast.wire.FinishRestoreRequest.BucketsEntry
+	35, // 4: holdfast.wire.PrepareRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	30, // 5: holdfast.wire.PrepareRestoreRequest.buckets:type_name -> holdfast.wire.PrepareRestoreRequest.BucketsEntry
 	37, // 6: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
 	37, // 7: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
 	13, // 8: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
@@ -2276,18 +2266,17 @@ var file_wire_recovery_proto_depIdxs = []int32{
 	24, // 24: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
 	26, // 25: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
 	40, // 26: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	41, // 27: holdfast.wire.ReplicaStatus.length:type_name -> holdfast.wire.HistoryLength
-	36, // 28: holdfast.wire.ReplicaStatus.ancestry:type_name -> holdfast.logstore.Ancestry
-	42, // 29: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	36, // 30: holdfast.wire.BackupHeader.AncestriesEntry.value:type_name -> holdfast.logstore.Ancestry
-	43, // 31: holdfast.wire.FinishRestoreRequest.BucketsEntry.value:type_name -> holdfast.wire.BucketRecord
-	12, // 32: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 33: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	36, // 27: holdfast.wire.ReplicaStatus.ancestry:type_name -> holdfast.logstore.Ancestry
+	41, // 28: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	36, // 29: holdfast.wire.BackupHeader.AncestriesEntry.value:type_name -> holdfast.logstore.Ancestry
+	42, // 30: holdfast.wire.PrepareRestoreRequest.BucketsEntry.value:type_name -> holdfast.wire.BucketRecord
+	12, // 31: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	11, // 32: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }

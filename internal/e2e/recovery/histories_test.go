@@ -1,0 +1,152 @@
+//go:build unix
+
+package recovery
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func (c testCluster) haltGroups() {
+	c.T.Helper()
+	for _, address := range c.getAddresses(c.coordinators...) {
+		_, err := wire.HaltGroups.Call(c.T.Context(), c.GetPool().Get(address), &wire.Empty{})
+		c.Require(err)
+	}
+}
+
+func TestDivergedDisksAndLaterBackupNeedChoice(t *testing.T) {
+	c := startCluster(t, nil)
+	var revoked struct{ Token string }
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &revoked, "credentials", "create", "former")
+	c.ApplyToNodes(c.KillNode, c.ListServers()...)
+	restoreDisks := c.CopyDisks(c.ListServers()...)
+	c.startPeers(c.ListServers()...)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "revoke", revoked.Token)
+	backupPath := c.TakeBackup()
+	c.ApplyToNodes(c.KillNode, c.peers...)
+	restoreDisks()
+	c.ApplyToNodes(c.StartNode, c.ListServers()...)
+	// The diverged history becomes the longer one.
+	for peerID := range uint64(20) {
+		c.updateDirectory(&wire.UpdateDirectoryRequest{RevokePeerId: 1 + peerID})
+	}
+	c.haltGroups()
+
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", backupPath)
+	arguments := []string{"restore", "--accept-loss", backupPath, "--only-from=backup"}
+	var result clustertest.RestoreResult
+	c.RequireOperatorCommand(cliutil.ExitSuccess, &result, arguments...)
+	c.requireSources(result, operator.SourceBackup)
+	// The first run may have been killed before it printed the credential.
+	c.AcceptLoss(arguments[2:]...)
+	c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets", nil)
+	c.RequireStatus(http.StatusUnauthorized, http.MethodGet, "/v1/buckets", nil, "Authorization", "Bearer "+revoked.Token)
+}
+
+func TestLaterBackupIsPreferredToOldDisk(t *testing.T) {
+	c := startCluster(t, nil)
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	restoreDisks := c.CopyDisks(c.coordinators...)
+	c.startPeers(c.coordinators...)
+	// An invitation does not change the directory.
+	c.CreateInvitation()
+	contents := c.putObjects(namedContents{}, 1)
+	backupPath := c.TakeBackup()
+	restoreDisks()
+	c.DestroyNodes(c.gateways...)
+	c.ApplyToNodes(c.StartNode, c.coordinators...)
+	c.requireSources(c.AcceptLoss(backupPath), operator.SourceBackup)
+	c.startPeers()
+	c.requireObjects(contents)
+}
+
+// loseGroup leaves no history of a group on the servers, and those of the other groups on the coordinators.
+func (c testCluster) loseGroup(groupID uint32) {
+	c.T.Helper()
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	for _, name := range c.coordinators {
+		c.Require(os.RemoveAll(filepath.Join(c.GetNode(name).DataDirectory, "groups", fmt.Sprintf("group-%d", groupID))))
+	}
+	c.loseLogStores()
+}
+
+func TestMixedHistoriesNeedChoiceAndListAbsentNames(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	contents := c.putObjects(namedContents{}, 30)
+	backupPath := c.TakeBackup()
+	for key := range contents {
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("moved-"+key)+"?move_from=archive/"+key, nil)
+	}
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/later", nil)
+	for key, content := range contents {
+		c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/later/objects/"+key, content)
+	}
+	c.loseGroup(wire.GetShardGroup(0))
+
+	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "restore", "--accept-loss")
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", backupPath)
+	result := c.AcceptLoss(backupPath, "--only-from", c.getAddresses(c.coordinators...)[0])
+	if c.requireSources(result, operator.SourceBackup, operator.SourceCoordinator); len(result.AbsentNames) == 0 {
+		t.Fatal("no name is listed; expected those that were moved away from shard 1")
+	}
+	c.startPeers()
+	for key, content := range contents {
+		index := slices.IndexFunc(result.AbsentNames, func(absent operator.AbsentName) bool { return absent.Name == "archive/"+key })
+		if index < 0 {
+			c.requireContent(getObjectPath(key), content)
+			continue
+		}
+		c.RequireStatus(http.StatusNotFound, http.MethodGet, getObjectPath(key), nil)
+		c.requireContent("/v1/files/"+result.AbsentNames[index].SHA256, content)
+	}
+	if listing := c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/later", nil).Body; !strings.Contains(string(listing), "object-") {
+		t.Fatalf("the listing is %s; expected the objects of shard 1", listing)
+	}
+}
+
+func TestGroupStartsEmptyOnlyWithShardCount(t *testing.T) {
+	c := startCluster(t, nil)
+	c.loseGroup(wire.GetShardGroup(0))
+	c.RequireOperatorCommand(cliutil.ExitUnavailable, nil, "restore", "--accept-loss")
+	c.requireSources(c.AcceptLoss("--shards=1"), operator.SourceCoordinator, operator.SourceNothing)
+}
+
+func TestRestoreFindsStandaloneStoreThroughGateway(t *testing.T) {
+	c := startCluster(t, nil)
+	address, _ := c.startServer("log-store")
+	gateway := c.getAddresses(c.gateways...)[0]
+	c.WaitUntil(func() error {
+		directory, err := wire.GetStoredDirectory.Call(t.Context(), c.GetPool().Get(gateway), &wire.Empty{})
+		if err == nil && !slices.Contains(directory.LogStoreAddresses, address) {
+			return fmt.Errorf("the gateway knows the log stores %v; expected %s", directory.LogStoreAddresses, address)
+		}
+		return err
+	})
+	contents := c.putObjects(namedContents{}, 1)
+	c.waitForStore(address)
+	// The gateway keeps only its directory, so that no log names the store.
+	c.ApplyToNodes(c.KillNode, c.ListServers()...)
+	paths, err := filepath.Glob(filepath.Join(c.GetNode(c.gateways[0]).DataDirectory, "log-store-*"))
+	c.Require(err)
+	c.Require(os.RemoveAll(paths[0]))
+	c.ApplyToNodes(c.StartNode, c.gateways...)
+	c.WaitUntil(func() error {
+		_, err := wire.GetStoredDirectory.Call(t.Context(), c.GetPool().Get(gateway), &wire.Empty{})
+		return err
+	})
+	c.requireSources(c.AcceptLoss(c.startCoordinators(1), "--log-stores", gateway), operator.SourceLogStore)
+	c.startPeers()
+	c.requireObjects(contents)
+}
