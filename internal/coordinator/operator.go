@@ -57,7 +57,9 @@ func (c *coordinator) beginExport(ctx context.Context, request *wire.BeginExport
 	default:
 		export, err = group.BeginExport(ctx)
 	}
-	return &wire.BeginExportResponse{Address: c.config.AdvertiseAddress, WithholdsAnswers: request.WithholdsAnswers, ExportId: export.ID, Ancestry: export.Ancestry}, err
+	return &wire.BeginExportResponse{
+		Address: c.config.AdvertiseAddress, WithholdsAnswers: request.WithholdsAnswers, ExportId: export.ID, Ancestry: consensus.EncodeAncestry(export.Ancestry),
+	}, err
 }
 
 func (c *coordinator) readExport(ctx context.Context, request *wire.ReadExportRequest, _ []byte) (*wire.StateChunk, []byte, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -25,7 +26,7 @@ func (c *coordinator) registerRestoreMethods(mux *link.Mux) {
 	wire.GetConfirmedStatus.Handle(mux, c.getConfirmedStatus)
 	wire.HaltGroups.Handle(mux, c.haltGroups)
 	wire.StageRestore.HandleWithPayload(mux, c.stageRestore)
-	wire.ReadReplicaLog.Handle(mux, c.readReplicaLog)
+	logstore.ReadReplicaMethod.Handle(mux, c.readReplicaLog)
 	wire.PrepareRestore.Handle(mux, c.prepareRestore)
 	wire.CommitRestore.Handle(mux, c.commitRestore)
 }
@@ -39,13 +40,13 @@ func (c *coordinator) getConfirmedStatus(ctx context.Context, request *wire.Empt
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, replica := range status.GetReplicas() {
+		var current consensus.Status
 		group := c.host.GetGroup(replica.GroupId)
-		if group == nil {
-			replica.IsLeader, replica.Ancestry = false, &logstorepb.Ancestry{}
-			continue
+		if group != nil {
+			current = group.GetStatus()
 		}
-		if replica.Ancestry = group.GetStatus().GetAncestry(); replica.IsLeader {
-			calls.Go(func() { replica.IsLeader = group.ConfirmLeadership(ctx) == nil })
+		if replica.Ancestry = consensus.EncodeAncestry(current.GetAncestry()); replica.IsLeader {
+			calls.Go(func() { replica.IsLeader = group != nil && group.ConfirmLeadership(ctx) == nil })
 		}
 	}
 	calls.Wait()
@@ -62,7 +63,7 @@ func (c *coordinator) haltGroups(context.Context, *wire.Empty) (*wire.Empty, err
 	return &wire.Empty{}, nil
 }
 
-func (c *coordinator) readReplicaLog(ctx context.Context, request *wire.ReadReplicaLogRequest) (*logstorepb.ReadEntriesResponse, error) {
+func (c *coordinator) readReplicaLog(ctx context.Context, request *logstorepb.ReadReplicaLogRequest) (*logstorepb.ReadEntriesResponse, error) {
 	group, err := c.findGroup(request.GroupId)
 	if err != nil {
 		return nil, err

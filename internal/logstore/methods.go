@@ -20,10 +20,11 @@ var (
 
 // The methods of a coordinator that concern stores.
 var (
-	AnnounceMethod = link.Method[logstorepb.Announcement, logstorepb.AnnouncementResponse]{ID: 330, Name: "LogAnnounce"}
-	RetireMethod   = link.Method[logstorepb.RetireRequest, logstorepb.RetireResponse]{ID: 331, Name: "LogRetire"}
-	StatusMethod   = link.Method[logstorepb.StatusRequest, logstorepb.StatusResponse]{ID: 332, Name: "LogStatus"}
-	RefillMethod   = link.Method[logstorepb.RefillRequest, logstorepb.RefillResponse]{ID: 333, Name: "LogRefill"}
+	AnnounceMethod    = link.Method[logstorepb.Announcement, logstorepb.AnnouncementResponse]{ID: 330, Name: "LogAnnounce"}
+	RetireMethod      = link.Method[logstorepb.RetireRequest, logstorepb.RetireResponse]{ID: 331, Name: "LogRetire"}
+	StatusMethod      = link.Method[logstorepb.StatusRequest, logstorepb.StatusResponse]{ID: 332, Name: "LogStatus"}
+	RefillMethod      = link.Method[logstorepb.RefillRequest, logstorepb.RefillResponse]{ID: 333, Name: "LogRefill"}
+	ReadReplicaMethod = link.Method[logstorepb.ReadReplicaLogRequest, logstorepb.ReadEntriesResponse]{ID: 334, Name: "LogReadReplica"}
 )
 
 // AnnouncementInterval is how long a coordinator waits before it answers an announcement.

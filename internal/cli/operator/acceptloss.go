@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -274,7 +275,7 @@ func (v *stateQuery) findHighestPosition() (term, index uint64) {
 	}
 	for _, status := range v.coordinators {
 		for _, replica := range status.Replicas {
-			term, index = max(term, replica.Term), max(index, replica.Ancestry.GetLast().GetIndex())
+			term, index = max(term, replica.Term), max(index, consensus.DecodeAncestry(replica.Ancestry).GetLast().GetIndex())
 		}
 	}
 	return term, index

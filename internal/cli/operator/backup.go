@@ -9,7 +9,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -36,15 +35,13 @@ func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSumm
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	header := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory, Ancestries: map[uint32]*logstorepb.Ancestry{}}
+	header := &wire.BackupHeader{CreatedMs: time.Now().UnixMilli(), Directory: directory, Ancestries: map[uint32][]byte{}}
 	exports, err := s.fixViews(ctx, len(directory.Groups))
 	if err != nil {
 		return BackupSummary{}, err
 	}
 	for groupID, export := range exports {
-		if export.Ancestry != nil {
-			header.Ancestries[uint32(groupID)] = export.Ancestry
-		}
+		header.Ancestries[uint32(groupID)] = export.Ancestry
 	}
 	return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error { return s.exportGroups(ctx, exports, write) })
 }

@@ -77,7 +77,7 @@ func (v *stateQuery) listHistories(groupID uint32) (histories []history) {
 		histories = append(histories, history{GroupSource{groupID, SourceLogStore, address, convertTime(state.TimeMs)}, ancestry})
 	}
 	for _, address := range slices.Sorted(maps.Keys(v.coordinators)) {
-		if ancestry := v.coordinators.FindReplica(address, int(groupID)).GetAncestry(); ancestry.GetLast().GetIndex() > 0 {
+		if ancestry := consensus.DecodeAncestry(v.coordinators.FindReplica(address, int(groupID)).GetAncestry()); ancestry.GetLast().GetIndex() > 0 {
 			histories = append(histories, history{GroupSource{groupID, SourceCoordinator, address, convertTime(v.coordinators[address].LastObservationMs)}, ancestry})
 		}
 	}
@@ -87,7 +87,7 @@ func (v *stateQuery) listHistories(groupID uint32) (histories []history) {
 // checkAncestries refuses the replicas of a release that does not describe their histories.
 func (v *stateQuery) checkAncestries() error {
 	for address, status := range v.coordinators {
-		if len(status.Replicas) > 0 && status.Replicas[0].Ancestry == nil {
+		if len(status.Replicas) > 0 && consensus.DecodeAncestry(status.Replicas[0].Ancestry) == nil {
 			return link.Errorf(link.CodeConflict, "coordinator %s is of an earlier release; upgrade it, or stop it to discard its histories", address)
 		}
 	}
@@ -99,7 +99,7 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 	servers, choices := a.stateQuery.listHistories(groupID), a.OnlySources
 	var saved *history
 	if a.BackupFile != nil {
-		saved = &history{GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, a.BackupFile.ancestries[groupID]}
+		saved = &history{GroupSource{groupID, SourceBackup, "", a.BackupFile.Summary.Created}, consensus.DecodeAncestry(a.BackupFile.ancestries[groupID])}
 	}
 	isOfLatestLoss := len(servers) > 0 && servers[0].ancestry.LossBallot == a.latestLoss.ballot
 	if isOfLatestLoss && a.latestLoss.isRepeated {
@@ -195,6 +195,6 @@ func (a *lossAcceptance) differsFromBackup(found history) bool {
 	if a.BackupFile == nil || found.Address == "" {
 		return false
 	}
-	saved := a.BackupFile.ancestries[found.GroupID]
+	saved := consensus.DecodeAncestry(a.BackupFile.ancestries[found.GroupID])
 	return saved == nil || consensus.CompareAncestries(saved, found.ancestry) != 0
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -18,8 +17,8 @@ type Backup struct {
 	Summary BackupSummary
 	// Directory is the cluster's directory at the time of the backup.
 	Directory *wire.Directory
-	// ancestries, by group ID, lacks the groups that an earlier release has exported.
-	ancestries map[uint32]*logstorepb.Ancestry
+	// ancestries is wire.BackupHeader.Ancestries.
+	ancestries map[uint32][]byte
 	key        crypt.Key
 	file       *os.File
 	content    *io.SectionReader

@@ -44,15 +44,16 @@ func replayReplica(ctx context.Context, coordinator link.Caller, groupID uint32,
 	if err != nil {
 		return nil, err
 	}
-	if export.Ancestry.GetLossBallot() != expected.LossBallot {
+	applied := consensus.DecodeAncestry(export.Ancestry)
+	if applied.GetLossBallot() != expected.LossBallot {
 		return nil, link.Errorf(link.CodeAborted, "another restore has replaced the replica")
 	}
 	return replayEntries(groupID, func(write func(records []byte) error) error {
 		return readExport(ctx, coordinator, groupID, export, func(chunk *wire.StateChunk) error { return write(chunk.Records) })
 	}, func(apply func([]logstore.StoredEntry) error) error {
-		request := &wire.ReadReplicaLogRequest{GroupId: groupID, AfterIndex: export.Ancestry.GetLast().GetIndex()}
+		request := &logstorepb.ReadReplicaLogRequest{GroupId: groupID, AfterIndex: applied.GetLast().GetIndex()}
 		for request.AfterIndex < expected.Last.Index {
-			response, err := wire.ReadReplicaLog.Call(ctx, coordinator, request)
+			response, err := logstore.ReadReplicaMethod.Call(ctx, coordinator, request)
 			if err != nil {
 				return err
 			}

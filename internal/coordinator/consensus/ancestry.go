@@ -26,6 +26,21 @@ func ContainsHistory(history, other *logstorepb.Ancestry) bool {
 	return history.LossBallot == other.LossBallot && CompareAncestries(history, other) >= 0 && isInBallots(history.BallotStarts, recovery.GetEntryID(other.Last))
 }
 
+// EncodeAncestry returns the form that the messages of package wire have, which peers share and so cannot import the type.
+func EncodeAncestry(ancestry *logstorepb.Ancestry) []byte {
+	encoded, _ := proto.Marshal(ancestry) // Only a string can make it fail.
+	return encoded
+}
+
+// DecodeAncestry returns nil, for an unknown history, if encoded is empty or invalid.
+func DecodeAncestry(encoded []byte) *logstorepb.Ancestry {
+	ancestry := &logstorepb.Ancestry{}
+	if proto.Unmarshal(encoded, ancestry) != nil || ancestry.Last == nil {
+		return nil
+	}
+	return ancestry
+}
+
 func describeAppliedState(state *consensuspb.AppliedState) *logstorepb.Ancestry {
 	return &logstorepb.Ancestry{Last: recovery.GetEntryID(state.Entry).Encode(), BallotStarts: state.BallotStarts, LossBallot: state.Membership.GetLossBallot()}
 }

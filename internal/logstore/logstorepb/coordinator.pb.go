@@ -625,6 +625,59 @@ func (x *StoreStatus) GetError() string {
 	return ""
 }
 
+// ReadReplicaLogRequest reads the entries after an index from the coordinator's own replica, even uncommitted ones.
+type ReadReplicaLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadReplicaLogRequest) Reset() {
+	*x = ReadReplicaLogRequest{}
+	mi := &file_logstore_coordinator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadReplicaLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadReplicaLogRequest) ProtoMessage() {}
+
+func (x *ReadReplicaLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_coordinator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadReplicaLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadReplicaLogRequest) Descriptor() ([]byte, []int) {
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadReplicaLogRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReadReplicaLogRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
 var File_logstore_coordinator_proto protoreflect.FileDescriptor
 
 const file_logstore_coordinator_proto_rawDesc = "" +
@@ -674,7 +727,11 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\fsynced_index\x18\x03 \x01(\x04R\vsyncedIndex\x12\x1d\n" +
 	"\n" +
 	"is_filling\x18\x04 \x01(\bR\tisFilling\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05errorBAZ?github.com/selwyn-commons/holdfast/internal/logstore/logstorepbb\x06proto3"
+	"\x05error\x18\x05 \x01(\tR\x05error\"S\n" +
+	"\x15ReadReplicaLogRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndexBAZ?github.com/selwyn-commons/holdfast/internal/logstore/logstorepbb\x06proto3"
 
 var (
 	file_logstore_coordinator_proto_rawDescOnce sync.Once
@@ -688,18 +745,19 @@ func file_logstore_coordinator_proto_rawDescGZIP() []byte {
 	return file_logstore_coordinator_proto_rawDescData
 }
 
-var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_logstore_coordinator_proto_goTypes = []any{
-	(*Announcement)(nil),         // 0: holdfast.logstore.Announcement
-	(*AnnouncementResponse)(nil), // 1: holdfast.logstore.AnnouncementResponse
-	(*RetireRequest)(nil),        // 2: holdfast.logstore.RetireRequest
-	(*RetireResponse)(nil),       // 3: holdfast.logstore.RetireResponse
-	(*RefillRequest)(nil),        // 4: holdfast.logstore.RefillRequest
-	(*RefillResponse)(nil),       // 5: holdfast.logstore.RefillResponse
-	(*StatusRequest)(nil),        // 6: holdfast.logstore.StatusRequest
-	(*StatusResponse)(nil),       // 7: holdfast.logstore.StatusResponse
-	(*ReplicaStatus)(nil),        // 8: holdfast.logstore.ReplicaStatus
-	(*StoreStatus)(nil),          // 9: holdfast.logstore.StoreStatus
+	(*Announcement)(nil),          // 0: holdfast.logstore.Announcement
+	(*AnnouncementResponse)(nil),  // 1: holdfast.logstore.AnnouncementResponse
+	(*RetireRequest)(nil),         // 2: holdfast.logstore.RetireRequest
+	(*RetireResponse)(nil),        // 3: holdfast.logstore.RetireResponse
+	(*RefillRequest)(nil),         // 4: holdfast.logstore.RefillRequest
+	(*RefillResponse)(nil),        // 5: holdfast.logstore.RefillResponse
+	(*StatusRequest)(nil),         // 6: holdfast.logstore.StatusRequest
+	(*StatusResponse)(nil),        // 7: holdfast.logstore.StatusResponse
+	(*ReplicaStatus)(nil),         // 8: holdfast.logstore.ReplicaStatus
+	(*StoreStatus)(nil),           // 9: holdfast.logstore.StoreStatus
+	(*ReadReplicaLogRequest)(nil), // 10: holdfast.logstore.ReadReplicaLogRequest
 }
 var file_logstore_coordinator_proto_depIdxs = []int32{
 	8, // 0: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
@@ -723,7 +781,7 @@ func file_logstore_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_coordinator_proto_rawDesc), len(file_logstore_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

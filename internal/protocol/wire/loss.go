@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -26,7 +25,6 @@ var (
 	GetConfirmedStatus = link.Method[Empty, CoordinatorStatus]{ID: 366, Name: "GetConfirmedStatus"}
 	// HaltGroups halts every group of which the coordinator has a replica.
 	HaltGroups     = link.Method[Empty, Empty]{ID: 365, Name: "HaltGroups"}
-	ReadReplicaLog = link.Method[ReadReplicaLogRequest, logstorepb.ReadEntriesResponse]{ID: 367, Name: "ReadReplicaLog"}
 	PrepareRestore = link.Method[PrepareRestoreRequest, Empty]{ID: 368, Name: "PrepareRestore"}
 	CommitRestore  = link.Method[CommitRestoreRequest, Empty]{ID: 369, Name: "CommitRestore"}
 )

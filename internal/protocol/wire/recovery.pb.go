@@ -9,7 +9,6 @@
 package wire
 
 import (
-	logstorepb "github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -29,8 +28,8 @@ type BackupHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	CreatedMs int64                  `protobuf:"varint,1,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	Directory *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	// By group ID. Earlier releases record none.
-	Ancestries    map[uint32]*logstorepb.Ancestry `protobuf:"bytes,460,rep,name=ancestries,proto3" json:"ancestries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// An encoded logstore.Ancestry, by group ID. Earlier releases record none.
+	Ancestries    map[uint32][]byte `protobuf:"bytes,460,rep,name=ancestries,proto3" json:"ancestries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,7 +78,7 @@ func (x *BackupHeader) GetDirectory() *Directory {
 	return nil
 }
 
-func (x *BackupHeader) GetAncestries() map[uint32]*logstorepb.Ancestry {
+func (x *BackupHeader) GetAncestries() map[uint32][]byte {
 	if x != nil {
 		return x.Ancestries
 	}
@@ -228,8 +227,8 @@ type BeginExportResponse struct {
 	ExportId uint64 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
 	// False if the coordinator is of a release without ReleaseExport.
 	WithholdsAnswers bool `protobuf:"varint,3,opt,name=withholds_answers,json=withholdsAnswers,proto3" json:"withholds_answers,omitempty"`
-	// That of the view. Earlier releases omit it.
-	Ancestry      *logstorepb.Ancestry `protobuf:"bytes,460,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	// The encoded logstore.Ancestry of the view. Earlier releases omit it.
+	Ancestry      []byte `protobuf:"bytes,460,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,64 +284,11 @@ func (x *BeginExportResponse) GetWithholdsAnswers() bool {
 	return false
 }
 
-func (x *BeginExportResponse) GetAncestry() *logstorepb.Ancestry {
+func (x *BeginExportResponse) GetAncestry() []byte {
 	if x != nil {
 		return x.Ancestry
 	}
 	return nil
-}
-
-// ReadReplicaLogRequest reads the entries after an index from the coordinator's own replica, even uncommitted ones.
-type ReadReplicaLogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadReplicaLogRequest) Reset() {
-	*x = ReadReplicaLogRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadReplicaLogRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadReplicaLogRequest) ProtoMessage() {}
-
-func (x *ReadReplicaLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadReplicaLogRequest.ProtoReflect.Descriptor instead.
-func (*ReadReplicaLogRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReadReplicaLogRequest) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *ReadReplicaLogRequest) GetAfterIndex() uint64 {
-	if x != nil {
-		return x.AfterIndex
-	}
-	return 0
 }
 
 // ReadExportRequest returns the next chunk. A repeated request skips one, which the caller detects by its sequence.
@@ -356,7 +302,7 @@ type ReadExportRequest struct {
 
 func (x *ReadExportRequest) Reset() {
 	*x = ReadExportRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[5]
+	mi := &file_wire_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +314,7 @@ func (x *ReadExportRequest) String() string {
 func (*ReadExportRequest) ProtoMessage() {}
 
 func (x *ReadExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[5]
+	mi := &file_wire_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +327,7 @@ func (x *ReadExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadExportRequest.ProtoReflect.Descriptor instead.
 func (*ReadExportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{5}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadExportRequest) GetGroupId() uint32 {
@@ -410,7 +356,7 @@ type StageRestoreRequest struct {
 
 func (x *StageRestoreRequest) Reset() {
 	*x = StageRestoreRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[6]
+	mi := &file_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +368,7 @@ func (x *StageRestoreRequest) String() string {
 func (*StageRestoreRequest) ProtoMessage() {}
 
 func (x *StageRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[6]
+	mi := &file_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +381,7 @@ func (x *StageRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreRequest.ProtoReflect.Descriptor instead.
 func (*StageRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{6}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageRestoreRequest) GetEpoch() uint32 {
@@ -471,7 +417,7 @@ type PrepareRestoreRequest struct {
 
 func (x *PrepareRestoreRequest) Reset() {
 	*x = PrepareRestoreRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[7]
+	mi := &file_wire_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +429,7 @@ func (x *PrepareRestoreRequest) String() string {
 func (*PrepareRestoreRequest) ProtoMessage() {}
 
 func (x *PrepareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[7]
+	mi := &file_wire_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +442,7 @@ func (x *PrepareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{7}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareRestoreRequest) GetDirectory() *Directory {
@@ -551,7 +497,7 @@ type CommitRestoreRequest struct {
 
 func (x *CommitRestoreRequest) Reset() {
 	*x = CommitRestoreRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[8]
+	mi := &file_wire_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +509,7 @@ func (x *CommitRestoreRequest) String() string {
 func (*CommitRestoreRequest) ProtoMessage() {}
 
 func (x *CommitRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[8]
+	mi := &file_wire_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +522,7 @@ func (x *CommitRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRestoreRequest.ProtoReflect.Descriptor instead.
 func (*CommitRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{8}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitRestoreRequest) GetEpoch() uint32 {
@@ -596,7 +542,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[9]
+	mi := &file_wire_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +554,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[9]
+	mi := &file_wire_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +567,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{9}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListVolumesResponse) GetVolumeIds() []uint64 {
@@ -674,7 +620,7 @@ type RecoverVolumeRequest struct {
 
 func (x *RecoverVolumeRequest) Reset() {
 	*x = RecoverVolumeRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[10]
+	mi := &file_wire_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +632,7 @@ func (x *RecoverVolumeRequest) String() string {
 func (*RecoverVolumeRequest) ProtoMessage() {}
 
 func (x *RecoverVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[10]
+	mi := &file_wire_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +645,7 @@ func (x *RecoverVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{10}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoverVolumeRequest) GetShard() uint32 {
@@ -845,7 +791,7 @@ type MarkSummary struct {
 
 func (x *MarkSummary) Reset() {
 	*x = MarkSummary{}
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +803,7 @@ func (x *MarkSummary) String() string {
 func (*MarkSummary) ProtoMessage() {}
 
 func (x *MarkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[11]
+	mi := &file_wire_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +816,7 @@ func (x *MarkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSummary.ProtoReflect.Descriptor instead.
 func (*MarkSummary) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MarkSummary) GetAcknowledged() uint64 {
@@ -914,7 +860,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +872,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[12]
+	mi := &file_wire_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +885,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Merge) GetRecordedVolumeId() uint64 {
@@ -974,7 +920,7 @@ type PeerCopies struct {
 
 func (x *PeerCopies) Reset() {
 	*x = PeerCopies{}
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +932,7 @@ func (x *PeerCopies) String() string {
 func (*PeerCopies) ProtoMessage() {}
 
 func (x *PeerCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[13]
+	mi := &file_wire_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +945,7 @@ func (x *PeerCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerCopies.ProtoReflect.Descriptor instead.
 func (*PeerCopies) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerCopies) GetPeerId() uint64 {
@@ -1027,7 +973,7 @@ type ListRecoveredFilesRequest struct {
 
 func (x *ListRecoveredFilesRequest) Reset() {
 	*x = ListRecoveredFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +985,7 @@ func (x *ListRecoveredFilesRequest) String() string {
 func (*ListRecoveredFilesRequest) ProtoMessage() {}
 
 func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[14]
+	mi := &file_wire_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +998,7 @@ func (x *ListRecoveredFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveredFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListRecoveredFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRecoveredFilesRequest) GetShard() uint32 {
@@ -1079,7 +1025,7 @@ type ListRecoveredFilesResponse struct {
 
 func (x *ListRecoveredFilesResponse) Reset() {
 	*x = ListRecoveredFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1037,7 @@ func (x *ListRecoveredFilesResponse) String() string {
 func (*ListRecoveredFilesResponse) ProtoMessage() {}
 
 func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[15]
+	mi := &file_wire_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1050,7 @@ func (x *ListRecoveredFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveredFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListRecoveredFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRecoveredFilesResponse) GetFiles() []*RecoveredFile {
@@ -1125,7 +1071,7 @@ type RecoveredFile struct {
 
 func (x *RecoveredFile) Reset() {
 	*x = RecoveredFile{}
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1083,7 @@ func (x *RecoveredFile) String() string {
 func (*RecoveredFile) ProtoMessage() {}
 
 func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[16]
+	mi := &file_wire_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1096,7 @@ func (x *RecoveredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredFile.ProtoReflect.Descriptor instead.
 func (*RecoveredFile) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveredFile) GetFileId() []byte {
@@ -1196,7 +1142,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1154,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[17]
+	mi := &file_wire_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1167,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckShardRequest) GetShard() uint32 {
@@ -1301,7 +1247,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1259,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[18]
+	mi := &file_wire_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1272,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckShardResponse) GetFileCount() int64 {
@@ -1373,7 +1319,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1331,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[19]
+	mi := &file_wire_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1344,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Finding) GetVolumeId() uint64 {
@@ -1456,7 +1402,7 @@ type CheckFilesRequest struct {
 
 func (x *CheckFilesRequest) Reset() {
 	*x = CheckFilesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1414,7 @@ func (x *CheckFilesRequest) String() string {
 func (*CheckFilesRequest) ProtoMessage() {}
 
 func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[20]
+	mi := &file_wire_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1427,7 @@ func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
 func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckFilesRequest) GetShard() uint32 {
@@ -1515,7 +1461,7 @@ type CheckFilesResponse struct {
 
 func (x *CheckFilesResponse) Reset() {
 	*x = CheckFilesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1473,7 @@ func (x *CheckFilesResponse) String() string {
 func (*CheckFilesResponse) ProtoMessage() {}
 
 func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[21]
+	mi := &file_wire_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1486,7 @@ func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
 func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckFilesResponse) GetFindings() []*Finding {
@@ -1561,7 +1507,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1519,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[22]
+	mi := &file_wire_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1532,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckReferencesRequest) GetShard() uint32 {
@@ -1612,7 +1558,7 @@ type CheckReferencesResponse struct {
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1570,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[23]
+	mi := &file_wire_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1583,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckReferencesResponse) GetMissing() []*MissingReference {
@@ -1658,7 +1604,7 @@ type MissingReference struct {
 
 func (x *MissingReference) Reset() {
 	*x = MissingReference{}
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1616,7 @@ func (x *MissingReference) String() string {
 func (*MissingReference) ProtoMessage() {}
 
 func (x *MissingReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[24]
+	mi := &file_wire_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1629,7 @@ func (x *MissingReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReference.ProtoReflect.Descriptor instead.
 func (*MissingReference) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MissingReference) GetIndex() uint32 {
@@ -1721,7 +1667,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1679,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[25]
+	mi := &file_wire_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1692,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CoordinatorStatus) GetHasPeerTable() bool {
@@ -1811,15 +1757,15 @@ type ReplicaStatus struct {
 	AppliedIndex uint64        `protobuf:"varint,131,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Empty unless the group is halted.
 	HaltReason string `protobuf:"bytes,133,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
-	// That of the whole log. Only GetConfirmedStatus sets it, and earlier releases omit it.
-	Ancestry      *logstorepb.Ancestry `protobuf:"bytes,460,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	// The encoded logstore.Ancestry of the whole log. Only GetConfirmedStatus sets it, and earlier releases omit it.
+	Ancestry      []byte `protobuf:"bytes,460,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1777,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[26]
+	mi := &file_wire_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1790,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -1903,7 +1849,7 @@ func (x *ReplicaStatus) GetHaltReason() string {
 	return ""
 }
 
-func (x *ReplicaStatus) GetAncestry() *logstorepb.Ancestry {
+func (x *ReplicaStatus) GetAncestry() []byte {
 	if x != nil {
 		return x.Ancestry
 	}
@@ -1920,7 +1866,7 @@ type FindPeersRequest struct {
 
 func (x *FindPeersRequest) Reset() {
 	*x = FindPeersRequest{}
-	mi := &file_wire_recovery_proto_msgTypes[27]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1878,7 @@ func (x *FindPeersRequest) String() string {
 func (*FindPeersRequest) ProtoMessage() {}
 
 func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[27]
+	mi := &file_wire_recovery_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +1891,7 @@ func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
 func (*FindPeersRequest) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{27}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindPeersRequest) GetNameOrId() string {
@@ -1964,7 +1910,7 @@ type FindPeersResponse struct {
 
 func (x *FindPeersResponse) Reset() {
 	*x = FindPeersResponse{}
-	mi := &file_wire_recovery_proto_msgTypes[28]
+	mi := &file_wire_recovery_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +1922,7 @@ func (x *FindPeersResponse) String() string {
 func (*FindPeersResponse) ProtoMessage() {}
 
 func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_recovery_proto_msgTypes[28]
+	mi := &file_wire_recovery_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +1935,7 @@ func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
 func (*FindPeersResponse) Descriptor() ([]byte, []int) {
-	return file_wire_recovery_proto_rawDescGZIP(), []int{28}
+	return file_wire_recovery_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindPeersResponse) GetPeers() []*PeerRecord {
@@ -2003,17 +1949,17 @@ var File_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x17logstore/logstore.proto\x1a\x14wire/directory.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"\x95\x02\n" +
+	"\x13wire/recovery.proto\x12\rholdfast.wire\x1a\x14wire/directory.proto\x1a\x0fwire/loss.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"\xf8\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x01 \x01(\x03R\tcreatedMs\x126\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12L\n" +
 	"\n" +
 	"ancestries\x18\xcc\x03 \x03(\v2+.holdfast.wire.BackupHeader.AncestriesEntryR\n" +
-	"ancestries\x1aZ\n" +
+	"ancestries\x1a=\n" +
 	"\x0fAncestriesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.logstore.AncestryR\x05value:\x028\x01J\x04\b\x03\x10\x04\"q\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x03\x10\x04\"q\n" +
 	"\n" +
 	"StateChunk\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
@@ -2023,16 +1969,12 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x12BeginExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12+\n" +
 	"\x11withholds_answers\x18\x02 \x01(\bR\x10withholdsAnswers\x12\x1a\n" +
-	"\bis_local\x18\x82\x01 \x01(\bR\aisLocal\"\xb3\x01\n" +
+	"\bis_local\x18\x82\x01 \x01(\bR\aisLocal\"\x96\x01\n" +
 	"\x13BeginExportResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12+\n" +
-	"\x11withholds_answers\x18\x03 \x01(\bR\x10withholdsAnswers\x128\n" +
-	"\bancestry\x18\xcc\x03 \x01(\v2\x1b.holdfast.logstore.AncestryR\bancestry\"S\n" +
-	"\x15ReadReplicaLogRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
-	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\"K\n" +
+	"\x11withholds_answers\x18\x03 \x01(\bR\x10withholdsAnswers\x12\x1b\n" +
+	"\bancestry\x18\xcc\x03 \x01(\fR\bancestry\"K\n" +
 	"\x11ReadExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
@@ -2161,7 +2103,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"groupCount\x12/\n" +
 	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMs\x12&\n" +
 	"\x0eprepared_epoch\x18\xcc\x03 \x01(\rR\rpreparedEpochB\x1a\n" +
-	"\x18_unreached_gateway_count\"\xd2\x02\n" +
+	"\x18_unreached_gateway_count\"\xb5\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2172,8 +2114,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\x04term\x18\x82\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rapplied_index\x18\x83\x01 \x01(\x04R\fappliedIndex\x12 \n" +
 	"\vhalt_reason\x18\x85\x01 \x01(\tR\n" +
-	"haltReason\x128\n" +
-	"\bancestry\x18\xcc\x03 \x01(\v2\x1b.holdfast.logstore.AncestryR\bancestryJ\x06\b\x84\x01\x10\x85\x01\"0\n" +
+	"haltReason\x12\x1b\n" +
+	"\bancestry\x18\xcc\x03 \x01(\fR\bancestryJ\x06\b\x84\x01\x10\x85\x01\"0\n" +
 	"\x10FindPeersRequest\x12\x1c\n" +
 	"\n" +
 	"name_or_id\x18\x01 \x01(\tR\bnameOrId\"D\n" +
@@ -2192,91 +2134,86 @@ func file_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_wire_recovery_proto_rawDescData
 }
 
-var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_recovery_proto_goTypes = []any{
 	(*BackupHeader)(nil),               // 0: holdfast.wire.BackupHeader
 	(*StateChunk)(nil),                 // 1: holdfast.wire.StateChunk
 	(*BeginExportRequest)(nil),         // 2: holdfast.wire.BeginExportRequest
 	(*BeginExportResponse)(nil),        // 3: holdfast.wire.BeginExportResponse
-	(*ReadReplicaLogRequest)(nil),      // 4: holdfast.wire.ReadReplicaLogRequest
-	(*ReadExportRequest)(nil),          // 5: holdfast.wire.ReadExportRequest
-	(*StageRestoreRequest)(nil),        // 6: holdfast.wire.StageRestoreRequest
-	(*PrepareRestoreRequest)(nil),      // 7: holdfast.wire.PrepareRestoreRequest
-	(*CommitRestoreRequest)(nil),       // 8: holdfast.wire.CommitRestoreRequest
-	(*ListVolumesResponse)(nil),        // 9: holdfast.wire.ListVolumesResponse
-	(*RecoverVolumeRequest)(nil),       // 10: holdfast.wire.RecoverVolumeRequest
-	(*MarkSummary)(nil),                // 11: holdfast.wire.MarkSummary
-	(*Merge)(nil),                      // 12: holdfast.wire.Merge
-	(*PeerCopies)(nil),                 // 13: holdfast.wire.PeerCopies
-	(*ListRecoveredFilesRequest)(nil),  // 14: holdfast.wire.ListRecoveredFilesRequest
-	(*ListRecoveredFilesResponse)(nil), // 15: holdfast.wire.ListRecoveredFilesResponse
-	(*RecoveredFile)(nil),              // 16: holdfast.wire.RecoveredFile
-	(*CheckShardRequest)(nil),          // 17: holdfast.wire.CheckShardRequest
-	(*CheckShardResponse)(nil),         // 18: holdfast.wire.CheckShardResponse
-	(*Finding)(nil),                    // 19: holdfast.wire.Finding
-	(*CheckFilesRequest)(nil),          // 20: holdfast.wire.CheckFilesRequest
-	(*CheckFilesResponse)(nil),         // 21: holdfast.wire.CheckFilesResponse
-	(*CheckReferencesRequest)(nil),     // 22: holdfast.wire.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil),    // 23: holdfast.wire.CheckReferencesResponse
-	(*MissingReference)(nil),           // 24: holdfast.wire.MissingReference
-	(*CoordinatorStatus)(nil),          // 25: holdfast.wire.CoordinatorStatus
-	(*ReplicaStatus)(nil),              // 26: holdfast.wire.ReplicaStatus
-	(*FindPeersRequest)(nil),           // 27: holdfast.wire.FindPeersRequest
-	(*FindPeersResponse)(nil),          // 28: holdfast.wire.FindPeersResponse
-	nil,                                // 29: holdfast.wire.BackupHeader.AncestriesEntry
-	nil,                                // 30: holdfast.wire.PrepareRestoreRequest.BucketsEntry
-	nil,                                // 31: holdfast.wire.RecoverVolumeRequest.MergesEntry
-	nil,                                // 32: holdfast.wire.RecoverVolumeRequest.MarksEntry
-	nil,                                // 33: holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	nil,                                // 34: holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	(*Directory)(nil),                  // 35: holdfast.wire.Directory
-	(*logstorepb.Ancestry)(nil),        // 36: holdfast.logstore.Ancestry
-	(*FileEntry)(nil),                  // 37: holdfast.wire.FileEntry
-	(*Copy)(nil),                       // 38: holdfast.wire.Copy
-	(*FileReference)(nil),              // 39: holdfast.wire.FileReference
-	(*GroupMembers)(nil),               // 40: holdfast.wire.GroupMembers
-	(*PeerRecord)(nil),                 // 41: holdfast.wire.PeerRecord
-	(*BucketRecord)(nil),               // 42: holdfast.wire.BucketRecord
+	(*ReadExportRequest)(nil),          // 4: holdfast.wire.ReadExportRequest
+	(*StageRestoreRequest)(nil),        // 5: holdfast.wire.StageRestoreRequest
+	(*PrepareRestoreRequest)(nil),      // 6: holdfast.wire.PrepareRestoreRequest
+	(*CommitRestoreRequest)(nil),       // 7: holdfast.wire.CommitRestoreRequest
+	(*ListVolumesResponse)(nil),        // 8: holdfast.wire.ListVolumesResponse
+	(*RecoverVolumeRequest)(nil),       // 9: holdfast.wire.RecoverVolumeRequest
+	(*MarkSummary)(nil),                // 10: holdfast.wire.MarkSummary
+	(*Merge)(nil),                      // 11: holdfast.wire.Merge
+	(*PeerCopies)(nil),                 // 12: holdfast.wire.PeerCopies
+	(*ListRecoveredFilesRequest)(nil),  // 13: holdfast.wire.ListRecoveredFilesRequest
+	(*ListRecoveredFilesResponse)(nil), // 14: holdfast.wire.ListRecoveredFilesResponse
+	(*RecoveredFile)(nil),              // 15: holdfast.wire.RecoveredFile
+	(*CheckShardRequest)(nil),          // 16: holdfast.wire.CheckShardRequest
+	(*CheckShardResponse)(nil),         // 17: holdfast.wire.CheckShardResponse
+	(*Finding)(nil),                    // 18: holdfast.wire.Finding
+	(*CheckFilesRequest)(nil),          // 19: holdfast.wire.CheckFilesRequest
+	(*CheckFilesResponse)(nil),         // 20: holdfast.wire.CheckFilesResponse
+	(*CheckReferencesRequest)(nil),     // 21: holdfast.wire.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil),    // 22: holdfast.wire.CheckReferencesResponse
+	(*MissingReference)(nil),           // 23: holdfast.wire.MissingReference
+	(*CoordinatorStatus)(nil),          // 24: holdfast.wire.CoordinatorStatus
+	(*ReplicaStatus)(nil),              // 25: holdfast.wire.ReplicaStatus
+	(*FindPeersRequest)(nil),           // 26: holdfast.wire.FindPeersRequest
+	(*FindPeersResponse)(nil),          // 27: holdfast.wire.FindPeersResponse
+	nil,                                // 28: holdfast.wire.BackupHeader.AncestriesEntry
+	nil,                                // 29: holdfast.wire.PrepareRestoreRequest.BucketsEntry
+	nil,                                // 30: holdfast.wire.RecoverVolumeRequest.MergesEntry
+	nil,                                // 31: holdfast.wire.RecoverVolumeRequest.MarksEntry
+	nil,                                // 32: holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	nil,                                // 33: holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	(*Directory)(nil),                  // 34: holdfast.wire.Directory
+	(*FileEntry)(nil),                  // 35: holdfast.wire.FileEntry
+	(*Copy)(nil),                       // 36: holdfast.wire.Copy
+	(*FileReference)(nil),              // 37: holdfast.wire.FileReference
+	(*GroupMembers)(nil),               // 38: holdfast.wire.GroupMembers
+	(*PeerRecord)(nil),                 // 39: holdfast.wire.PeerRecord
+	(*BucketRecord)(nil),               // 40: holdfast.wire.BucketRecord
 }
 var file_wire_recovery_proto_depIdxs = []int32{
-	35, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
-	29, // 1: holdfast.wire.BackupHeader.ancestries:type_name -> holdfast.wire.BackupHeader.AncestriesEntry
-	36, // 2: holdfast.wire.BeginExportResponse.ancestry:type_name -> holdfast.logstore.Ancestry
-	1,  // 3: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
-	35, // 4: holdfast.wire.PrepareRestoreRequest.directory:type_name -> holdfast.wire.Directory
-	30, // 5: holdfast.wire.PrepareRestoreRequest.buckets:type_name -> holdfast.wire.PrepareRestoreRequest.BucketsEntry
-	37, // 6: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
-	37, // 7: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
-	13, // 8: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
-	31, // 9: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
-	37, // 10: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
-	32, // 11: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
-	33, // 12: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
-	37, // 13: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
-	37, // 14: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
-	10, // 15: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
-	37, // 16: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
-	16, // 17: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
-	34, // 18: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
-	19, // 19: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
-	37, // 20: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
-	38, // 21: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
-	19, // 22: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
-	39, // 23: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
-	24, // 24: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
-	26, // 25: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
-	40, // 26: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
-	36, // 27: holdfast.wire.ReplicaStatus.ancestry:type_name -> holdfast.logstore.Ancestry
-	41, // 28: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
-	36, // 29: holdfast.wire.BackupHeader.AncestriesEntry.value:type_name -> holdfast.logstore.Ancestry
-	42, // 30: holdfast.wire.PrepareRestoreRequest.BucketsEntry.value:type_name -> holdfast.wire.BucketRecord
-	12, // 31: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
-	11, // 32: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	34, // 0: holdfast.wire.BackupHeader.directory:type_name -> holdfast.wire.Directory
+	28, // 1: holdfast.wire.BackupHeader.ancestries:type_name -> holdfast.wire.BackupHeader.AncestriesEntry
+	1,  // 2: holdfast.wire.StageRestoreRequest.chunk:type_name -> holdfast.wire.StateChunk
+	34, // 3: holdfast.wire.PrepareRestoreRequest.directory:type_name -> holdfast.wire.Directory
+	29, // 4: holdfast.wire.PrepareRestoreRequest.buckets:type_name -> holdfast.wire.PrepareRestoreRequest.BucketsEntry
+	35, // 5: holdfast.wire.RecoverVolumeRequest.files:type_name -> holdfast.wire.FileEntry
+	35, // 6: holdfast.wire.RecoverVolumeRequest.removed_files:type_name -> holdfast.wire.FileEntry
+	12, // 7: holdfast.wire.RecoverVolumeRequest.copies:type_name -> holdfast.wire.PeerCopies
+	30, // 8: holdfast.wire.RecoverVolumeRequest.merges:type_name -> holdfast.wire.RecoverVolumeRequest.MergesEntry
+	35, // 9: holdfast.wire.RecoverVolumeRequest.unconfirmed_files:type_name -> holdfast.wire.FileEntry
+	31, // 10: holdfast.wire.RecoverVolumeRequest.marks:type_name -> holdfast.wire.RecoverVolumeRequest.MarksEntry
+	32, // 11: holdfast.wire.RecoverVolumeRequest.sha256:type_name -> holdfast.wire.RecoverVolumeRequest.Sha256Entry
+	35, // 12: holdfast.wire.RecoverVolumeRequest.marked_copies:type_name -> holdfast.wire.FileEntry
+	35, // 13: holdfast.wire.RecoverVolumeRequest.unauthenticated_tombstones:type_name -> holdfast.wire.FileEntry
+	9,  // 14: holdfast.wire.RecoverVolumeRequest.other_generations:type_name -> holdfast.wire.RecoverVolumeRequest
+	35, // 15: holdfast.wire.RecoverVolumeRequest.covered_files:type_name -> holdfast.wire.FileEntry
+	15, // 16: holdfast.wire.ListRecoveredFilesResponse.files:type_name -> holdfast.wire.RecoveredFile
+	33, // 17: holdfast.wire.CheckShardResponse.problem_counts:type_name -> holdfast.wire.CheckShardResponse.ProblemCountsEntry
+	18, // 18: holdfast.wire.CheckShardResponse.findings:type_name -> holdfast.wire.Finding
+	35, // 19: holdfast.wire.Finding.file:type_name -> holdfast.wire.FileEntry
+	36, // 20: holdfast.wire.Finding.absent_copies:type_name -> holdfast.wire.Copy
+	18, // 21: holdfast.wire.CheckFilesResponse.findings:type_name -> holdfast.wire.Finding
+	37, // 22: holdfast.wire.CheckReferencesRequest.references:type_name -> holdfast.wire.FileReference
+	23, // 23: holdfast.wire.CheckReferencesResponse.missing:type_name -> holdfast.wire.MissingReference
+	25, // 24: holdfast.wire.CoordinatorStatus.replicas:type_name -> holdfast.wire.ReplicaStatus
+	38, // 25: holdfast.wire.ReplicaStatus.members:type_name -> holdfast.wire.GroupMembers
+	39, // 26: holdfast.wire.FindPeersResponse.peers:type_name -> holdfast.wire.PeerRecord
+	40, // 27: holdfast.wire.PrepareRestoreRequest.BucketsEntry.value:type_name -> holdfast.wire.BucketRecord
+	11, // 28: holdfast.wire.RecoverVolumeRequest.MergesEntry.value:type_name -> holdfast.wire.Merge
+	10, // 29: holdfast.wire.RecoverVolumeRequest.MarksEntry.value:type_name -> holdfast.wire.MarkSummary
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_wire_recovery_proto_init() }
@@ -2289,14 +2226,14 @@ func file_wire_recovery_proto_init() {
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_shard_proto_init()
-	file_wire_recovery_proto_msgTypes[25].OneofWrappers = []any{}
+	file_wire_recovery_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_recovery_proto_rawDesc), len(file_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
