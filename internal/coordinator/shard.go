@@ -31,6 +31,7 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.SearchObjects, (*shardleader.Leader).SearchObjects)
 	handleOnLeader(c, mux, wire.ReadFeed, (*shardleader.Leader).ReadFeed)
 	handleOnLeader(c, mux, wire.InspectDelete, (*shardleader.Leader).InspectDelete)
+	handleOnLeader(c, mux, wire.FindRequest, (*shardleader.Leader).FindRequest)
 	handleOnLeader(c, mux, wire.SyncTakedown, (*shardleader.Leader).SyncTakedown)
 	handleOnLeader(c, mux, wire.GetShardStatus, (*shardleader.Leader).GetStatus)
 }

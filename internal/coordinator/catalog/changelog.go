@@ -44,11 +44,15 @@ func (t *shardTransaction) openChangeLog(isRequired bool) *changeLog {
 	return &changeLog{t, state}
 }
 
-// advancePeriod drops the previous period's records once the current period has lasted changePeriod.
+// advancePeriod is the rule below catalog version 5, which measures changePeriod by the abort time.
 func (l *changeLog) advancePeriod(abortTimeMs int64) {
-	if l == nil || abortTimeMs-l.state.PeriodAbortTimeMs < changePeriod.Milliseconds() {
-		return
+	if l != nil && abortTimeMs-l.state.PeriodAbortTimeMs >= changePeriod.Milliseconds() {
+		l.beginPeriod(abortTimeMs)
 	}
+}
+
+// beginPeriod drops the previous period's records.
+func (l *changeLog) beginPeriod(abortTimeMs int64) {
 	for _, prefix := range []byte{prefixRecentChange, prefixRequest} {
 		l.t.fail(l.t.batch.DeleteRange(makeKey(prefix, l.state.Period-1), makeKey(prefix, l.state.Period), nil))
 	}
@@ -90,6 +94,15 @@ func (l *changeLog) recordChange(key []byte, change *wire.ChangeName, result *wi
 	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
 }
 
+// recordMarker notes the date of a new delete marker of key.
+func (l *changeLog) recordMarker(key []byte, markerMs int64) {
+	if l.t.hasCatalogVersion5() {
+		record, hash := l.readRecentChange(key), sha256.Sum256(key)
+		record.MarkerMs = max(record.MarkerMs, markerMs)
+		l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
+	}
+}
+
 // isOvertaken reports whether change may undo one that reached the shard after its fence, and so may have begun after
 // its client left. A change counts from its first attempt, so that concurrent changes all pass with their second.
 func (l *changeLog) isOvertaken(change *wire.ChangeName) bool {
@@ -120,11 +133,12 @@ func (l *changeLog) isChangedInSilence(key []byte, change *wire.ChangeName, curr
 		len(current.GetReference()) == wire.ReferenceSize && wire.GetReferenceTime(current.Reference) > change.SilentSinceMs
 }
 
-// stampVersion dates change.Object after every earlier version of key, and marks a second that it shares with one.
+// stampVersion dates change.Object after every earlier version and delete marker of key, and marks a second that it shares with a version.
 // It also records until when an earlier version may have been served.
 func (l *changeLog) stampVersion(key []byte, change *wire.ChangeName) {
-	next, earlierMs := change.Object, l.readRecentChange(key).ModifiedMs
-	next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = max(next.ModifiedMs, earlierMs+1), 0, 0
+	next, recent := change.Object, l.readRecentChange(key)
+	earlierMs := recent.ModifiedMs
+	next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = max(followMarker(next.ModifiedMs, recent.MarkerMs), earlierMs+1), 0, 0
 	if earlierMs > 0 && change.ProposedMs/1000 > next.ModifiedMs/1000 {
 		next.CommittedMs = change.ProposedMs
 	}
@@ -133,21 +147,30 @@ func (l *changeLog) stampVersion(key []byte, change *wire.ChangeName) {
 	}
 }
 
-// passDateToUploads gives the multipart uploads of a change's key the date of its latest ended version. Their objects
+// followMarker raises a date above markerMs, which may be zero. One from an earlier second skips the marker's second, in which the deleted
+// version was still served: a client's own time from then would pass for the new Last-Modified.
+func followMarker(dateMs, markerMs int64) int64 {
+	if dateMs/1000 < markerMs/1000 {
+		return (markerMs/1000 + 1) * 1000
+	}
+	return max(dateMs, markerMs+1)
+}
+
+// passDateToUploads gives the multipart uploads of a change's key the dates of its latest ended version and delete marker. Their objects
 // are dated by their start, which may be longer ago than the log reaches.
 func (l *changeLog) passDateToUploads(change *wire.ChangeName) {
 	if l == nil {
 		return
 	}
-	modifiedMs := l.readRecentChange(makeObjectKey(change)).ModifiedMs
+	recent := l.readRecentChange(makeObjectKey(change))
 	request := &wire.ScanNamesRequest{Prefix: makeUploadKey(change), Limit: maxScanEntries}
-	for isTruncated := modifiedMs > 0; isTruncated && l.t.err == nil; {
+	for isTruncated := recent.ModifiedMs > 0; isTruncated && l.t.err == nil; {
 		page, err := ScanNames(l.t.batch, request)
 		l.t.fail(err)
 		for index, key := range page.Keys {
 			upload := &wire.MultipartRecord{}
 			l.t.fail(proto.Unmarshal(page.Values[index], upload))
-			upload.DeletedModifiedMs = max(upload.DeletedModifiedMs, modifiedMs)
+			upload.DeletedModifiedMs, upload.MarkerMs = max(upload.DeletedModifiedMs, recent.ModifiedMs), max(upload.MarkerMs, recent.MarkerMs)
 			l.t.write(key, upload)
 			request.Start = append(key, 0)
 		}
@@ -275,7 +298,7 @@ func (t *shardTransaction) commitUploadOnce(command *catalogpb.CommitUpload) Res
 // refusal for a file with names, which it records although the command is rejected.
 func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReference) Result {
 	if len(command.RequestKey) == 0 {
-		return t.removeReference(command)
+		return t.removeOrEndDelete(command)
 	}
 	log := t.openChangeLog(true)
 	switch first := log.findRequest(command.RequestKey); {
@@ -284,7 +307,7 @@ func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReferenc
 	case first != nil:
 		return Result{Name: first}
 	}
-	result := t.removeReference(command)
+	result := t.removeOrEndDelete(command)
 	switch link.GetCode(result.Err) {
 	case link.CodeOK:
 		log.recordRequest(command.RequestKey, &wire.NameResult{})

@@ -16,8 +16,24 @@ import (
 const maxDeleteMarkers = 16
 
 // newDeleteMarkers returns the one marker of a delete. Every end of an object without a successor needs it, except in removeVersion.
-func (t *shardTransaction) newDeleteMarkers(timeMs int64) []*wire.DeleteMarker {
-	return []*wire.DeleteMarker{{VersionId: t.issueVersionID(timeMs), CreatedMs: timeMs}}
+func (t *shardTransaction) newDeleteMarkers(ended *wire.ObjectRecord, timeMs int64) []*wire.DeleteMarker {
+	return []*wire.DeleteMarker{{VersionId: t.issueVersionID(timeMs), CreatedMs: t.computeMarkerDate(ended, timeMs)}}
+}
+
+// computeMarkerDate dates a marker after the object that it ends, because S3 clients order both by their dates.
+func (t *shardTransaction) computeMarkerDate(ended *wire.ObjectRecord, timeMs int64) int64 {
+	if t.hasCatalogVersion5() {
+		return max(timeMs, ended.ModifiedMs+1)
+	}
+	return timeMs
+}
+
+// listDeletedKey lists a key without an object among the deleted keys, if its latest entry is the marker of a client's delete.
+func (t *shardTransaction) listDeletedKey(bucket, key string) {
+	latest := t.findVersion(bucket, key, math.MaxUint64)
+	if markers := latest.GetRetention().GetDeleteMarkers(); len(markers) > 0 && markers[0].IsDeletion {
+		t.write(makeDeletedKey(bucket, key), latest)
+	}
 }
 
 // findVersion returns the key's retained version with the highest ID up to maxID, or nil.
@@ -65,6 +81,7 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 	case current != nil && current.VersionId == id:
 		log.recordChange(objectKey, change, result, max(current.ModifiedMs, current.EarlierModifiedMs))
 		t.endObject(current, result)
+		t.purgeHistory(change.Bucket, change.Key, &id)
 		t.replaceObject(describeChangedName(change), current, nil, change.ProposedMs)
 		result.HasReplaced = true
 		t.uncoverVersion(change)
@@ -77,6 +94,8 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 		if result.VersionId = id; current == nil {
 			t.uncoverVersion(change)
 		}
+	default:
+		t.purgeHistory(change.Bucket, change.Key, &id)
 	}
 	return wire.NameResult_STATUS_OK
 }
@@ -86,11 +105,16 @@ func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
 	switch version := t.findVersion(change.Bucket, change.Key, math.MaxUint64); {
 	case version == nil:
 	case len(version.Retention.DeleteMarkers) == 0:
-		t.dropVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}, version)
+		name := &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
+		if t.dropVersion(name, version); t.hasCatalogVersion5() {
+			// The version was not current in between.
+			t.writeHistory(name, version, name)
+			version.CurrentSinceMs = change.ProposedMs
+		}
 		// A later version may have been served under any date from this version's until now.
 		version.Retention, version.EarlierModifiedMs, version.CommittedMs = nil, max(version.ModifiedMs, version.EarlierModifiedMs), change.ProposedMs
 		t.replaceObject(describeChangedName(change), nil, version, change.ProposedMs)
-	case version.Retention.IsDeleted:
+	case version.Retention.IsDeleted || version.Retention.DeleteMarkers[0].IsDeletion:
 		t.write(makeDeletedKey(change.Bucket, change.Key), version)
 	}
 }

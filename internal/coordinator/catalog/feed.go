@@ -7,7 +7,6 @@ import (
 	"errors"
 	"sort"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -20,9 +19,8 @@ import (
 const (
 	prefixFeed = 'C' // sequence number -> wire.ObjectChange
 
-	// Both limits are apply rules.
+	// maxFeedEntries is an apply rule.
 	maxFeedEntries = 1_000_000
-	feedRetention  = 30 * 24 * time.Hour
 )
 
 func describeChangedVersion(object *wire.ObjectRecord) *wire.ChangedVersion {
@@ -46,18 +44,18 @@ func (t *shardTransaction) appendToFeed(name *wire.FileName, current, next *wire
 	t.meta.Feed.Next++
 }
 
-// trimFeed drops the entries beyond maxFeedEntries, and those that are older than feedRetention at a Unix time.
-func (t *shardTransaction) trimFeed(timeMs int64) {
+// trimFeed drops the entries beyond maxFeedEntries, and those from before a Unix time.
+func (t *shardTransaction) trimFeed(cutoffMs int64) {
 	feed := t.meta.Feed
 	if feed == nil {
 		return
 	}
 	first := feed.Next - min(feed.Next-feed.First, maxFeedEntries)
-	// Times ascend apart from the differences of leaders' clocks, which are small beside feedRetention.
+	// Times ascend apart from the differences of leaders' clocks, which are small beside wire.FeedRetention.
 	first += uint64(sort.Search(int(feed.Next-first), func(offset int) bool {
 		change := &wire.ObjectChange{}
 		t.read(makeKey(prefixFeed, first+uint64(offset)), change)
-		return change.TimeMs >= timeMs-feedRetention.Milliseconds()
+		return change.TimeMs >= cutoffMs
 	}))
 	if first > feed.First {
 		t.fail(t.batch.DeleteRange(makeKey(prefixFeed, feed.First), makeKey(prefixFeed, first), nil))

@@ -78,9 +78,9 @@ func TestSweepTrimsFeedByAgeAndCount(t *testing.T) {
 			t.Fatalf("the feed is {%v}; expected it to start at %d", page, expected)
 		}
 	}
-	shard.sweepAt(feedRetention.Milliseconds() + 1000)
+	shard.sweepAt(wire.FeedRetention.Milliseconds() + 1000)
 	requireFirst(0)
-	shard.sweepAt(feedRetention.Milliseconds() + 1003)
+	shard.sweepAt(wire.FeedRetention.Milliseconds() + 1003)
 	requireFirst(3)
 	batch := shard.db.NewIndexedBatch()
 	transaction := &shardTransaction{transaction: transaction{batch: batch}, meta: proto.CloneOf(shard.GetMeta())}

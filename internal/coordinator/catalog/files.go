@@ -211,6 +211,7 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 			}
 		}
 	}
+	file.DeleteBegunMs = 0
 	t.markAcknowledged(file)
 	t.writeReference(command.FileId, file, command.Reference)
 	t.write(makeFileKey(command.FileId), file)
@@ -265,7 +266,8 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 		if expected.VolumeId != file.VolumeId || expected.Generation != file.Generation {
 			return Result{}
 		}
-		if expected.ReferenceVersion != file.ReferenceVersion {
+		// A file with names is refused at once, however often they change.
+		if expected.ReferenceVersion != file.ReferenceVersion && (file.NameReferenceCount == 0 || !t.hasCatalogVersion5()) {
 			return reject(link.CodeAborted, "the file was uploaded again or its names changed since version %d", expected.ReferenceVersion)
 		}
 	}

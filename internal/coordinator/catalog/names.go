@@ -49,11 +49,14 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		if len(reference) != wire.ReferenceSize {
 			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", len(reference), wire.ReferenceSize)
 		}
-		if file := t.readFile(fileID); file.State == catalogpb.FileRecord_STATE_COMMITTED {
+		switch file := t.readFile(fileID); {
+		case file.State != catalogpb.FileRecord_STATE_COMMITTED:
+			result.Status = wire.NameResult_STATUS_NO_FILE
+		case isDeferredByDelete(file, reference):
+			result.Status = wire.NameResult_STATUS_FILE_DELETING
+		default:
 			t.addReference(fileID, file, reference)
 			t.write(makeFileKey(fileID), file)
-		} else {
-			result.Status = wire.NameResult_STATUS_NO_FILE
 		}
 	case *wire.NameCommand_AbortReferences:
 		result.References = t.abortReferences(command.AbortReferences)
@@ -79,9 +82,24 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 	case *wire.NameCommand_RemoveBlockedNames:
 		t.removeBlockedNames(command.RemoveBlockedNames, result)
 	default:
-		return reject(link.CodeInvalid, "the name command has an unknown type")
+		return t.applyVersion5Command(command)
 	}
 	return Result{Name: result}
+}
+
+// applyVersion5Command takes a wire.NameCommand.Command. Below catalog version 5 it rejects all, as a program of version 4 does.
+func (t *shardTransaction) applyVersion5Command(command any) Result {
+	if t.hasCatalogVersion5() {
+		switch command := command.(type) {
+		case *wire.NameCommand_BeginFileDelete:
+			return Result{Name: t.beginFileDelete(command.BeginFileDelete)}
+		case *wire.NameCommand_ConsumeVersion:
+			return Result{Name: t.consumeVersionOnce(command.ConsumeVersion)}
+		case *wire.NameCommand_RecordClock:
+			return Result{Name: t.recordClock(command.RecordClock)}
+		}
+	}
+	return reject(link.CodeInvalid, "the name command has an unknown type")
 }
 
 func validateChange(change *wire.ChangeName) error {
@@ -161,14 +179,23 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 		}
 		// A request may follow a refused put with another one, but sends one delete.
 		if result.Status == wire.NameResult_STATUS_OK || change.Kind == wire.ChangeName_KIND_DELETE {
-			log.recordRequest(change.RequestKey, &wire.NameResult{
-				Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
-				UnpurgedVersionId: result.UnpurgedVersionId, VersionId: result.VersionId,
-			})
+			log.recordRequest(change.RequestKey, t.describeRequest(change, result))
 		}
 	}
 	t.write(outcomeKey, result)
 	return result
+}
+
+// describeRequest returns what the other attempts of a change's request get.
+func (t *shardTransaction) describeRequest(change *wire.ChangeName, result *wire.NameResult) *wire.NameResult {
+	record := &wire.NameResult{
+		Status: result.Status, HasReplaced: result.HasReplaced, SourceReference: result.SourceReference, Object: change.Object,
+		UnpurgedVersionId: result.UnpurgedVersionId, VersionId: result.VersionId,
+	}
+	if t.hasCatalogVersion5() {
+		record.UploadId, record.WasUnchanged = change.UploadId, change.Condition.GetIsEqual()
+	}
+	return record
 }
 
 // cancelChange gives a change its final result, and releases its reference unless a name has taken that.
@@ -199,6 +226,9 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 	if hasUpload && !t.read(uploadKey, upload) {
 		return wire.NameResult_STATUS_NO_UPLOAD
 	}
+	if change.IdleBeforeMs != nil && t.hasCatalogVersion5() && upload.ModifiedMs >= *change.IdleBeforeMs {
+		return wire.NameResult_STATUS_CONDITION_FAILED
+	}
 	if change.Kind == wire.ChangeName_KIND_PUT_PART {
 		if change.FenceSequence == nil {
 			change.Condition = nil // Earlier releases ignore it.
@@ -218,6 +248,9 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
 	if isObjectChange {
+		if upload.MarkerMs > 0 && change.Object != nil && !change.Condition.GetIsEqual() {
+			change.Object.ModifiedMs = followMarker(change.Object.ModifiedMs, upload.MarkerMs)
+		}
 		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
 			return status
 		}
@@ -263,6 +296,9 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	if !change.Condition.GetIsEqual() && (current != nil || next != nil || change.IsPurge) && log.isChangedInSilence(key, change, current) {
 		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
+	if status := t.checkGrowth(change, current, result); status != wire.NameResult_STATUS_OK {
+		return status
+	}
 	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))
 	if change.FenceSequence != nil {
 		if next != nil && !change.Condition.GetIsEqual() && !change.SetsOnlyTags {
@@ -270,7 +306,14 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		}
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
 	}
-	if isRetained := t.updateVersions(change, current, result); current != nil && !isRetained {
+	isRetained := t.updateVersions(change, current, result)
+	if next == nil && result.VersionId != 0 && log != nil {
+		log.recordMarker(key, t.computeMarkerDate(current, change.ProposedMs))
+		if !isRetained {
+			t.listDeletedKey(change.Bucket, change.Key)
+		}
+	}
+	if current != nil && !isRetained {
 		t.releaseReference(current, result)
 		if next == nil || change.FenceSequence != nil {
 			result.References = append(result.References, &wire.FileReference{FileId: current.FileId, Reference: current.Reference})
@@ -365,13 +408,18 @@ func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (abort
 		t.fail(t.batch.DeleteRange(makeKey(prefixOutcome, uint64(abortTime)), makeKey(prefixOutcome, uint64(command.BeforeMs)), nil))
 		abortTime = command.BeforeMs
 		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
-		t.openChangeLog(false).advancePeriod(abortTime)
-		t.trimFeed(abortTime)
+		if !t.hasCatalogVersion5() {
+			t.openChangeLog(false).advancePeriod(abortTime)
+			t.trimFeed(abortTime - wire.FeedRetention.Milliseconds())
+		}
 	}
 	for _, entry := range command.References {
 		if len(entry.Reference) == wire.ReferenceSize && wire.GetReferenceTime(entry.Reference) < abortTime &&
 			!t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
-			aborted = append(aborted, entry)
+			if aborted = append(aborted, entry); t.hasCatalogVersion5() {
+				// The reference stays refused if recordClock lowers the abort time.
+				t.write(makeIDKey(prefixOutcome, entry.Reference), &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED})
+			}
 		}
 	}
 	return aborted

@@ -1,7 +1,7 @@
 package catalog
 
 // Retained versions. A version keeps the reference that it had as an object, so its file's shard sees no change, and the
-// sweep finds the reference in use. Only purgeVersion releases it. An undelete is a put with a reference of its own, and
+// sweep finds the reference in use. Only endVersion releases it. An undelete is a put with a reference of its own, and
 // only removeVersion makes a version the object again. A key's object has a higher ID than its retained versions.
 
 import (
@@ -54,7 +54,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 	case change.IsPurge:
 		t.purgeKey(change, result)
 		return false
-	case change.SetsOnlyTags || isEquivalent && !change.IsNewVersion:
+	case change.KeepsVersion(current):
 		next.VersionId, next.CurrentSinceMs, result.VersionId = current.VersionId, current.GetStartMs(), current.VersionId
 		return false
 	case next != nil:
@@ -63,13 +63,19 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.Count > 0 && t.readObject(deletedKey) != nil {
 			t.remove(deletedKey)
 		}
+		if t.consumesVersion(change) {
+			t.consumeVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: change.Restored.VersionId},
+				&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: next.VersionId}, result)
+		}
 	}
 	if current == nil {
 		return false
 	}
 	var markers []*wire.DeleteMarker
 	if next == nil {
-		markers = t.newDeleteMarkers(change.ProposedMs)
+		markers = t.newDeleteMarkers(current, change.ProposedMs)
+		// Only the delete of a move's source names a reference.
+		markers[0].IsDeletion = t.hasCatalogVersion5() && len(change.Condition.GetReference()) == 0
 	}
 	isRetained = *change.RetentionMs > 0
 	if isRetained {
@@ -118,11 +124,16 @@ func (t *shardTransaction) retainVersion(change *wire.ChangeName, version *wire.
 	if version.Retention.IsDeleted {
 		t.write(makeDeletedKey(name.Bucket, name.Key), version)
 	}
-	if state.Count == 0 || expiryMs < state.NextExpiryClockMs {
-		state.NextExpiryClockMs = expiryMs
-	}
+	t.scheduleExpiry(expiryMs)
 	state.Count++
 	state.Bytes += version.Size
+}
+
+// scheduleExpiry precedes the count of a new entry in the index by expiry.
+func (t *shardTransaction) scheduleExpiry(expiryMs int64) {
+	if state := t.meta.Versions; !state.HasExpiries() || expiryMs < state.NextExpiryClockMs {
+		state.NextExpiryClockMs = expiryMs
+	}
 }
 
 // hasRestoredVersion reports whether the condition of wire.RestoredVersion holds, or change has none.
@@ -131,12 +142,16 @@ func (t *shardTransaction) hasRestoredVersion(change *wire.ChangeName) bool {
 		return true
 	}
 	restored := change.Restored
+	if restored.HistoryId != 0 && t.hasCatalogVersion5() {
+		return t.readObject(wire.MakeHistoryKey(change.Bucket, change.Key, restored.HistoryId)) != nil
+	}
 	return t.readObject(wire.MakeVersionKey(change.Bucket, change.Key, restored.VersionId)) != nil &&
 		(!restored.IsLatest || t.findVersion(change.Bucket, change.Key, math.MaxUint64).GetVersionId() <= max(restored.VersionId, restored.SkippedVersionId))
 }
 
 // purgeKey purges the latest maxPurgedVersions of a change's key.
 func (t *shardTransaction) purgeKey(change *wire.ChangeName, result *wire.NameResult) {
+	t.purgeHistory(change.Bucket, change.Key, nil)
 	prefix := wire.MakeVersionPrefix(change.Bucket, change.Key)
 	page, name := t.scanNames(prefix, maxPurgedVersions), &wire.VersionName{Bucket: change.Bucket, Key: change.Key}
 	for _, key := range page.Keys {
@@ -148,12 +163,29 @@ func (t *shardTransaction) purgeKey(change *wire.ChangeName, result *wire.NameRe
 	}
 }
 
-// purgeVersion does nothing if the version is not retained.
+// purgeVersion is expireVersion, and also removes the version's history records.
 func (t *shardTransaction) purgeVersion(name *wire.VersionName, result *wire.NameResult) {
+	t.purgeHistory(name.Bucket, name.Key, &name.VersionId)
+	t.expireVersion(name, result)
+}
+
+// expireVersion does nothing if the version is not retained. A deleted key stays listed while it has an earlier version.
+func (t *shardTransaction) expireVersion(name *wire.VersionName, result *wire.NameResult) {
 	version := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	if version == nil {
 		return
 	}
+	markers, deleted := version.Retention.DeleteMarkers, t.readObject(makeDeletedKey(name.Bucket, name.Key))
+	isListed := t.hasCatalogVersion5() && len(markers) > 0 && deleted != nil && deleted.VersionId == version.VersionId
+	if isListed {
+		markers[0].IsDeletion = true // An earlier release has not set it.
+	}
+	if t.endVersion(name, version, result); isListed {
+		t.listDeletedKey(name.Bucket, name.Key)
+	}
+}
+
+func (t *shardTransaction) endVersion(name *wire.VersionName, version *wire.ObjectRecord, result *wire.NameResult) {
 	t.dropVersion(name, version)
 	t.passDeleteMarkers(name.Bucket, name.Key, version.Retention.DeleteMarkers)
 	t.endObject(version, result)
@@ -189,6 +221,7 @@ func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult
 		return
 	}
 	var expired []*wire.VersionName
+	var expiryKeys [][]byte
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		state.NextExpiryClockMs = int64(binary.BigEndian.Uint64(iterator.Key()[1:]))
 		if state.NextExpiryClockMs > state.ClockMs || len(expired) == maxPurgedVersions {
@@ -196,10 +229,14 @@ func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult
 		}
 		name := &wire.VersionName{}
 		t.fail(proto.Unmarshal(iterator.Value(), name))
-		expired = append(expired, name)
+		expired, expiryKeys = append(expired, name), append(expiryKeys, slices.Clone(iterator.Key()))
 	}
 	t.fail(iterator.Close())
-	for _, name := range expired {
-		t.purgeVersion(name, result)
+	for index, name := range expired {
+		if name.IsHistory {
+			t.expireHistory(expiryKeys[index], name)
+		} else {
+			t.expireVersion(name, result)
+		}
 	}
 }

@@ -72,6 +72,13 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	if _, err := crypt.ParseFileID(next.GetFileId()); err != nil || next.Number == 0 || next.Stage == wire.Takedown_STAGE_UNSPECIFIED {
 		return link.Errorf(link.CodeInvalid, "the takedown needs a file_id, a number and a stage")
 	}
+	if len(command.RequestKey) > 0 && t.hasCatalogVersion5() {
+		log := t.openChangeLog(true)
+		if log.findRequest(command.RequestKey) != nil {
+			return nil
+		}
+		log.recordRequest(command.RequestKey, &wire.NameResult{})
+	}
 	record := cmp.Or(t.readTakedown(next.FileId), &wire.TakedownRecord{})
 	previous, isFileShard := record.Takedown, next.FileShard == t.meta.Shard
 	if previous.Follows(next) {
@@ -176,8 +183,11 @@ func (t *shardTransaction) removeName(name *wire.FileName, timeMs int64, result 
 		// The key's next object must be dated after this one.
 		log, change := t.openChangeLog(true), &wire.ChangeName{Bucket: name.Bucket, Key: name.Key, OperationId: removed.Reference}
 		log.recordChange(key, change, result, max(removed.ModifiedMs, removed.EarlierModifiedMs))
+		t.purgeHistory(name.Bucket, name.Key, &removed.VersionId)
+		if markers := t.newDeleteMarkers(removed, timeMs); t.passDeleteMarkers(name.Bucket, name.Key, markers) {
+			log.recordMarker(key, markers[0].CreatedMs)
+		}
 		log.passDateToUploads(change)
-		t.passDeleteMarkers(name.Bucket, name.Key, t.newDeleteMarkers(timeMs))
 	}
 	t.releaseReference(removed, result)
 	t.replaceObject(name, removed, nil, timeMs)

@@ -46,6 +46,7 @@ func (d *deleteService) removeReference(ctx context.Context, request *wire.Delet
 	result, err := catalog.Propose(ctx, d.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_RemoveReference{
 		RemoveReference: &catalogpb.RemoveReference{
 			FileId: request.FileId, Reference: request.Reference, Expected: request.Expected, RequestKey: request.RequestKey, OperationMs: request.OperationMs,
+			IsBegun: request.IsBegun,
 		},
 	}})
 	return &wire.DeleteFileResponse{Found: result.Changed, IsRepeated: result.Name.GetIsRepeated()}, err

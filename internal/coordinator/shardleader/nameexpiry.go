@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
@@ -43,7 +41,7 @@ func (n *nameService) expireVersions(ctx context.Context) {
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(expiryCheckInterval)) {
 		// A fixed reading batches the versions that expire within one interval.
 		clockMs, state := n.retentionClock.readMs(), n.Shard.GetMeta().GetVersions()
-		for needsRecord := n.retentionClock.needsRecord(state.GetClockMs()); state.GetCount() > 0 && (needsRecord || state.NextExpiryClockMs <= clockMs); {
+		for needsRecord := n.retentionClock.needsRecord(state.GetClockMs()); state.HasExpiries() && (needsRecord || state.NextExpiryClockMs <= clockMs); {
 			command := &wire.NameCommand{Command: &wire.NameCommand_ExpireVersions{ExpireVersions: &wire.ExpireVersions{ClockMs: clockMs}}}
 			result, err := n.term.proposeInTerm(&catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Name{Name: command}})
 			if err != nil {
@@ -55,16 +53,4 @@ func (n *nameService) expireVersions(ctx context.Context) {
 			needsRecord, state = false, n.Shard.GetMeta().GetVersions()
 		}
 	}
-}
-
-// InspectDelete reads what a delete by hash would find, linearizably.
-func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
-	return readCurrentState(ctx, n.Group, request, func(reader pebble.Reader, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
-		file, err := catalog.ReadFile(reader, request.FileId)
-		if err != nil {
-			return nil, err
-		}
-		first, err := catalog.FindRequest(reader, request.RequestKey)
-		return &wire.InspectDeleteResponse{ReferenceCount: file.NameReferenceCount, IsRepeated: first != nil}, err
-	})
 }

@@ -1,9 +1,13 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -20,4 +24,31 @@ func (n *nameService) SearchObjects(ctx context.Context, request *wire.SearchObj
 // ReadFeed examines the next changes linearizably.
 func (n *nameService) ReadFeed(ctx context.Context, request *wire.ReadFeedRequest) (*wire.ReadFeedResponse, error) {
 	return readCurrentState(ctx, n.Group, request, catalog.ReadFeed)
+}
+
+// InspectDelete reads what a delete by hash would find, linearizably.
+func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
+	return readCurrentState(ctx, n.Group, request, func(reader pebble.Reader, request *wire.InspectDeleteRequest) (*wire.InspectDeleteResponse, error) {
+		file, err := catalog.ReadFile(reader, request.FileId)
+		if err != nil {
+			return nil, err
+		}
+		first, err := catalog.FindRequest(reader, request.RequestKey)
+		response := &wire.InspectDeleteResponse{ReferenceCount: file.NameReferenceCount, IsRepeated: first != nil}
+		if file.State == catalogpb.FileRecord_STATE_COMMITTED {
+			response.VolumeId, response.Generation, response.ReferenceVersion = file.VolumeId, file.Generation, file.ReferenceVersion
+		}
+		return response, err
+	})
+}
+
+// FindRequest reads the recorded result of a client's request linearizably.
+func (n *nameService) FindRequest(ctx context.Context, request *wire.FindRequestRequest) (*wire.NameResult, error) {
+	return readCurrentState(ctx, n.Group, request.RequestKey, func(reader pebble.Reader, requestKey []byte) (*wire.NameResult, error) {
+		first, err := catalog.FindRequest(reader, requestKey)
+		if first != nil {
+			first.IsRepeated = true
+		}
+		return cmp.Or(first, &wire.NameResult{}), err
+	})
 }

@@ -33,6 +33,9 @@ func (n *nameService) ApplyName(ctx context.Context, request *wire.ApplyNameRequ
 	if beforeMs, now := request.Command.GetAbortReferences().GetBeforeMs(), time.Now(); beforeMs > now.UnixMilli() {
 		return nil, link.Errorf(link.CodeInvalid, "before_ms is %v, but the coordinator's clock reads %v", time.UnixMilli(beforeMs), now)
 	}
+	if reading, nowMs := request.Command.GetRecordClock(), time.Now().UnixMilli(); reading != nil {
+		reading.WallMs, reading.LatestWallMs, reading.ClockMs = min(reading.WallMs, nowMs), max(reading.WallMs, nowMs), n.retentionClock.readMs()
+	}
 	if added := request.Command.GetAddReference(); added != nil {
 		n.deferredParts.removeFile(added.FileId)
 	}
@@ -40,7 +43,7 @@ func (n *nameService) ApplyName(ctx context.Context, request *wire.ApplyNameRequ
 	if change.IsObjectChange() {
 		return n.changeObject(ctx, request.Command)
 	}
-	if err := n.term.checkDeadline(cmp.Or(change.GetDeadline(), request.Command.GetSetBucket().GetDeadline())); err != nil {
+	if err := n.term.checkDeadline(cmp.Or(change.GetDeadline(), request.Command.GetSetBucket().GetDeadline(), request.Command.GetBeginFileDelete().GetDeadline())); err != nil {
 		return nil, err
 	}
 	return n.proposeName(ctx, request.Command)

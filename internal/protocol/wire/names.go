@@ -10,6 +10,16 @@ import (
 // index of the name's shard (2 bytes), and 14 random bytes. Integers are big-endian, so references sort by age.
 const ReferenceSize = 24
 
+// The ages at which a sweep ends something. They are apply rules.
+const (
+	// ReferenceTimeout is that of a reference without a name. Safety does not depend on it.
+	ReferenceTimeout = time.Hour
+	// UploadTimeout is that of a multipart upload's latest part.
+	UploadTimeout = 7 * 24 * time.Hour
+	// FeedRetention is that of an entry of the change feed.
+	FeedRetention = 30 * 24 * time.Hour
+)
+
 // NewReference returns a unique reference for a name in a shard.
 func NewReference(nameShard uint32, now time.Time) []byte {
 	reference := make([]byte, ReferenceSize)

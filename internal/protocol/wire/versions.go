@@ -15,6 +15,8 @@ var (
 	ReleaseReferences = link.Method[ShardRequest, Empty]{ID: 400, Name: "ReleaseReferences"}
 	// InspectDelete is served by the leader of the file's shard.
 	InspectDelete = link.Method[InspectDeleteRequest, InspectDeleteResponse]{ID: 401, Name: "InspectDelete"}
+	// FindRequest is served by the leader of the shard that has recorded the request.
+	FindRequest = link.Method[FindRequestRequest, NameResult]{ID: 402, Name: "FindRequest"}
 )
 
 const versionIDDigits = 16
@@ -40,6 +42,19 @@ func MakeVersionPrefix(bucket, key string) []byte {
 func MakeVersionKey(bucket, key string, versionID uint64) []byte {
 	return binary.BigEndian.AppendUint64(MakeVersionPrefix(bucket, key), ^versionID)
 }
+
+// MakeHistoryPrefix returns the prefix of a key's history records.
+func MakeHistoryPrefix(bucket, key string) []byte {
+	return MakeNameKey(NameTable_NAME_TABLE_HISTORY, bucket, key, "")
+}
+
+// MakeHistoryKey returns a key of NAME_TABLE_HISTORY.
+func MakeHistoryKey(bucket, key string, historyID uint64) []byte {
+	return binary.BigEndian.AppendUint64(MakeHistoryPrefix(bucket, key), ^historyID)
+}
+
+// HasExpiries reports whether the shard has a retained version or a history record.
+func (s *VersionState) HasExpiries() bool { return s.GetCount() > 0 || s.GetHistoryCount() > 0 }
 
 // GetVersionID returns the ID in a key of NAME_TABLE_VERSIONS.
 func GetVersionID(versionKey []byte) uint64 {
@@ -83,4 +98,22 @@ func (o *ObjectRecord) GetStartMs() int64 {
 // WasCurrentAt reports whether an object or retained version was its key's current version at a Unix time.
 func (o *ObjectRecord) WasCurrentAt(timeMs int64) bool {
 	return o.GetStartMs() <= timeMs && (o.Retention == nil || timeMs < o.Retention.EndedMs)
+}
+
+// KeepsVersion reports whether a put leaves its key with the version ID of current, which may be nil.
+func (c *ChangeName) KeepsVersion(current *ObjectRecord) bool {
+	return c.SetsOnlyTags || current.IsEquivalent(c.Object) && !c.IsNewVersion
+}
+
+// ComputeGrowth returns the bytes that the put of an object or a part over current, which may be nil, adds to its bucket's usage. It
+// ignores the parts that a completion ends. The catalog's state machine calls it.
+func (c *ChangeName) ComputeGrowth(current *ObjectRecord) int64 {
+	growthBytes := c.Object.Size
+	if !c.IsObjectChange() || c.KeepsVersion(current) || c.GetRetentionMs() == 0 {
+		growthBytes -= current.GetSize()
+	}
+	if c.Restored.GetIsConsumed() && !c.KeepsVersion(current) {
+		growthBytes -= c.Object.Size
+	}
+	return growthBytes
 }

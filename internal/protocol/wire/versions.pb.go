@@ -440,7 +440,8 @@ type ConsumeVersion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FileId    []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	Successor *VersionName           `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Without it, no history record is written.
+	Successor *VersionName `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	// As in ChangeName.
 	RequestKey    []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
