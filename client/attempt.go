@@ -54,6 +54,8 @@ type attempt struct {
 	stuckTimeout time.Duration
 	progressAt   time.Time
 	bodyBytes    atomic.Int64
+	// hasSentBody is set once the last byte of the request's body was read.
+	hasSentBody atomic.Bool
 }
 
 // errStuck ends an attempt whose gateway answers probes, but not the request.
@@ -208,12 +210,14 @@ func (a *attempt) exchangeJSON(method, path string, result any, prepare func(*ht
 func (a *attempt) setBody(request *http.Request, body uploadBody) {
 	request.Header.Set(SHA256Header, body.hash)
 	a.bodyBytes.Store(body.size)
+	a.hasSentBody.Store(false)
 	if body.size > expectContinueBytes {
 		request.Header.Set("Expect", "100-continue")
 	}
 	if body.size > 0 {
 		request.ContentLength = body.size
-		request.Body = io.NopCloser(a.trackReader(&sourceReader{reader: io.NewSectionReader(body.content, 0, body.size), onProgress: body.onProgress}))
+		source := &sourceReader{reader: io.NewSectionReader(body.content, 0, body.size), onProgress: body.onProgress, isComplete: &a.hasSentBody}
+		request.Body = io.NopCloser(a.trackReader(source))
 	}
 }
 
@@ -222,6 +226,7 @@ type sourceReader struct {
 	reader     *io.SectionReader
 	onProgress func(sentBytes int64)
 	sentBytes  int64
+	isComplete *atomic.Bool
 }
 
 func (r *sourceReader) Read(buffer []byte) (int, error) {
@@ -229,7 +234,9 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 	if r.sentBytes += int64(count); r.onProgress != nil {
 		r.onProgress(r.sentBytes)
 	}
-	if err != nil && r.sentBytes < r.reader.Size() {
+	if r.sentBytes == r.reader.Size() {
+		r.isComplete.Store(true)
+	} else if err != nil {
 		err = permanentError{fmt.Errorf("read content at offset %d of %d: %w", r.sentBytes, r.reader.Size(), err)}
 	}
 	return count, err

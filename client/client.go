@@ -140,6 +140,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 	var lastErr error
 	var lastResponse *Error
 	var silentSince time.Time
+	mayBeStored := false
 	stuckTimeout, maxAttempts := stuckIntervals*c.options.ProbeInterval, c.options.MaxAttempts
 	for attemptIndex := 0; attemptIndex < maxAttempts; attemptIndex++ {
 		if attemptIndex > 0 && attemptIndex%len(gateways) == 0 {
@@ -176,9 +177,13 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if permanent, ok := errors.AsType[permanentError](lastErr); ok {
+		if permanent, ok := errors.AsType[permanentError](lastErr); ok && mayBeStored {
+			// The cause is not wrapped, because it would promise that nothing was stored.
+			return fmt.Errorf("%w: an earlier attempt may have stored the content, and the next one failed: %s", ErrUnavailable, permanent.Error())
+		} else if ok {
 			return permanent.error
 		}
+		mayBeStored = mayBeStored || current.hasSentBody.Load()
 		if response, ok := errors.AsType[*Error](lastErr); ok && response.Code != owner.CodeSlow {
 			if !errors.Is(response, ErrUnavailable) && !errors.Is(response, ErrDeletePending) {
 				return response

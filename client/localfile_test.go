@@ -53,3 +53,26 @@ func TestModifiedFileIsNeverSentCompletely(t *testing.T) {
 		}
 	}
 }
+
+func TestModificationAfterCompleteAttemptLeavesOutcomeUnknown(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "letter")
+	if err := os.WriteFile(path, []byte("uploaded"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	archive := connectToHandler(t, func(_ http.ResponseWriter, request *http.Request) {
+		if _, err := io.Copy(io.Discard, request.Body); err == nil {
+			if err := os.WriteFile(path, []byte("edited again"), 0o600); err != nil {
+				t.Error(err)
+			}
+		}
+		panic(http.ErrAbortHandler)
+	})
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := archive.Put(t.Context(), file, 8); !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrModified) {
+		t.Errorf("Put returned %v; expected only ErrUnavailable", err)
+	}
+}

@@ -70,6 +70,8 @@ type VersionListOptions struct {
 	After, AfterVersion string
 	// Limit is the most entries of a page. The default and the maximum are 1,000.
 	Limit int
+	// IsHistory lists the history records instead: the earlier periods of versions that were moved or restored. Only Undelete reads those.
+	IsHistory bool
 }
 
 // ListVersionPage returns one page of a bucket's retained versions. The bucket need not exist any more.
@@ -79,6 +81,9 @@ func (c *Client) ListVersionPage(ctx context.Context, bucket string, options Ver
 		if value != "" {
 			query.Set(parameter, value)
 		}
+	}
+	if options.IsHistory {
+		query.Set("history", "true")
 	}
 	if options.Limit != 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))
@@ -138,7 +143,7 @@ type UndeleteResult struct {
 }
 
 // Undelete gives a name the content and metadata of one of its retained versions, or fails with ErrNotFound. That
-// version stays retained. A deleted bucket is created again, as a private one.
+// version stays retained, unless the bucket has a quota. A deleted bucket is created again, as a private one.
 func (c *Client) Undelete(ctx context.Context, name Name, options UndeleteOptions) (result UndeleteResult, err error) {
 	query := url.Values{"overwrite": {strconv.FormatBool(options.Overwrite)}, "dry_run": {strconv.FormatBool(options.IsDryRun)}}
 	if options.VersionID != "" {
