@@ -63,11 +63,15 @@ func hasObjectOrVersion(ctx context.Context, archive *client.Client, name client
 	if _, err := archive.StatObject(ctx, name); !errors.Is(err, client.ErrNotFound) {
 		return err == nil, err
 	}
-	page, err := archive.ListVersionPage(ctx, name.Bucket, client.VersionListOptions{Key: name.Key, Limit: 1})
-	return len(page.Versions) > 0, err
+	for _, isHistory := range []bool{false, true} {
+		if page, err := archive.ListVersionPage(ctx, name.Bucket, client.VersionListOptions{Key: name.Key, Limit: 1, IsHistory: isHistory}); len(page.Versions) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
-// listKeysWithVersions iterates in ascending order over the keys under prefix that have an object or a retained version.
+// listKeysWithVersions iterates in ascending order over the keys under prefix that have an object, a retained version or a history record.
 func listKeysWithVersions(ctx context.Context, archive *client.Client, prefix client.Name) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for after, hasMore := "", true; hasMore; hasMore = after != "" {
@@ -93,18 +97,24 @@ func listKeyPage(ctx context.Context, archive *client.Client, prefix client.Name
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, "", err
 	}
-	versions, err := archive.ListVersionPage(ctx, prefix.Bucket, client.VersionListOptions{Prefix: prefix.Key, After: after})
 	for _, object := range objects.Objects {
 		keys = append(keys, object.Key)
 	}
-	for _, version := range versions.Versions {
-		keys = append(keys, version.Key)
-	}
-	if nextAfter = cmp.Or(objects.NextAfter, versions.NextAfter); versions.NextAfter != "" {
-		nextAfter = min(nextAfter, versions.NextAfter)
+	nextAfter = objects.NextAfter
+	for _, isHistory := range []bool{false, true} {
+		versions, err := archive.ListVersionPage(ctx, prefix.Bucket, client.VersionListOptions{Prefix: prefix.Key, After: after, IsHistory: isHistory})
+		if err != nil {
+			return nil, "", err
+		}
+		for _, version := range versions.Versions {
+			keys = append(keys, version.Key)
+		}
+		if nextAfter = cmp.Or(nextAfter, versions.NextAfter); versions.NextAfter != "" {
+			nextAfter = min(nextAfter, versions.NextAfter)
+		}
 	}
 	slices.Sort(keys)
-	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return nextAfter != "" && key > nextAfter }), nextAfter, err
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return nextAfter != "" && key > nextAfter }), nextAfter, nil
 }
 
 func (f *removeFlags) purgeVersion(ctx context.Context, run *batchRun) error {

@@ -103,7 +103,7 @@ func (r renaming) copyPrefix(ctx context.Context, run *batchRun, source client.N
 	if err := checkNoOverlap(ctx, run.archive, source, selected, destination); err != nil {
 		return err
 	}
-	chooseKey := run.batch.NewKeyChooser(ctx, selected.prefix, destination)
+	chooseKey := run.batch.NewKeyChooser(ctx, selected.prefix, destination, r.action == client.ActionMove)
 	changes := func(yield func(transfer.Change, error) bool) {
 		for object, err := range selected.listObjects(ctx, run.archive) {
 			target := client.Name{Bucket: destination.Bucket}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ func newUndeleteCommand() *cobra.Command {
 		Use:   "undelete BUCKET[/KEY]",
 		Short: "Bring back deleted or overwritten objects",
 		Long: `Bring back a key's latest retained version or, with --recursive, every deleted key under a prefix.
-With --as-of, each key gets the version that it had at that time, so overwrites are undone too.
+With --as-of, each key gets the version that it had at that time, so overwrites and moves are undone too.
+A key whose version has expired or was purged is reported as failed.
 
 undelete loses nothing: what it replaces is retained, and keys that were created later stay.
 After an interruption, run the recursive command again.`,
@@ -90,8 +92,10 @@ func (f *undeleteFlags) undeleteNames(ctx context.Context, run *batchRun) error 
 	switch options, err := f.parseOptions(run); {
 	case err != nil:
 		return err
+	case f.isRecursive && options.AsOf.IsZero():
+		return undeletePrefix(ctx, run, name)
 	case f.isRecursive:
-		return undeletePrefix(ctx, run, name, options)
+		return restorePrefix(ctx, run, name, options.AsOf)
 	case name.Key == "":
 		return cliutil.UsageErrorf("%s has no key; pass --recursive for every key of the bucket", run.arguments[0])
 	default:
@@ -118,41 +122,66 @@ func undeleteKey(ctx context.Context, run *batchRun, name client.Name, options c
 		fmt.Sprintf("%s: %s (%s, SHA-256 %s)\n", outcome, cliutil.EscapeText(name.String()), cliutil.FormatBytes(result.Size), result.SHA256))
 }
 
-// undeletePrefix replaces an object only for --as-of. The latest version of an overwritten key changes with each undelete,
-// so a rerun would undo its predecessor's work.
-func undeletePrefix(ctx context.Context, run *batchRun, name client.Name, options client.UndeleteOptions) error {
-	hasVersions, hasOverwrites, err := sampleVersions(ctx, run.archive, name)
+// undeletePrefix replaces no object. The latest version of an overwritten key changes with each undelete, so a rerun would undo its
+// predecessor's work.
+func undeletePrefix(ctx context.Context, run *batchRun, name client.Name) error {
+	hasVersions, hasOverwrites, err := sampleVersions(listVersions(ctx, run.archive, name))
 	if err == nil && !hasVersions {
 		err = checkNameExists(ctx, run.archive, name)
 	}
 	if err != nil {
 		return err
 	}
-	candidates := listVersions(ctx, run.archive, name)
-	if options.Overwrite = !options.AsOf.IsZero(); !options.Overwrite {
-		if candidates = listDeletedKeys(ctx, run.archive, name); hasOverwrites {
-			run.command.PrintErrln("overwritten keys stay as they are; pass --as-of TIME to undo overwrites too")
-		}
+	if hasOverwrites {
+		run.command.PrintErrln("overwritten keys stay as they are; pass --as-of TIME to undo overwrites too")
 	}
-	return run.runTaskSequence(ctx, run.batch.PlanChanges(name.Bucket, func(yield func(transfer.Change, error) bool) {
-		previousKey := ""
-		for version, err := range candidates {
-			if err == nil && (version.Key == previousKey || !options.AsOf.IsZero() && !version.WasCurrentAt(options.AsOf)) {
-				continue
-			}
-			change := client.BulkChange{Action: client.ActionUndelete, Key: version.Key, AsOf: options.AsOf, Overwrite: options.Overwrite, IsDryRun: options.IsDryRun}
-			if previousKey = version.Key; !yield(transfer.Change{Path: version.String(), BulkChange: change}, err) {
-				return
-			}
-		}
-	}), "restored", name.String())
+	return run.runTaskSequence(ctx, run.batch.PlanChanges(name.Bucket, mapSequence(listDeletedKeys(ctx, run.archive, name), func(version client.Version) transfer.Change {
+		return transfer.Change{Path: version.String(), BulkChange: client.BulkChange{Action: client.ActionUndelete, Key: version.Key, IsDryRun: run.options.IsDryRun}}
+	})), "restored", name.String())
 }
 
-// sampleVersions examines the first entries of listVersions.
-func sampleVersions(ctx context.Context, archive *client.Client, name client.Name) (hasVersions, hasOverwrites bool, err error) {
+// restorePrefix returns a prefix to its state at asOf. It succeeds only if every key of that time has its content again.
+func restorePrefix(ctx context.Context, run *batchRun, name client.Name, asOf time.Time) error {
+	versions, history := listVersionRecords(ctx, run.archive, name, false), listVersionRecords(ctx, run.archive, name, true)
+	hasRecords, _, err := sampleVersions(concatenateVersions(versions, history))
+	if err != nil {
+		return err
+	}
+	// The change feed may still show keys under a name that does not exist.
+	var absence error
+	if !hasRecords {
+		absence = checkNameExists(ctx, run.archive, name)
+	}
+	tasks := run.batch.PlanUndeletesAsOf(ctx, name, makePrefix(name), asOf, versions, history)
+	return run.runAndPrint(func() (transfer.Summary, error) {
+		summary, err := run.batch.RunSequence(ctx, tasks)
+		if err == nil {
+			err = cmp.Or(absence, checkRecordsReach(ctx, run.archive, name.Bucket, asOf))
+		}
+		return summary, err
+	}, "restored", name.String())
+}
+
+// checkRecordsReach fails if a key can have ended after asOf without leaving a version or an entry in the change feed.
+func checkRecordsReach(ctx context.Context, archive *client.Client, bucketName string, asOf time.Time) error {
+	if time.Since(asOf) <= wire.FeedRetention {
+		return nil
+	}
+	buckets, err := archive.ListBuckets(ctx)
+	for _, bucket := range buckets {
+		if bucket.Name == bucketName && bucket.CreatedAt.Before(asOf) && time.Since(asOf).Seconds() > bucket.RetentionSeconds {
+			return fmt.Errorf("--as-of is %s, which is before the retention of bucket %s; keys whose versions have expired are neither restored nor listed",
+				asOf.Format(time.RFC3339), bucketName)
+		}
+	}
+	return err
+}
+
+// sampleVersions examines the first entries of versions.
+func sampleVersions(versions versionSequence) (hasVersions, hasOverwrites bool, err error) {
 	const sampleSize = 1000
 	count := 0
-	for version, err := range listVersions(ctx, archive, name) {
+	for version, err := range versions {
 		if count++; err != nil || !version.IsDeleted || count == sampleSize {
 			return true, !version.IsDeleted, err
 		}

@@ -30,11 +30,16 @@ func concatenateVersions(sequences ...versionSequence) versionSequence {
 
 // listVersions iterates over the retained versions of the key with exactly that name, and of the keys under it.
 func listVersions(ctx context.Context, archive *client.Client, name client.Name) versionSequence {
-	underPrefix := archive.ListVersions(ctx, name.Bucket, client.VersionListOptions{Prefix: makePrefix(name).Key})
+	return listVersionRecords(ctx, archive, name, false)
+}
+
+// listVersionRecords is listVersions with client.VersionListOptions.IsHistory.
+func listVersionRecords(ctx context.Context, archive *client.Client, name client.Name, isHistory bool) versionSequence {
+	underPrefix := archive.ListVersions(ctx, name.Bucket, client.VersionListOptions{Prefix: makePrefix(name).Key, IsHistory: isHistory})
 	if isPrefix(name) {
 		return underPrefix
 	}
-	return concatenateVersions(archive.ListVersions(ctx, name.Bucket, client.VersionListOptions{Key: name.Key}), underPrefix)
+	return concatenateVersions(archive.ListVersions(ctx, name.Bucket, client.VersionListOptions{Key: name.Key, IsHistory: isHistory}), underPrefix)
 }
 
 // findDeletedKey returns a page with the deleted key of exactly that name, or an empty one.

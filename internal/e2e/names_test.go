@@ -318,7 +318,7 @@ func TestNamesSweepWithClockAheadKeepsUploads(t *testing.T) {
 	store, name := c.openNameStore(), names.Name{Bucket: *s3Bucket, Key: "video"}
 	uploadID := mustSucceed(store.CreateUpload(ctx, name, &names.Upload{}))(t)
 	now := time.Now().AddDate(0, 1, 0)
-	if err := store.Sweep(ctx, now.Add(-time.Hour), now.Add(-names.UploadTimeout)); err == nil {
+	if err := store.Sweep(ctx, now.Add(-time.Hour), now.Add(-wire.UploadTimeout)); err == nil {
 		t.Error("the sweep succeeded; expected an error about the clock")
 	}
 	mustSucceed(store.StatUpload(ctx, name, uploadID))(t)

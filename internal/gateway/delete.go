@@ -31,6 +31,17 @@ const (
 // Delete deletes a file by hash, and returns nil once no gateway can serve it. It fails with ErrDeletePending while a
 // gateway that may be running has not confirmed that, even if the file is absent, and with ErrReferenced while names refer to it.
 func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err error) {
+	return g.deleteFile(ctx, sha256, false)
+}
+
+// EndDelete is Delete after a wire.BeginFileDelete, and the purge of the file's versions.
+func (g *Gateway) EndDelete(ctx context.Context, sha256 [32]byte) error {
+	_, err := g.deleteFile(ctx, sha256, true)
+	return err
+}
+
+// deleteFile takes wire.DeleteFileRequest.IsBegun.
+func (g *Gateway) deleteFile(ctx context.Context, sha256 [32]byte, isBegun bool) (found bool, err error) {
 	id := g.key.ComputeFileID(sha256)
 	shard, err := g.shards.GetFileShard(ctx, id)
 	if err != nil {
@@ -40,7 +51,7 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	for {
-		found, deleted, err := g.deleteCurrentVersion(ctx, shard, id)
+		found, deleted, err := g.deleteCurrentVersion(ctx, shard, id, isBegun)
 		if errors.Is(err, auth.ErrInvalidCredential) || changeguard.IsVersionError(err) {
 			return false, err
 		}
@@ -62,13 +73,13 @@ func (g *Gateway) Delete(ctx context.Context, sha256 [32]byte) (found bool, err 
 // deleteCurrentVersion names the version that it deletes, so that a retried request which is still in a connection's
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
 // deleted covers the generations that this call or an earlier one deleted.
-func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.Shard, id crypt.FileID) (found bool, deleted []*wire.Tombstone, err error) {
+func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.Shard, id crypt.FileID, isBegun bool) (found bool, deleted []*wire.Tombstone, err error) {
 	current, err := wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})
 	if err != nil {
 		return false, nil, err
 	}
 	expected := &wire.FileVersion{VolumeId: current.VolumeId, Generation: current.File.GetGeneration(), ReferenceVersion: current.ReferenceVersion}
-	if current.Found {
+	if current.Found && !isBegun {
 		if err := changeguard.CheckVersion(ctx, expected.VolumeId, expected.Generation, expected.ReferenceVersion); err != nil {
 			return false, nil, err
 		}
@@ -78,7 +89,7 @@ func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.S
 			}
 		}
 	}
-	answer, err := g.sendDelete(ctx, shard, &wire.DeleteFileRequest{Shard: shard.Index, FileId: id[:], Expected: expected, Pending: current.Pending})
+	answer, err := g.sendDelete(ctx, shard, &wire.DeleteFileRequest{Shard: shard.Index, FileId: id[:], Expected: expected, Pending: current.Pending, IsBegun: isBegun})
 	if answer.GetIsRepeated() {
 		// The expected version may be a later upload, which stays.
 		current, err = wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})

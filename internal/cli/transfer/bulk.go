@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 
@@ -22,6 +23,8 @@ type Change struct {
 	Path string
 	// Err, if not nil, is reported in place of the change.
 	Err error
+	// IsBarrier makes this change and the later ones wait for all earlier ones.
+	IsBarrier bool
 }
 
 // PlanChanges returns the tasks that make changes in a bucket with bulk requests, for RunSequence. An error ends the sequence.
@@ -29,7 +32,7 @@ func (b *Batch) PlanChanges(bucket string, changes iter.Seq2[Change, error]) ite
 	groupSize := min(changesPerSlot*b.options.Parallelism, client.MaxBulkChanges)
 	b.options.Parallelism = bulkRequestCount * groupSize
 	return func(yield func(Task, error) bool) {
-		group := &changeGroup{archive: b.archive, bucket: bucket}
+		group := &changeGroup{archive: b.archive, bucket: bucket, phase: &sync.WaitGroup{}, previousPhase: &sync.WaitGroup{}}
 		for change, err := range changes {
 			if err != nil {
 				_ = group.yieldTasks(yield) && yield(Task{}, err)
@@ -41,11 +44,17 @@ func (b *Batch) PlanChanges(bucket string, changes iter.Seq2[Change, error]) ite
 				}
 				continue
 			}
+			if change.IsBarrier {
+				if !group.yieldTasks(yield) {
+					return
+				}
+				group = &changeGroup{archive: b.archive, bucket: bucket, phase: &sync.WaitGroup{}, previousPhase: group.phase}
+			}
 			if group.paths, group.changes = append(group.paths, change.Path), append(group.changes, change.BulkChange); len(group.paths) == groupSize {
 				if !group.yieldTasks(yield) {
 					return
 				}
-				group = &changeGroup{archive: b.archive, bucket: bucket}
+				group = &changeGroup{archive: b.archive, bucket: bucket, phase: group.phase, previousPhase: group.previousPhase}
 			}
 		}
 		group.yieldTasks(yield)
@@ -58,15 +67,40 @@ type changeGroup struct {
 	bucket  string
 	paths   []string
 	changes []client.BulkChange
+	// phase counts the unfinished requests since the last barrier, and previousPhase those before it.
+	phase, previousPhase *sync.WaitGroup
 
 	once     sync.Once
 	outcomes []client.ChangeOutcome
 }
 
+// applyChanges repeats the undeletes that did not fit the quota while others succeed, because those may have freed their bytes.
+func (g *changeGroup) applyChanges(ctx context.Context, changes []client.BulkChange) []client.ChangeOutcome {
+	outcomes := g.archive.ApplyChanges(ctx, g.bucket, changes)
+	var refused []client.BulkChange
+	var indexes []int
+	for index, outcome := range outcomes {
+		if changes[index].Action == client.ActionUndelete && errors.Is(outcome.Err, client.ErrQuotaExceeded) {
+			refused, indexes = append(refused, changes[index]), append(indexes, index)
+		}
+	}
+	if len(refused) > 0 && len(refused) < len(changes) {
+		for position, outcome := range g.applyChanges(ctx, refused) {
+			outcomes[indexes[position]] = outcome
+		}
+	}
+	return outcomes
+}
+
 func (g *changeGroup) yieldTasks(yield func(Task, error) bool) (shouldContinue bool) {
+	g.phase.Add(min(len(g.paths), 1))
 	for index, path := range g.paths {
 		if !yield(Task{Path: path, Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			g.once.Do(func() { g.outcomes = g.archive.ApplyChanges(ctx, g.bucket, g.changes) })
+			g.once.Do(func() {
+				defer g.phase.Done()
+				g.previousPhase.Wait()
+				g.outcomes = g.applyChanges(ctx, g.changes)
+			})
 			if outcome, action := g.outcomes[index], g.changes[index].Action; action != client.ActionCopy && action != client.ActionMove {
 				return outcome.IsUnchanged, outcome.Err
 			}

@@ -76,11 +76,16 @@ func respellKey(key string, sources, stored spellingSet) (result string) {
 // newSpeller returns a function that gives each of sourceKeys the spelling that storedKeys have, and reports the look-alikes among
 // sourceKeys. It reads each sequence at most twice.
 func (b *Batch) newSpeller(sourceKeys, storedKeys iter.Seq[string]) func(key string) string {
+	return b.newSpellerWithVisitor(sourceKeys, storedKeys, func(string) {})
+}
+
+// newSpellerWithVisitor is newSpeller, and first passes each key or directory of sourceKeys that has a look-alike to visitLookAlike.
+func (b *Batch) newSpellerWithVisitor(sourceKeys, storedKeys iter.Seq[string], visitLookAlike func(spelling string)) func(key string) string {
 	if !hasMixedNormalizations(sourceKeys, storedKeys) {
 		return func(key string) string { return key }
 	}
 	sources, stored := b.collectSpellings(sourceKeys), b.collectSpellings(storedKeys)
-	b.reportLookAlikes(sources)
+	b.reportLookAlikes(sources, visitLookAlike)
 	return func(key string) string {
 		if !hasOtherSpelling(key) {
 			return key
@@ -89,10 +94,13 @@ func (b *Batch) newSpeller(sourceKeys, storedKeys iter.Seq[string]) func(key str
 	}
 }
 
-func (b *Batch) reportLookAlikes(sources spellingSet) {
+func (b *Batch) reportLookAlikes(sources spellingSet, visit func(spelling string)) {
 	for _, value := range sources.table.Scan("") {
 		if spellings := strings.Split(string(value), spellingSeparator); len(spellings) > 1 {
 			fmt.Fprintf(b.log, "warning: the names %+q look equal, but differ in Unicode normalization; each keeps its own key\n", spellings)
+			for _, spelling := range spellings {
+				visit(spelling)
+			}
 		}
 	}
 }
@@ -114,8 +122,9 @@ func (b *Batch) reportRespelling(subject string) {
 }
 
 // NewKeyChooser returns a function that gives a key under source its key under destination, in the spelling that is stored there.
-// At the first key that has another spelling, it lists both prefixes.
-func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Name) func(sourceKey string) (string, error) {
+// At the first key that has another spelling, it lists both prefixes. For a move it then copies one key of each look-alike, because the
+// rerun after an interruption would otherwise give the remaining spelling that of the moved one.
+func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Name, isMove bool) func(sourceKey string) (string, error) {
 	convertKey := func(key string) string { return destination.Key + strings.TrimPrefix(key, source.Key) }
 	var listErr error
 	listPrefix := func(prefix client.Name, isSource bool) iter.Seq[string] {
@@ -132,7 +141,11 @@ func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Na
 		}
 	}
 	loadSpeller := sync.OnceValue(func() func(string) string {
-		return b.newSpeller(listPrefix(source, true), listPrefix(destination, false))
+		return b.newSpellerWithVisitor(listPrefix(source, true), listPrefix(destination, false), func(spelling string) {
+			if isMove && !b.options.IsDryRun && listErr == nil {
+				listErr = b.copyFirstKey(ctx, client.Name{Bucket: source.Bucket, Key: source.Key + strings.TrimPrefix(spelling, destination.Key)}, destination.Bucket, convertKey)
+			}
+		})
 	})
 	reportRespelling := sync.OnceFunc(func() { b.reportRespelling("names in " + destination.String()) })
 	return func(sourceKey string) (string, error) {
@@ -146,6 +159,18 @@ func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Na
 		}
 		return respelled, cmp.Or(listErr, b.checkTables())
 	}
+}
+
+// copyFirstKey copies the first object under prefix. A destination with other content stays, and has the spelling already.
+func (b *Batch) copyFirstKey(ctx context.Context, prefix client.Name, bucket string, convertKey func(string) string) error {
+	page, err := b.archive.ListPage(ctx, prefix.Bucket, client.ListOptions{Prefix: prefix.Key, Limit: 1})
+	if len(page.Objects) > 0 {
+		_, err = b.archive.CopyObject(ctx, page.Objects[0], client.Name{Bucket: bucket, Key: convertKey(page.Objects[0].Key)}, client.CopyOptions{})
+	}
+	if errors.Is(err, client.ErrConflict) {
+		return nil
+	}
+	return err
 }
 
 // hasMixedNormalizations returns false if all keys are in NFC or all are in NFD, so that no two can look alike.

@@ -45,7 +45,6 @@ func TestQuotaCountsEveryRouteAtEveryGateway(t *testing.T) {
 	for path, body := range map[string][]byte{
 		makeObjectPath("gifts/new"): clustertest.MakeContent(101), makeObjectPath("gifts/photo"): clustertest.MakeContent(300),
 		makeObjectPath("gifts/new") + "?copy_from=gifts/photo": nil, makeObjectPath("gifts/new") + "?move_from=staff/photo": nil,
-		"/v1/buckets/gifts/undelete/deleted": nil,
 	} {
 		if code := c.RequireStatus(http.StatusForbidden, http.MethodPut, path, body).Header.Get(client.ErrorCodeHeader); code != "quota_exceeded" {
 			t.Errorf("PUT %s has the code %q", path, code)
@@ -62,6 +61,8 @@ func TestQuotaCountsEveryRouteAtEveryGateway(t *testing.T) {
 	c.requireUsage(full)
 
 	// None of these adds bytes.
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/gifts/undelete/deleted", nil)
+	c.requireUsage(client.Usage{ObjectCount: 2, ObjectBytes: 600, PartCount: 1, PartBytes: 300, TotalBytes: 900})
 	c.putObject("gifts/photo", content)
 	c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath("gifts/moved")+"?move_from=gifts/photo", nil)
 	c.sendAs(writer, true, http.MethodPost, partPath, fmt.Appendf(nil, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", entityTag))

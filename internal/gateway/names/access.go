@@ -58,8 +58,14 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	} else if change.RemovedVersionId != nil {
 		origin = *change.RemovedVersionId
 	}
-	s.setRequestKey(ctx, change, origin)
-	return s.commitChange(ctx, shard, change, changeguard.BeginDisconnectWait(ctx), precondition)
+	if change.RequestKey == nil {
+		change.RequestKey = computeChangeKey(ctx, change, origin)
+	}
+	result, err := s.commitChange(ctx, shard, change, changeguard.BeginDisconnectWait(ctx), precondition)
+	if err != nil {
+		return s.resolveRefusal(ctx, Name{change.Bucket, change.Key}, change.RequestKey, err)
+	}
+	return result, nil
 }
 
 // applyLimits enforces the limits of the context's actor. A credential that may not delete replaces no object and no part. It

@@ -238,6 +238,11 @@ func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
 	var failedVersion uint64
 	for range maxAttempts {
 		record, shards, err := s.readBucket(ctx, bucket)
+		if len(shards) > 0 {
+			if first, err := s.findRequest(ctx, shards[0], changeguard.ComputeRequestKey(ctx, "delete_bucket", bucket)); first != nil || err != nil {
+				return err
+			}
+		}
 		isDone := false
 		switch {
 		case err == nil:

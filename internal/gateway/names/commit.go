@@ -45,13 +45,6 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
 }
 
-// setRequestKey derives the key of a change only from its request, so that it is equal for all attempts. origin is
-// what the request gives as the content, or nil.
-func (s *Store) setRequestKey(ctx context.Context, change *wire.ChangeName, origin any) {
-	change.RequestKey = changeguard.ComputeRequestKey(ctx, change.Kind, change.Bucket, change.Key, change.UploadId, change.PartNumber,
-		change.Condition.GetEntityTag(), len(change.SourceReference), origin)
-}
-
 // commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
 // fails, the reference of change.Object is released, unless the change took effect. The last two arguments are those of sendUntilFinal.
 func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, disconnectEnd time.Time, precondition func() error) (*wire.NameResult, error) {
@@ -61,6 +54,9 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	}
 	result, err := s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)
 	s.logChange(ctx, change, result, err)
+	if result.GetStatus() == wire.NameResult_STATUS_EXPIRED {
+		_, _ = s.recordClock(ctx, shard) // This corrects an abort time in the future for the client's next attempt. So does the next sweep.
+	}
 	// A change without a fence was never sent, so it leaves at most its object's reference.
 	if err != nil && (object != nil || change.FenceSequence != nil) || result.GetStatus() == wire.NameResult_STATUS_EXPIRED {
 		s.cancelChange(shard, object.GetFileId(), change.OperationId)
@@ -85,6 +81,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		return nil, gateway.ErrTakenDown
 	case wire.NameResult_STATUS_NO_UPLOAD:
 		return nil, newNoUploadError(name, change.UploadId)
+	case wire.NameResult_STATUS_QUOTA_EXCEEDED:
+		return nil, s.describeExcess(change, result.GrowthBytes)
 	case wire.NameResult_STATUS_CONDITION_FAILED:
 		return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
 	}

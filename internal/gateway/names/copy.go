@@ -2,15 +2,12 @@ package names
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -48,8 +45,9 @@ func (s *Store) FindChecksum(ctx context.Context, name Name, content *Object, al
 // Copy gives source's content a second name without moving bytes. A copy of the current object onto its own name is
 // atomic, and ignores options.Condition.Reference.
 func (s *Store) Copy(ctx context.Context, source, destination Name, options CopyOptions) (copied *Object, err error) {
+	requestKey := computeChangeKey(ctx, newPutChange(destination, nil, options.Condition), source)
 	if err := s.CheckName(ctx, destination); err != nil {
-		return nil, err
+		return s.resolveWrite(ctx, destination, requestKey, nil, err)
 	}
 	err = s.VisitVersion(ctx, source, options.VersionID, func(object *Object) (err error) {
 		next := proto.CloneOf(object)
@@ -62,7 +60,7 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, options Copy
 		if change.IsNewVersion, change.SuggestedVersionId = options.IsNewVersion, options.SuggestedVersionID; isInPlace {
 			change.Condition = &Condition{Reference: object.Reference, EntityTag: options.Condition.GetEntityTag(), IsAbsent: options.Condition.GetIsAbsent()}
 		}
-		copied, _, err = s.writeObject(ctx, objectWrite{change: change, source: source})
+		copied, _, err = s.writeObject(ctx, objectWrite{change: change, requestKey: requestKey})
 		if isInPlace && errors.Is(err, ErrConditionFailed) {
 			if current, statErr := s.readObject(ctx, source); statErr != nil {
 				return statErr
@@ -72,124 +70,24 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, options Copy
 		}
 		return err
 	})
-	return copied, err
+	return s.resolveWrite(ctx, destination, requestKey, copied, err)
 }
 
 // SetTags replaces the tags of the current object, which keeps its version ID and its date. versionID is that of StatVersion.
 // The object gets a new reference, so that a concurrent move or copy in place does not discard the tags.
 func (s *Store) SetTags(ctx context.Context, name Name, versionID *uint64, tags []*wire.Tag) (tagged *Object, err error) {
+	requestKey := changeguard.ComputeRequestKey(ctx, "set_tags", name.Bucket, name.Key)
 	err = s.VisitVersion(ctx, name, versionID, func(object *Object) (err error) {
 		if object.Retention != nil {
 			return fmt.Errorf("%w: version %s of %v is not its current object", ErrRetainedVersion, wire.FormatVersionID(object.VersionId), name)
 		}
 		change := newCopyChange(name, object, &Condition{Reference: object.Reference})
 		change.Object.Tags, change.SetsOnlyTags = tags, true
-		tagged, _, err = s.writeObject(ctx, objectWrite{change: change, requestKey: changeguard.ComputeRequestKey(ctx, "set_tags", name.Bucket, name.Key)})
+		tagged, _, err = s.writeObject(ctx, objectWrite{change: change, requestKey: requestKey})
 		if errors.Is(err, ErrConditionFailed) {
 			return errObjectChanged
 		}
 		return err
 	})
-	return tagged, err
-}
-
-// TransferOptions are the options of Transfer.
-type TransferOptions struct {
-	// IsMove deletes the source afterwards.
-	IsMove bool
-	// MayOverwrite allows replacing the destination. Without it, the destination is treated as in PutUnlessDifferent.
-	MayOverwrite bool
-	// CheckSource receives each version of the source that may be copied, and must not modify it.
-	CheckSource func(*Object) error
-}
-
-// Transfer copies or moves an object unchanged. It always commits a new reference for the destination, and deletes
-// only the version that it copied, so concurrent moves cannot delete every name of the content.
-func (s *Store) Transfer(ctx context.Context, source, destination Name, options TransferOptions) (copied *Object, err error) {
-	if options.IsMove {
-		// Delete would refuse too, but leave the copy.
-		if err := checkAccess(ctx, auth.ActionDelete, source); err != nil {
-			return nil, err
-		}
-	}
-	var sourceReference []byte
-	err = s.Visit(ctx, source, func(object *Object) (err error) {
-		if err := options.CheckSource(object); err != nil {
-			return err
-		}
-		if source == destination {
-			if copied, err = s.renewReference(ctx, source, object.Sha256, nil, nil); errors.Is(err, ErrConditionFailed) {
-				return errObjectChanged
-			}
-			return err
-		}
-		write := objectWrite{change: newCopyChange(destination, object, nil), source: source}
-		if !options.MayOverwrite {
-			write.checkExisting = func(existing *Object) error {
-				err := refuseOtherContent(destination, object.Sha256)(existing)
-				if err == nil && options.IsMove && existing != nil {
-					return checkMovedHeaders(destination, existing, object)
-				}
-				return err
-			}
-		}
-		if options.IsMove {
-			if err := checkMovedVersion(ctx, object.Reference); err != nil {
-				return err
-			}
-			write.change.SourceReference = object.Reference
-		}
-		var result *wire.NameResult
-		copied, result, err = s.writeObject(ctx, write)
-		if sourceReference = write.change.SourceReference; result.GetIsRepeated() {
-			sourceReference = result.SourceReference
-		}
-		return err
-	})
-	if err != nil || len(sourceReference) == 0 {
-		return copied, err
-	}
-	deletion := newDeleteChange(source, &Condition{Reference: sourceReference})
-	// A move to a shorter retention must retain its source, or it would let any credential shorten an object's retention.
-	if directory := s.getDirectory(); directory.GetRetention(destination.Bucket) >= directory.GetRetention(source.Bucket) {
-		deletion.RetentionMs = new(int64(0))
-	}
-	_, err = s.deleteName(ctx, deletion, func() error {
-		// The user of a client that gave up may rely on the source, and remove the destination.
-		return cmp.Or(s.checkMoveDestination(ctx, source, destination, sourceReference), changeguard.CheckRecentVersion(ctx, sourceReference))
-	})
-	// A source that was written meanwhile stays, as if that write had followed the move.
-	if errors.Is(err, ErrConditionFailed) && !errors.Is(err, errDestinationChanged) {
-		err = nil
-	}
-	return copied, err
-}
-
-// checkMovedHeaders refuses a move that would discard a header or a tag of source, because an existing destination keeps its own.
-func checkMovedHeaders(destination Name, existing, source *Object) error {
-	if len(source.Tags) > 0 && !existing.HasEqualTags(source) {
-		return fmt.Errorf("%v %w: its tags differ from the source's", destination, ErrOtherMetadata)
-	}
-	for _, header := range source.Headers {
-		if !slices.ContainsFunc(existing.Headers, func(kept *wire.ObjectHeader) bool { return proto.Equal(kept, header) }) {
-			return fmt.Errorf("%v %w: its %s differs from the source's", destination, ErrOtherMetadata, header.Name)
-		}
-	}
-	return nil
-}
-
-var errDestinationChanged = fmt.Errorf("%w: the destination was deleted or replaced during the move", ErrConditionFailed)
-
-// checkMoveDestination returns errDestinationChanged if source still has sourceReference, and destination lacks that
-// content. Any time can pass between a move's copy and its delete: the gateway may pause, or another attempt may send the delete.
-func (s *Store) checkMoveDestination(ctx context.Context, source, destination Name, sourceReference []byte) error {
-	copied, err := s.readObject(ctx, destination)
-	if err != nil {
-		return err
-	}
-	original, err := s.readObject(ctx, source)
-	if err == nil && bytes.Equal(original.Reference, sourceReference) && !haveEqualContent(original, copied) {
-		return fmt.Errorf("%w, so %v is kept", errDestinationChanged, source)
-	}
-	return err
+	return s.resolveWrite(ctx, name, requestKey, tagged, err)
 }

@@ -41,7 +41,13 @@ func (s *Store) Confirm(ctx context.Context, name Name, sha256 [32]byte) error {
 // renewReference gives an object a new reference, and keeps its description. It fails with ErrConditionFailed unless the
 // name has the content. upload is that content, or nil. requestKey is that of objectWrite.
 func (s *Store) renewReference(ctx context.Context, name Name, sha256 []byte, upload *gateway.Upload, requestKey []byte) (*Object, error) {
-	object, _, err := s.writeObject(ctx, objectWrite{
+	object, _, err := s.writeObject(ctx, newRenewal(name, sha256, upload, requestKey))
+	return object, err
+}
+
+// newRenewal returns the write of renewReference.
+func newRenewal(name Name, sha256 []byte, upload *gateway.Upload, requestKey []byte) objectWrite {
+	return objectWrite{
 		change: newPutChange(name, &Object{}, nil), upload: upload, requestKey: requestKey,
 		checkExisting: func(existing *Object) error {
 			if !bytes.Equal(existing.GetSha256(), sha256) {
@@ -49,8 +55,7 @@ func (s *Store) renewReference(ctx context.Context, name Name, sha256 []byte, up
 			}
 			return nil
 		},
-	})
-	return object, err
+	}
 }
 
 // receiveUnlessConfirmed returns nil if the copies of object's file meet the acknowledgement rule. Otherwise it

@@ -2,6 +2,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -38,6 +39,8 @@ type Part struct {
 	*Object
 }
 
+var errReplacedPart = fmt.Errorf("%w: a part was replaced during the completion", ErrInvalidPart)
+
 func newNoUploadError(name Name, uploadID string) error {
 	return fmt.Errorf("%w: upload ID %.100q of %v; it may have been completed or aborted, or have expired", ErrNoUpload, uploadID, name)
 }
@@ -55,10 +58,14 @@ func (s *Store) CreateUpload(ctx context.Context, name Name, upload *Upload) (up
 	}
 	// IDs have one length, so none is a prefix of another, and they sort by age.
 	uploadID = fmt.Sprintf("%012x%.26s", nowMs, rand.Text())
-	_, err = s.changeName(ctx, shard, &wire.ChangeName{
-		Kind: wire.ChangeName_KIND_CREATE_UPLOAD, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, Upload: upload,
-	}, nil)
-	return uploadID, err
+	change := &wire.ChangeName{Kind: wire.ChangeName_KIND_CREATE_UPLOAD, Bucket: name.Bucket, Key: name.Key, Upload: upload}
+	// Each attempt has its own upload ID, so the key omits that. The shard returns the ID of the attempt that has succeeded.
+	if s.hasCatalogVersion5() {
+		change.RequestKey = computeChangeKey(ctx, change, nil)
+	}
+	change.UploadId = uploadID
+	result, err := s.changeName(ctx, shard, change, nil)
+	return cmp.Or(result.GetUploadId(), uploadID), err
 }
 
 // StatUpload returns a multipart upload's description, or ErrNoUpload. For a change, it checks that the actor may continue the upload.
@@ -229,24 +236,31 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	}
 	if errors.Is(err, gateway.ErrNotFound) {
 		if _, err = s.StatUpload(ctx, name, uploadID); err == nil {
-			err = fmt.Errorf("%w: a part was replaced during the completion", ErrInvalidPart)
+			err = errReplacedPart
 		}
 	}
 	return object, err
 }
 
 // RepeatCompletion returns the object that a completion with requestDigest has made, once its copies meet the
-// acknowledgement rule again. It fails with ErrNoUpload if the name has any other object. condition is that of
-// the request, and only identifies it.
+// acknowledgement rule again. It fails with ErrNoUpload if the name has any other object, unless an attempt of this very request has
+// succeeded. condition is that of the request, and only identifies it.
 func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte, condition *Condition) (*Object, error) {
+	completion := newPutChange(name, nil, condition)
+	completion.UploadId = uploadID
+	completionKey := computeChangeKey(ctx, completion, Name{})
 	object, err := s.readObject(ctx, name)
+	isReplaced := err == nil && (object.UploadId == "" || object.UploadId != uploadID)
+	if isReplaced {
+		object, err = s.resolveWrite(ctx, name, completionKey, nil, newNoUploadError(name, uploadID))
+	}
 	if err == nil {
-		if object.UploadId == "" || object.UploadId != uploadID {
-			return nil, newNoUploadError(name, uploadID)
-		}
 		// An object of release 1 has no digest, but its entity tag covers those of its parts.
 		if object.EntityTag != entityTag || (len(object.CompletionDigest) > 0 && !bytes.Equal(object.CompletionDigest, requestDigest)) {
 			return nil, fmt.Errorf("%w: upload ID %.100q of %v was completed with other parts or checksums", ErrNoUpload, uploadID, name)
+		}
+		if isReplaced {
+			return object, nil
 		}
 		var upload *gateway.Upload
 		if upload, err = s.receiveUnlessConfirmed(ctx, object); upload != nil {
@@ -254,7 +268,7 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 		}
 		var requestKey []byte
 		if err == nil {
-			requestKey, err = s.chooseRenewalKey(ctx, name, object, condition)
+			requestKey, err = s.chooseRenewalKey(ctx, object, completionKey)
 		}
 		if err == nil {
 			// An object that was replaced meanwhile was still the result of this request.
@@ -269,13 +283,11 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 	return object, err
 }
 
-// chooseRenewalKey returns the request key that CompleteUpload derives for this request. If another attempt has committed
+// chooseRenewalKey returns completionKey, which CompleteUpload derives for this request. If another attempt has committed
 // object, the shard then keeps its reference: a concurrent move would take a new one for a write. It returns nil if the
 // file lacks that reference, so that the renewal commits.
-func (s *Store) chooseRenewalKey(ctx context.Context, name Name, object *Object, condition *Condition) ([]byte, error) {
-	change := newPutChange(name, nil, condition)
-	change.UploadId = object.UploadId
-	if s.setRequestKey(ctx, change, Name{}); change.RequestKey == nil {
+func (s *Store) chooseRenewalKey(ctx context.Context, object *Object, completionKey []byte) ([]byte, error) {
+	if completionKey == nil {
 		return nil, nil
 	}
 	entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
@@ -284,7 +296,7 @@ func (s *Store) chooseRenewalKey(ctx context.Context, name Name, object *Object,
 	if err != nil || len(response.Missing) > 0 {
 		return nil, err
 	}
-	return change.RequestKey, nil
+	return completionKey, nil
 }
 
 // receiveWholeFile returns nil unless the file that the parts make up must be stored again.

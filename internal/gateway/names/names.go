@@ -133,6 +133,9 @@ type Store struct {
 	publicSnapshot atomic.Pointer[publicSnapshot]
 	publicScans    singleflight.Group
 	reservations   reservationTable
+	// handovers orders the writes that take over the bytes of one version. failedHandovers has the buckets in which one has failed to.
+	handovers       reservationTable
+	failedHandovers sync.Map
 }
 
 // New returns a Store, which releases references and renews its leases in the background until Close.

@@ -1,17 +1,14 @@
 package names
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -46,16 +43,20 @@ func (s *Store) Purge(ctx context.Context, name Name) error {
 	return cmp.Or(err, purge.commitBatch(ctx))
 }
 
-// checkPurgedVersion is CheckVersion for a purge, which also destroys something if the name has only retained versions.
+// checkPurgedVersion is CheckVersion for a purge, which also destroys something if the name has only retained versions or history records.
 func (s *Store) checkPurgedVersion(ctx context.Context, shard *shard, name Name) error {
 	if !changeguard.NeedsVersion(ctx) {
 		return nil
 	}
 	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
-	if latest == nil {
+	if latest != nil || err != nil {
+		return cmp.Or(err, changeguard.CheckVersion(ctx, latest.GetReference()))
+	}
+	record, err := s.findHistory(ctx, shard, name, func(*Object) bool { return true })
+	if record == nil {
 		return err
 	}
-	return changeguard.CheckVersion(ctx, latest.Reference)
+	return changeguard.CheckVersion(ctx, record.Retention.HistoryId)
 }
 
 // PurgeVersion deletes one retained version for good. It succeeds if there is no such version, but fails with
@@ -68,8 +69,12 @@ func (s *Store) PurgeVersion(ctx context.Context, name Name, versionID uint64) e
 	// The version can become the object before the command, which then leaves it.
 	for range maxAttempts {
 		switch version, err := shard.readVersion(ctx, name, versionID); {
-		case err != nil || version == nil || version.VersionId != versionID:
+		case err != nil:
 			return err
+		case version == nil || version.VersionId != versionID:
+			if record, err := s.findHistory(ctx, shard, name, func(record *Object) bool { return record.VersionId == versionID }); record == nil {
+				return err
+			}
 		case version.Retention == nil:
 			return fmt.Errorf("%w: version %s of %v is its current object, not a retained version", ErrConditionFailed, wire.FormatVersionID(versionID), name)
 		}
@@ -118,16 +123,6 @@ func (p *versionPurge) commitBatch(ctx context.Context) error {
 	return cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()))
 }
 
-// fileVersions summarizes the retained versions of one file in one shard.
-type fileVersions struct {
-	count    int64
-	latestID uint64
-}
-
-func makeFileVersionPrefix(fileID []byte) []byte {
-	return slices.Concat(wire.MakeNameKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS), fileID)
-}
-
 // visitShards calls visit for all shards concurrently.
 func visitShards(ctx context.Context, shards []*shard, visit func(context.Context, *shard) error) error {
 	calls, ctx := errgroup.WithContext(ctx)
@@ -135,102 +130,4 @@ func visitShards(ctx context.Context, shards []*shard, visit func(context.Contex
 		calls.Go(func() error { return visit(ctx, shard) })
 	}
 	return calls.Wait()
-}
-
-func summarizeFileVersions(ctx context.Context, shards []*shard, fileID []byte) (summaries []fileVersions, totalCount int64, err error) {
-	summaries = make([]fileVersions, len(shards))
-	err = visitShards(ctx, shards, func(ctx context.Context, shard *shard) error {
-		summary := &summaries[shard.index]
-		return scanRecords(ctx, shard, makeFileVersionPrefix(fileID), func(_ []byte, version *wire.VersionName) error {
-			summary.count, summary.latestID = summary.count+1, max(summary.latestID, version.VersionId)
-			return nil
-		})
-	})
-	for _, summary := range summaries {
-		totalCount += summary.count
-	}
-	return summaries, totalCount, err
-}
-
-// CountFileVersions returns the number of retained versions that have a file's content.
-func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, error) {
-	shards, err := s.listShards(ctx)
-	if err != nil {
-		return 0, err
-	}
-	fileID := s.config.Key.ComputeFileID(sha256)
-	_, count, err := summarizeFileVersions(ctx, shards, fileID[:])
-	return count, err
-}
-
-// PurgeFile prepares a delete by hash. Unless an object or a part refers to the file, it purges the file's retained
-// versions, which needs the permission for that. It also removes the references that shards have released already.
-func (s *Store) PurgeFile(ctx context.Context, sha256 [32]byte) error {
-	shards, err := s.listShards(ctx)
-	if err != nil {
-		return err
-	}
-	id := s.config.Key.ComputeFileID(sha256)
-	fileID := id[:]
-	referenceCount, err := s.countUsedReferences(ctx, shards, fileID)
-	if err != nil || referenceCount == 0 {
-		return err
-	}
-	summaries, versionCount, err := summarizeFileVersions(ctx, shards, fileID)
-	if err != nil || versionCount < referenceCount {
-		return err
-	}
-	if err := checkFilePurge(ctx, summaries); err != nil {
-		return err
-	}
-	return visitShards(ctx, shards, func(ctx context.Context, shard *shard) error {
-		purge := versionPurge{store: s, shard: shard}
-		err := scanRecords(ctx, shard, makeFileVersionPrefix(fileID), func(_ []byte, version *wire.VersionName) error { return purge.addVersion(ctx, version) })
-		return cmp.Or(err, purge.commitBatch(ctx))
-	})
-}
-
-// countUsedReferences removes a file's released references, and returns the number of its others. It returns zero if
-// another attempt of the delete has its result, because the references may be later ones.
-func (s *Store) countUsedReferences(ctx context.Context, shards []*shard, fileID []byte) (int64, error) {
-	fileShard := s.getFileShard(&wire.FileReference{FileId: fileID})
-	request := &wire.InspectDeleteRequest{Shard: fileShard.index, FileId: fileID, RequestKey: changeguard.ComputeFileDeleteKey(ctx, fileID)}
-	countReferences := func() (int64, error) {
-		response, err := callShard(ctx, fileShard, wire.InspectDelete, request)
-		if err != nil || response.IsRepeated {
-			return 0, err
-		}
-		return int64(response.ReferenceCount), nil
-	}
-	if count, err := countReferences(); count == 0 {
-		return 0, err
-	}
-	err := visitShards(ctx, shards, func(ctx context.Context, shard *shard) error {
-		return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_RELEASED), func(_ []byte, entry *wire.FileReference) error {
-			// An empty reference would be a delete by hash.
-			if !bytes.Equal(entry.FileId, fileID) || len(entry.Reference) != wire.ReferenceSize {
-				return nil
-			}
-			return s.removeReferences(ctx, []*wire.FileReference{entry})
-		})
-	})
-	if err != nil {
-		return 0, err
-	}
-	return countReferences()
-}
-
-// checkFilePurge checks the permission, and gives the purge of a file's versions the guards of the delete that follows it.
-func checkFilePurge(ctx context.Context, summaries []fileVersions) error {
-	if err := auth.AuthorizeActor(ctx, auth.ActionPurge, auth.Cluster()); err != nil {
-		return fmt.Errorf("%w, and retained versions refer to the file", err)
-	}
-	changeguard.WaitForDisconnect(ctx)
-	if changeguard.NeedsVersion(ctx) {
-		return changeguard.CheckVersion(ctx, summaries)
-	}
-	if err := changeguard.ProbeSilentClient(ctx); err != nil {
-		return fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
-	}
-	return nil
 }

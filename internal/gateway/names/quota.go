@@ -11,7 +11,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -86,10 +87,14 @@ func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, part
 		return err
 	}
 	existing, err := shard.readReplacedRecord(ctx, name, uploadID, uint32(partNumber))
-	if err == nil && size-existing.Size > max(freeBytes, 0) {
-		err = newQuotaError(name.Bucket, size, freeBytes, *quotaBytes)
+	if err != nil || size-existing.Size <= max(freeBytes, 0) {
+		return err
 	}
-	return err
+	// An earlier attempt may have filled the quota with a version that has ended since. Its request key needs the body.
+	if earlier, err := shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), func(version *Object) bool { return version.Size == size }); earlier != nil || err != nil {
+		return err
+	}
+	return newQuotaError(name.Bucket, size, freeBytes, *quotaBytes)
 }
 
 // readReplacedRecord returns the name's object or, with an uploadID, that part. It returns an empty object if there is none.
@@ -102,69 +107,99 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 	return existing, err
 }
 
-// computeGrowth returns the bytes that write, which is no completion, adds. Equal content adds some only if the
-// write retains the current version.
-func (s *Store) computeGrowth(ctx context.Context, shard *shard, write objectWrite) (int64, error) {
-	change := write.change
-	keepsVersion := write.checkExisting != nil && !change.IsNewVersion || change.SetsOnlyTags || change.Condition.GetIsAbsent()
-	switch existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber); {
-	case err != nil || haveEqualContent(existing, change.Object) && (keepsVersion || !change.IsNewVersion && existing.IsEquivalent(change.Object)):
+// estimateGrowth returns the bytes that write would add now. Its shard computes them again when it commits the write.
+func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite) (int64, error) {
+	change := proto.CloneOf(write.change)
+	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
+	// Such a write keeps the existing object, or is refused for its condition.
+	if err != nil || haveEqualContent(existing, change.Object) && (write.checkExisting != nil && !change.IsNewVersion || change.Condition.GetIsAbsent()) {
 		return 0, err
-	case !change.IsObjectChange() || s.getDirectory().GetRetention(change.Bucket) == 0:
-		return change.Object.Size - existing.Size, nil
 	}
-	return change.Object.Size, nil
+	if change.RetentionMs == nil {
+		change.RetentionMs = new(s.getDirectory().GetRetention(change.Bucket).Milliseconds())
+	}
+	return change.ComputeGrowth(existing), nil
 }
 
-// findRetriedWrite returns the result of the attempt that has filled the quota with this very change, or else refusal, which is
-// an error of checkFit or reserveQuota.
-func (s *Store) findRetriedWrite(ctx context.Context, shard *shard, change *wire.ChangeName, refusal error) (*wire.NameResult, error) {
-	if !errors.Is(refusal, ErrQuotaExceeded) {
-		return nil, refusal
+func isCompletion(change *wire.ChangeName) bool {
+	return change.IsObjectChange() && change.UploadId != ""
+}
+
+// endsEqualBytes reports whether the command that commits change also ends its bytes: a completion's parts, or an undelete's version.
+func endsEqualBytes(change *wire.ChangeName) bool {
+	return isCompletion(change) || change.Restored.GetIsConsumed()
+}
+
+// describeExcess returns the error for a change that would add growthBytes, which is above its MaxGrowthBytes.
+func (s *Store) describeExcess(change *wire.ChangeName, growthBytes int64) error {
+	if isCompletion(change) {
+		return errReplacedPart
 	}
-	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
-	if err != nil || !existing.IsEquivalent(change.Object) {
-		return nil, cmp.Or(err, refusal)
-	}
-	change.Object.Reference = wire.NewReference(shard.index, time.Now())
-	result, err := s.findEarlierResult(ctx, shard, change)
-	if errors.Is(err, ErrConditionFailed) {
-		err = refusal
-	}
-	return result, err
+	quotaBytes := cmp.Or(s.getDirectory().GetQuota(change.Bucket), new(int64))
+	return newQuotaError(change.Bucket, growthBytes, change.GetMaxGrowthBytes(), *quotaBytes)
 }
 
 // findQuota returns nil if no quota applies to write.
 func (s *Store) findQuota(write objectWrite) *int64 {
-	change := write.change
-	// A completion ends its parts, and a move within the bucket its source.
-	endsEqualBytes := change.IsObjectChange() && change.UploadId != "" || len(change.SourceReference) > 0 && write.source.Bucket == change.Bucket
-	if change.Object.Size == 0 || endsEqualBytes {
+	if write.change.Object.Size == 0 || write.isHandover {
 		return nil
 	}
-	return s.getDirectory().GetQuota(change.Bucket)
+	return s.getDirectory().GetQuota(write.change.Bucket)
 }
 
 // checkFit fails if write does not fit its bucket's quota now. It only saves the work of a write that reserveQuota would refuse.
-func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) error {
-	if quotaBytes := s.findQuota(write); quotaBytes != nil {
-		return s.checkReservation(ctx, shard, write, *quotaBytes, nil)
+func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) (err error) {
+	if quotaBytes := s.findQuota(write); quotaBytes != nil && !endsEqualBytes(write.change) {
+		_, err = s.checkReservation(ctx, shard, write, *quotaBytes, nil)
 	}
-	return nil
+	return err
 }
 
-// reserveQuota fails if write does not fit its bucket's quota. The caller calls release once the commit of its name has ended.
-func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (release func(), err error) {
+// reserveQuota fails if write does not fit its bucket's quota, and otherwise returns its wire.ChangeName.MaxGrowthBytes. The caller calls
+// release once the commit of its name has ended.
+func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (maxGrowthBytes *int64, release func(), err error) {
 	quotaBytes := s.findQuota(write)
-	if quotaBytes == nil {
-		return func() {}, nil
+	switch {
+	case quotaBytes == nil:
+		return nil, func() {}, nil
+	case endsEqualBytes(write.change):
+		return new(int64), func() {}, nil
 	}
 	earlier, release := s.reservations.addReservation(write.change.Bucket, write.change.Object.Size)
-	if err := s.checkReservation(ctx, shard, write, *quotaBytes, earlier); err != nil {
+	admittedBytes, err := s.checkReservation(ctx, shard, write, *quotaBytes, earlier)
+	if err != nil {
 		release()
-		return nil, err
+		return nil, nil, err
 	}
-	return release, nil
+	return &admittedBytes, release, nil
+}
+
+// beginHandover precedes a write that may be exempt from the quota of bucket, because it then ends the version that subject identifies. It
+// waits for the other such writes of subject. The two steps are in different shards, so a handover that fails between them leaves
+// both names charged. isExempt is then false for as long as the bucket is above its quota. The caller always calls release.
+func (s *Store) beginHandover(ctx context.Context, bucket, subject string) (isExempt bool, release func(), err error) {
+	quotaBytes := s.getDirectory().GetQuota(bucket)
+	if quotaBytes == nil {
+		return true, func() {}, nil
+	}
+	earlier, release := s.handovers.addReservation(bucket+"/"+subject, 1)
+	if _, _, err := waitForReservations(ctx, earlier, 0); err != nil {
+		return false, release, err
+	}
+	if _, hasFailed := s.failedHandovers.Load(bucket); hasFailed {
+		if freeBytes, err := s.readFreeBytes(ctx, bucket, *quotaBytes); err != nil || freeBytes < 0 {
+			return false, release, err
+		}
+		s.failedHandovers.Delete(bucket)
+	}
+	return true, release, nil
+}
+
+// recordFailedHandover follows an exempt write that may have taken effect without the end of its version.
+func (s *Store) recordFailedHandover(bucket string) {
+	if s.getDirectory().GetQuota(bucket) != nil {
+		s.failedHandovers.Store(bucket, struct{}{})
+	}
 }
 
 // waitForReservations waits for the first of earlier until the rest has at most maxBytes, and returns the rest and its bytes.
@@ -183,26 +218,27 @@ func waitForReservations(ctx context.Context, earlier []*reservation, maxBytes i
 	return rest, restBytes, nil
 }
 
-func (s *Store) checkReservation(ctx context.Context, shard *shard, write objectWrite, quotaBytes int64, earlier []*reservation) error {
+// checkReservation returns the bytes that write may add.
+func (s *Store) checkReservation(ctx context.Context, shard *shard, write objectWrite, quotaBytes int64, earlier []*reservation) (admittedBytes int64, err error) {
 	change := write.change
 	earlier, earlierBytes, err := waitForReservations(ctx, earlier, getOverlapLimit(quotaBytes, len(s.getDirectory().GatewayAddresses))-change.Object.Size)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	freeBytes, err := s.readFreeBytes(ctx, change.Bucket, quotaBytes)
 	if err != nil || earlierBytes+change.Object.Size <= freeBytes {
-		return err
+		return change.Object.Size, err
 	}
 	// An earlier write may be counted twice, or may fail, so only its end decides.
 	if len(earlier) > 0 {
 		if _, _, err := waitForReservations(ctx, earlier, 0); err != nil {
-			return err
+			return 0, err
 		}
 		return s.checkReservation(ctx, shard, write, quotaBytes, nil)
 	}
-	growthBytes, err := s.computeGrowth(ctx, shard, write)
+	growthBytes, err := s.estimateGrowth(ctx, shard, write)
 	if err == nil && growthBytes > max(freeBytes, 0) {
 		err = newQuotaError(change.Bucket, growthBytes, freeBytes, quotaBytes)
 	}
-	return err
+	return max(freeBytes, 0), err
 }

@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -49,6 +50,8 @@ type VersionListOptions struct {
 	Limit int
 	// IncludesObjects also lists the current objects, which have no Retention.
 	IncludesObjects bool
+	// IsHistory lists the history records instead. AfterVersionID is then a HistoryId.
+	IsHistory bool
 }
 
 // ListVersions returns retained versions in ascending order of their keys, and the latest of each key first. The bucket
@@ -60,7 +63,13 @@ func (s *Store) ListVersions(ctx context.Context, bucket string, options Version
 	if err := ValidateBucket(bucket); err != nil {
 		return Page{}, err
 	}
-	const table = wire.NameTable_NAME_TABLE_VERSIONS
+	table := wire.NameTable_NAME_TABLE_VERSIONS
+	if options.IsHistory {
+		if _, err := s.listShards(ctx); err != nil || !s.hasCatalogVersion5() {
+			return Page{}, err
+		}
+		table = wire.NameTable_NAME_TABLE_HISTORY
+	}
 	prefix, start := options.Prefix, options.After+"\x01"
 	if options.Key != "" {
 		prefix = options.Key + "\x00"
@@ -111,12 +120,38 @@ func (s *Store) FindDeleteMarker(ctx context.Context, name Name) (*wire.DeleteMa
 func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) (isDeleteMarker bool, err error) {
 	change := newDeleteChange(name, nil)
 	change.RemovedVersionId = &versionID
+	shard, err := s.findShard(ctx, name)
+	if err = cmp.Or(err, checkChangeAccess(ctx, change)); err != nil {
+		return false, err
+	}
+	release, err := s.holdLatestVersion(ctx, shard, name, versionID)
+	if err != nil {
+		return false, err
+	}
+	defer release()
 	result, err := s.deleteName(ctx, change, nil)
 	return result.GetVersionId() != 0, err
 }
 
 func (s *shard) newVersionScan(name Name, limit uint32) *wire.ScanNamesRequest {
 	return &wire.ScanNamesRequest{Shard: s.index, Prefix: wire.MakeVersionPrefix(name.Bucket, name.Key), IncludesObjects: true, Limit: limit}
+}
+
+var errStopScan = errors.New("the scan has found its record")
+
+// findRecord returns the first object record from the page of request on that isSelected accepts, or nil.
+func (s *shard) findRecord(ctx context.Context, request *wire.ScanNamesRequest, isSelected func(*Object) bool) (found *Object, err error) {
+	err = scanRequestedRecords(ctx, s, request, func(_ []byte, record *Object) error {
+		if !isSelected(record) {
+			return nil
+		}
+		found = record
+		return errStopScan
+	})
+	if found != nil {
+		return found, nil
+	}
+	return nil, err
 }
 
 // readVersion returns a name's object or retained version with the highest ID up to maxID, or nil.

@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// referenceTimeout is the age at which a reference without a name is aborted. Safety does not depend on it.
-	referenceTimeout = time.Hour
-	// UploadTimeout is the time without a new part after which a multipart upload is aborted.
-	UploadTimeout = 7 * 24 * time.Hour
 	// releaseInterval is the least time between two batches of released references.
 	releaseInterval      = 50 * time.Millisecond
 	releaseRetryInterval = 10 * time.Second
@@ -48,8 +44,10 @@ func (s *Store) RegisterHandlers(mux *link.Mux) {
 	wire.AdvanceTakedown.Handle(mux, s.serveTakedownStep)
 	s.handleShardTask(mux, wire.ReleaseReferences, s.releaseReferences)
 	s.handleShardTask(mux, wire.SweepShard, func(ctx context.Context, shard *shard) error {
-		now := time.Now()
-		err := s.sweepShard(ctx, shard, now.Add(-referenceTimeout), now.Add(-UploadTimeout))
+		cutoffs, err := s.recordClock(ctx, shard)
+		if err == nil {
+			err = s.sweepShard(ctx, shard, time.UnixMilli(cutoffs.GetReferenceMs()), time.UnixMilli(cutoffs.GetUploadMs()))
+		}
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("the sweep of names is incomplete", "shard", shard.index, "error", err)
 		}
@@ -80,9 +78,16 @@ func (s *Store) Sweep(ctx context.Context, referenceCutoff, uploadCutoff time.Ti
 	return err
 }
 
+// recordClock passes this gateway's time to a shard, and returns the cutoffs that the shard trusts. Below catalog version 5 it trusts none.
+func (s *Store) recordClock(ctx context.Context, shard *shard) (*wire.SweepCutoffs, error) {
+	if !s.hasCatalogVersion5() {
+		return nil, nil
+	}
+	result, err := shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_RecordClock{RecordClock: &wire.RecordClock{WallMs: time.Now().UnixMilli()}}})
+	return result.GetCutoffs(), err
+}
+
 func (s *Store) sweepShard(ctx context.Context, shard *shard, referenceCutoff, uploadCutoff time.Time) error {
-	// Raising the abort time drops the shard's record of old changes. The shard refuses a time in its future, which
-	// shows that this gateway's clock is ahead and would expire active uploads.
 	_, err := shard.abortReferences(ctx, referenceCutoff, nil)
 	if err == nil {
 		err = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, *s.shards.Load(), shard, referenceCutoff))
@@ -93,7 +98,9 @@ func (s *Store) sweepShard(ctx context.Context, shard *shard, referenceCutoff, u
 func (s *Store) expireUploads(ctx context.Context, shard *shard, cutoff time.Time) error {
 	return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
 		if fields := strings.Split(string(key[1:]), "\x00"); upload.ModifiedMs < cutoff.UnixMilli() {
-			if err := s.AbortUpload(ctx, Name{fields[0], fields[1]}, fields[2]); !errors.Is(err, ErrNoUpload) {
+			// The upload may get a part after this scan.
+			abort := &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: fields[0], Key: fields[1], UploadId: fields[2], IdleBeforeMs: new(cutoff.UnixMilli())}
+			if _, err := s.changeName(ctx, shard, abort, nil); !errors.Is(err, ErrNoUpload) && !errors.Is(err, ErrConditionFailed) {
 				return err
 			}
 		}

@@ -147,21 +147,15 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 }
 
 // commitRequest commits the state that a client has asked for in the file's shard, with the guards of a delete by hash.
-func (r *takedownRun) commitRequest(ctx context.Context, next *wire.Takedown, action string, subject ...any) error {
-	changeguard.WaitForDisconnect(ctx)
-	if err := changeguard.CheckVersion(ctx, next.Number, next.Stage); err != nil {
+func (r *takedownRun) commitRequest(ctx context.Context, next *wire.Takedown, request *wire.TakedownRequest, action string, subject ...any) error {
+	if err := checkWaitingClient(ctx, next.Number, next.Stage); err != nil {
 		return err
-	}
-	if !changeguard.NeedsVersion(ctx) {
-		if err := changeguard.ProbeSilentClient(ctx); err != nil {
-			return fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
-		}
 	}
 	actor, logger := auth.GetActor(ctx), r.store.config.Logger
 	subject = append([]any{"sha256", fmt.Sprintf("%x", next.Sha256)}, subject...)
 	actor.LogIntent(logger, action, subject...)
 	_, err := r.store.sendFenced(ctx, r.fileShard, changeGuard{}, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
-		return nil, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: next}, deadline)
+		return nil, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: next, RequestKey: request.RequestKey}, deadline)
 	})
 	actor.LogChange(logger, action, err, subject...)
 	return err
@@ -175,9 +169,16 @@ func describeTakedownRequest(ctx context.Context, action string, sha256 [32]byte
 	return request
 }
 
-// isRepetition reports whether request is another attempt of recorded, which may be nil.
-func isRepetition(request, recorded *wire.TakedownRequest) bool {
-	return len(request.RequestKey) > 0 && bytes.Equal(request.RequestKey, recorded.GetRequestKey())
+// isRepetition reports whether another attempt of request has succeeded. latest is the last request of its kind that changed the
+// takedown, or nil. That outlasts the shard's log of requests.
+func (r *takedownRun) isRepetition(ctx context.Context, request, latest *wire.TakedownRequest) (bool, error) {
+	first, err := r.store.findRequest(ctx, r.fileShard, request.RequestKey)
+	return first != nil || len(request.RequestKey) > 0 && bytes.Equal(request.RequestKey, latest.GetRequestKey()), err
+}
+
+// recordRequest commits the key of a request that finds its state in current, so that no later attempt changes that.
+func (r *takedownRun) recordRequest(ctx context.Context, current *wire.Takedown, request *wire.TakedownRequest) error {
+	return r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: current, RequestKey: request.RequestKey}, nil)
 }
 
 // TakeDown deletes a file with all its names and retained versions, and refuses it until LiftTakedown. A file that is blocked
@@ -187,11 +188,19 @@ func (s *Store) TakeDown(ctx context.Context, sha256 [32]byte, reason string) (*
 	if err != nil {
 		return nil, err
 	}
-	if latest, start := r.getLatest(), describeTakedownRequest(ctx, "takedown", sha256); !latest.IsBlocking() && !isRepetition(start, latest.GetStart()) {
+	latest, start := r.getLatest(), describeTakedownRequest(ctx, "takedown", sha256)
+	isRepeated, err := r.isRepetition(ctx, start, latest.GetStart())
+	switch {
+	case err != nil:
+	case isRepeated:
+		return s.resumeTakedown(ctx, r.fileID) // That attempt may have succeeded after r was read.
+	case latest.IsBlocking():
+		err = r.recordRequest(ctx, latest, start)
+	default:
 		err = r.commitRequest(ctx, &wire.Takedown{
 			FileId: r.fileID[:], Sha256: sha256[:], FileShard: r.fileShard.index, Number: latest.GetNumber() + 1, Stage: wire.Takedown_STAGE_STARTED,
 			Reason: reason, Start: start, Lift: latest.GetLift(),
-		}, "takedown", "reason", reason)
+		}, start, "takedown", "reason", reason)
 	}
 	if err != nil {
 		return nil, err
@@ -206,16 +215,23 @@ func (s *Store) LiftTakedown(ctx context.Context, sha256 [32]byte) (*Receipt, er
 		return nil, err
 	}
 	receipt, err := r.advanceTakedown(ctx)
-	lift := describeTakedownRequest(ctx, "lift_takedown", sha256)
-	if err != nil || !receipt.IsBlocking() || isRepetition(lift, receipt.Lift) {
-		return receipt, err
+	if err != nil {
+		return nil, err
 	}
-	if receipt.PendingShardCount > 0 {
+	lift := describeTakedownRequest(ctx, "lift_takedown", sha256)
+	switch isRepeated, err := r.isRepetition(ctx, lift, receipt.Lift); {
+	case err != nil:
+		return nil, err
+	case isRepeated:
+		return s.resumeTakedown(ctx, r.fileID)
+	case !receipt.IsBlocking():
+		return receipt, r.recordRequest(ctx, receipt.Takedown, lift)
+	case receipt.PendingShardCount > 0:
 		return nil, fmt.Errorf("%w: %d shards are still removing the content's names", gateway.ErrUnavailable, receipt.PendingShardCount)
 	}
 	lifted := proto.CloneOf(receipt.Takedown)
 	lifted.Stage, lifted.Lift = wire.Takedown_STAGE_LIFTED, lift
-	if err := r.commitRequest(ctx, lifted, "lift_takedown"); err != nil {
+	if err := r.commitRequest(ctx, lifted, lift, "lift_takedown"); err != nil {
 		return nil, err
 	}
 	return r.advanceTakedown(ctx)

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
@@ -38,7 +40,7 @@ func (o UndeleteOptions) describeSelection(name Name) string {
 
 func (o UndeleteOptions) selectsLatest() bool { return o.VersionID == nil && o.AsOf == nil }
 
-// selectsVersion takes a current object or a retained version.
+// selectsVersion takes a current object, a retained version or a history record.
 func (o UndeleteOptions) selectsVersion(version *Object) bool {
 	switch {
 	case o.VersionID != nil:
@@ -49,74 +51,94 @@ func (o UndeleteOptions) selectsVersion(version *Object) bool {
 	return version.Retention != nil
 }
 
-// Undelete gives a name the content and attributes of one of its retained versions, or fails with ErrNoVersion. It creates
-// the bucket if needed. The version stays retained. isChanged is false if the name had an equivalent object.
+// Undelete gives a name the content and attributes of one of its versions, or fails with ErrNoVersion. It creates the bucket if
+// needed. The version stays retained, unless the bucket has a quota. isChanged is false if the name had an equivalent object.
 func (s *Store) Undelete(ctx context.Context, name Name, options UndeleteOptions) (object *Object, isChanged bool, err error) {
 	shard, err := s.findShard(ctx, name)
 	if err = cmp.Or(err, checkAccess(ctx, auth.ActionRead|auth.ActionWrite, name)); err != nil {
 		return nil, false, err
 	}
-	var missingReference []byte
+	var requestKey []byte
+	if !options.IsDryRun {
+		// The key omits the selected version, because a repeated request finds another one latest.
+		requestKey = changeguard.ComputeRequestKey(ctx, "undelete", options.describeSelection(name))
+	}
+	result, err := s.restoreVersion(ctx, shard, name, options, requestKey)
+	if err != nil {
+		result, err = s.resolveRefusal(ctx, name, requestKey, err)
+	}
+	return result.GetObject(), err == nil && !result.WasUnchanged, err
+}
+
+// restoreVersion returns a result with Object and WasUnchanged.
+func (s *Store) restoreVersion(ctx context.Context, shard *shard, name Name, options UndeleteOptions, requestKey []byte) (*wire.NameResult, error) {
+	var missing *Object
 	for range maxAttempts {
-		selected, err := shard.selectVersion(ctx, name, options)
+		selected, err := s.selectVersion(ctx, shard, name, options)
 		current, version := selected.current, selected.version
 		if err == nil {
-			isChanged = !current.IsEquivalent(version)
 			err = checkReplacement(ctx, name, current, version, options.MayOverwrite)
 		}
 		switch {
 		case err != nil:
-			return nil, false, err
-		case options.IsDryRun || version == current:
-			return version, isChanged, nil
-		case bytes.Equal(version.Reference, missingReference):
-			return nil, false, cmp.Or(s.checkNotTakenDown(ctx, version),
+			return nil, err
+		case options.IsDryRun:
+			return &wire.NameResult{Object: version, WasUnchanged: current.IsEquivalent(version)}, nil
+		case proto.Equal(version, missing):
+			return nil, cmp.Or(s.checkNotTakenDown(ctx, version),
 				fmt.Errorf("%w: the catalog lacks the file of version %s of %v", gateway.ErrUnavailable, wire.FormatVersionID(version.VersionId), name))
 		}
-		object, _, err = s.writeObject(ctx, s.newUndeleteWrite(ctx, name, selected, options))
+		write := s.newUndeleteWrite(name, selected, options)
+		write.requestKey = requestKey
+		result, err := s.commitUndelete(ctx, write, selected)
 		switch {
+		case err == nil:
+			result.WasUnchanged = result.WasUnchanged || !result.IsRepeated && current.IsEquivalent(version)
+			return result, nil
 		case errors.Is(err, ErrNoBucket):
 			if err := s.CreateBucket(ctx, name.Bucket); err != nil && !errors.Is(err, ErrBucketExists) {
-				return nil, false, err
+				return nil, err
 			}
 		case errors.Is(err, gateway.ErrNotFound):
-			missingReference = version.Reference // The version has ended since it was read.
+			missing = version // The version has ended since it was read.
 		case !errors.Is(err, ErrNoVersion) && !errors.Is(err, errSelectionOutdated):
-			return object, isChanged, err
+			return nil, err
 		}
 	}
-	return nil, false, newContentionError(name)
+	return nil, newContentionError(name)
 }
 
 // selection is the result of selectVersion.
 type selection struct {
-	// current is the name's object or nil, and version may be the same.
+	// current is the name's object or nil. version may be the same, a retained version or a history record.
 	current, version *Object
 	// skippedID is the ID of the latest retained version that was skipped, or zero.
 	skippedID uint64
 }
 
-var errStopScan = errors.New("the scan has found its record")
-
 // selectVersion fails with ErrNoVersion unless options select a version.
-func (s *shard) selectVersion(ctx context.Context, name Name, options UndeleteOptions) (selected selection, err error) {
-	err = scanRequestedRecords(ctx, s, s.newVersionScan(name, MaxListEntries), func(_ []byte, version *Object) error {
+func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, options UndeleteOptions) (selected selection, err error) {
+	selected.version, err = shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), func(version *Object) bool {
 		if version.Retention == nil {
 			selected.current = version
 		}
 		// Repeated uploads of the current object must not hide the version before it.
 		if options.selectsLatest() && version.Retention.GetIsRepeated() && version.IsEquivalent(selected.current) {
 			selected.skippedID = max(selected.skippedID, version.VersionId)
-		} else if options.selectsVersion(version) {
-			selected.version = version
-			return errStopScan
+			return false
 		}
-		return nil
+		return options.selectsVersion(version)
 	})
-	if selected.version != nil {
-		return selected, nil
+	// A version only ever moves from the first table to the second, so this order misses none.
+	if selected.version == nil && err == nil && !options.selectsLatest() {
+		if selected.version, err = s.findHistory(ctx, shard, name, options.selectsVersion); selected.version != nil {
+			err = s.checkHistoryContent(ctx, name, selected.version)
+		}
 	}
-	return selected, cmp.Or(err, fmt.Errorf("%w %s", ErrNoVersion, options.describeSelection(name)))
+	if selected.version == nil && err == nil {
+		err = fmt.Errorf("%w %s", ErrNoVersion, options.describeSelection(name))
+	}
+	return selected, err
 }
 
 // checkReplacement fails unless the request may replace current, which may be nil, by version.
@@ -134,14 +156,18 @@ func checkReplacement(ctx context.Context, name Name, current, version *Object, 
 
 var errSelectionOutdated = errors.New("the key has changed since its version was selected")
 
-func (s *Store) newUndeleteWrite(ctx context.Context, name Name, selected selection, options UndeleteOptions) objectWrite {
+func (s *Store) newUndeleteWrite(name Name, selected selection, options UndeleteOptions) objectWrite {
 	current, version := selected.current, selected.version
-	// The key omits the selected version, because a repeated request finds another one latest.
-	write := objectWrite{change: newCopyChange(name, version, nil), requestKey: changeguard.ComputeRequestKey(ctx, "undelete", options.describeSelection(name))}
-	write.change.Restored = &wire.RestoredVersion{VersionId: version.VersionId, IsLatest: options.selectsLatest(), SkippedVersionId: selected.skippedID}
-	if s.getDirectory().GetRetention(name.Bucket) == 0 {
-		// An undelete destroys nothing, even if the retention was turned off since.
-		write.change.RetentionMs = &version.Retention.RetentionMs
+	write := objectWrite{change: newCopyChange(name, version, nil)}
+	if version != current {
+		write.change.Restored = &wire.RestoredVersion{
+			VersionId: version.VersionId, HistoryId: version.Retention.HistoryId, IsLatest: options.selectsLatest(), SkippedVersionId: selected.skippedID,
+			IsConsumed: version.Retention.HistoryId == 0 && s.mayConsume(name.Bucket, version),
+		}
+		if s.getDirectory().GetRetention(name.Bucket) == 0 {
+			// An undelete destroys nothing, even if the retention was turned off since.
+			write.change.RetentionMs = &version.Retention.RetentionMs
+		}
 	}
 	if current == nil || current.IsEquivalent(version) {
 		write.checkExisting = func(existing *Object) error {
@@ -152,4 +178,39 @@ func (s *Store) newUndeleteWrite(ctx context.Context, name Name, selected select
 		}
 	}
 	return write
+}
+
+// mayConsume reports whether an undelete in bucket ends a retained version, so that it needs no space. After the retention was
+// shortened, that would let a delete end the version's content early.
+func (s *Store) mayConsume(bucket string, version *Object) bool {
+	directory := s.getDirectory()
+	return s.hasCatalogVersion5() && directory.GetQuota(bucket) != nil && directory.GetRetention(bucket).Milliseconds() >= version.Retention.RetentionMs
+}
+
+// commitUndelete commits write. If that restores a history record under a quota, it consumes the retained version that has its content.
+func (s *Store) commitUndelete(ctx context.Context, write objectWrite, selected selection) (*wire.NameResult, error) {
+	bucket, version := write.change.Bucket, selected.version
+	isExempt, release, err := s.beginHandover(ctx, bucket, "file "+string(version.FileId))
+	defer release()
+	var holderName Name
+	var holder *Object
+	if successor := version.Retention.GetSuccessor(); isExempt && successor != nil && s.mayConsume(bucket, version) && !selected.current.IsEquivalent(version) {
+		holderName, holder, err = s.findContentHolder(ctx, successor)
+	}
+	if err != nil {
+		return nil, err
+	}
+	write.isHandover = holder.GetRetention() != nil && holderName.Bucket == bucket && s.mayConsume(bucket, holder) && checkAccess(ctx, auth.ActionDelete, holderName) == nil
+	object, result, err := s.writeObject(ctx, write)
+	isConsumed := false
+	if write.isHandover && err == nil && !result.IsRepeated {
+		// The name is restored, whatever the outcome of this.
+		isConsumed, _ = s.consumeVersion(context.WithoutCancel(ctx), holderName, &wire.ConsumeVersion{
+			FileId: holder.FileId, Reference: holder.Reference, Successor: &wire.VersionName{Bucket: bucket, Key: write.change.Key, VersionId: object.VersionId},
+		})
+	}
+	if write.isHandover && !isConsumed && (err == nil || errors.Is(err, gateway.ErrUnavailable)) {
+		s.recordFailedHandover(bucket)
+	}
+	return result, err
 }

@@ -45,6 +45,17 @@ func (s *Store) checkBucketVersion(ctx context.Context, bucket string, record *w
 	return changeguard.CheckVersion(ctx, fields...)
 }
 
+// checkWaitingClient guards a change that cannot tell the age of the state that it destroys, which fields identify.
+func checkWaitingClient(ctx context.Context, fields ...any) error {
+	if changeguard.WaitForDisconnect(ctx); changeguard.NeedsVersion(ctx) {
+		return changeguard.CheckVersion(ctx, fields...)
+	}
+	if err := changeguard.ProbeSilentClient(ctx); err != nil {
+		return fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+	}
+	return nil
+}
+
 func isWrittenInSilence(ctx context.Context, reference []byte) bool {
 	start, end := changeguard.GetSilence(ctx)
 	return start.Before(end) && time.UnixMilli(wire.GetReferenceTime(reference)).After(start)

@@ -31,8 +31,8 @@ type objectWrite struct {
 	change *wire.ChangeName
 	// upload has the content to store. It is nil if the object names a stored file.
 	upload *gateway.Upload
-	// source is the name that a copy reads.
-	source Name
+	// isHandover exempts the write from the quota, because its caller then ends a version of equal size in the bucket.
+	isHandover bool
 	// requestKey, if not nil, replaces the request key that is derived from change.
 	requestKey []byte
 	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
@@ -56,21 +56,29 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		fileID := s.config.Key.ComputeFileID(upload.SHA256)
 		object.Sha256, object.FileId, object.Size, object.FileSize = bytes.Clone(upload.SHA256[:]), fileID[:], upload.Size, upload.Size
 	}
-	if err := write.applyLimits(ctx); err != nil {
-		return nil, nil, err
-	}
 	switch {
 	case write.requestKey != nil:
 		write.change.RequestKey = write.requestKey
 	// Whether a completion has an upload depends on the file's copies, and its upload ID identifies the content.
 	case write.upload != nil && write.change.Object.UploadId == "":
-		s.setRequestKey(ctx, write.change, write.upload.SHA256)
+		write.change.RequestKey = computeChangeKey(ctx, write.change, write.upload.SHA256)
 	default:
-		s.setRequestKey(ctx, write.change, write.source)
+		write.change.RequestKey = computeChangeKey(ctx, write.change, Name{})
+	}
+	result, err := s.commitWrite(ctx, shard, write)
+	if err != nil {
+		result, err = s.resolveRefusal(ctx, name, write.change.RequestKey, err)
+	}
+	return result.GetObject(), result, err
+}
+
+// commitWrite returns a result with the object that was committed.
+func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite) (*wire.NameResult, error) {
+	if err := write.applyLimits(ctx); err != nil {
+		return nil, err
 	}
 	if err := s.checkFit(ctx, shard, write); err != nil {
-		result, err := s.findRetriedWrite(ctx, shard, write.change, err)
-		return result.GetObject(), result, err
+		return nil, err
 	}
 	// The upload to the peers fills the wait.
 	uploadKey, disconnectEnd := deriveUploadKey(write.change.RequestKey), changeguard.BeginDisconnectWait(ctx)
@@ -84,21 +92,21 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 		}
 		if errors.Is(err, gateway.ErrStoredByEarlierAttempt) {
 			// That attempt has either committed the name, or failed and released its file.
-			if result, err := s.findEarlierResult(ctx, shard, change); !errors.Is(err, ErrConditionFailed) {
-				return result.GetObject(), result, err
+			if result, err := s.findRequest(ctx, shard, change.RequestKey); result != nil || err != nil {
+				return result, err
 			}
 			uploadKey = deriveUploadKey(uploadKey)
 			continue
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		release, err := s.reserveQuota(ctx, shard, write)
+		maxGrowthBytes, release, err := s.reserveQuota(ctx, shard, write)
 		if err != nil {
 			s.cancelChange(shard, change.Object.FileId, change.Object.Reference)
-			result, err := s.findRetriedWrite(ctx, shard, write.change, err)
-			return result.GetObject(), result, err
+			return nil, err
 		}
+		change.MaxGrowthBytes = maxGrowthBytes
 		result, err := s.commitChange(ctx, shard, change, disconnectEnd, nil)
 		if release(); err == nil {
 			unused := result.References
@@ -106,13 +114,14 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
 			}
 			s.removeReplacedReferences(ctx, unused)
-			return cmp.Or(result.Object, change.Object), result, nil
+			result.Object = cmp.Or(result.Object, change.Object)
+			return result, nil
 		}
 		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return nil, nil, newContentionError(name)
+	return nil, newContentionError(Name{write.change.Bucket, write.change.Key})
 }
 
 // deriveUploadKey returns the request key under which the file's shard records a write's upload. key is that of the
@@ -123,14 +132,6 @@ func deriveUploadKey(key []byte) []byte {
 	}
 	digest := sha256.Sum256(key)
 	return digest[:]
-}
-
-// findEarlierResult returns the result of the attempt that has committed change, or else ErrConditionFailed. It sends
-// the change with a condition that is always false, because a shard looks up the request key first.
-func (s *Store) findEarlierResult(ctx context.Context, shard *shard, change *wire.ChangeName) (*wire.NameResult, error) {
-	query := proto.CloneOf(change)
-	query.Condition = &Condition{Reference: query.Object.Reference}
-	return s.commitChange(ctx, shard, query, time.Time{}, nil)
 }
 
 // removeReplacedReferences lets the caller's next delete of a file's last name end the file. After a failure, the
@@ -176,11 +177,10 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) error {
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
 	if upload == nil {
-		entry := &wire.FileReference{FileId: object.FileId, Reference: object.Reference}
-		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}})
+		status, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
 		if err != nil {
 			s.cancelChange(nameShard, object.FileId, object.Reference)
-		} else if result.Status != wire.NameResult_STATUS_OK {
+		} else if status != wire.NameResult_STATUS_OK {
 			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
 		}
 		return err
@@ -197,7 +197,7 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 
 // replaceOldReference gives object a new reference and releases its present one, if the sweep may soon abort that.
 func (s *Store) replaceOldReference(ctx context.Context, nameShard *shard, object *Object) error {
-	if time.Since(time.UnixMilli(wire.GetReferenceTime(object.Reference))) <= referenceTimeout/2 {
+	if time.Since(time.UnixMilli(wire.GetReferenceTime(object.Reference))) <= wire.ReferenceTimeout/2 {
 		return nil
 	}
 	defer s.cancelChange(nameShard, object.FileId, object.Reference)

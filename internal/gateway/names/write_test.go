@@ -22,7 +22,7 @@ func TestLongUploadReleasesItsFirstReference(t *testing.T) {
 		store := startStore(t, &mockCluster{shard: mux})
 		shards, err := store.listShards(t.Context())
 		testutil.RequireNoError(t, err)
-		first := wire.NewReference(0, time.Now().Add(-referenceTimeout*3/4))
+		first := wire.NewReference(0, time.Now().Add(-wire.ReferenceTimeout*3/4))
 		object := &Object{FileId: make([]byte, 32), Reference: first}
 		testutil.RequireNoError(t, store.replaceOldReference(t.Context(), shards[0], object))
 		if synctest.Wait(); len(commands) != 2 {

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -112,13 +111,10 @@ func (h *Handler) applyBulkChange(current exchange, change *client.BulkChange) (
 		return false, err
 	}
 	options := names.TransferOptions{IsMove: change.Action == client.ActionMove, MayOverwrite: change.Overwrite}
-	_, err = h.transferObject(ctx, change.Source, change.SourceSHA256, name, options)
-	if options.IsMove && errors.Is(err, names.ErrNoObject) && change.SourceSHA256 != "" {
-		// An attempt whose response was lost may have finished the move.
-		if moved, statErr := store.Stat(ctx, name); statErr == nil && hasSHA256(moved, change.SourceSHA256) {
-			return false, nil
-		}
+	if hash := ([32]byte{}); options.IsMove && decodeHash(&hash, change.SourceSHA256) {
+		options.MovedSHA256 = hash[:] // An earlier run of the client may have finished the move.
 	}
+	_, err = h.transferObject(ctx, change.Source, change.SourceSHA256, name, options)
 	return false, err
 }
 

@@ -79,7 +79,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 		"deleted": {allow: "GET, HEAD", get: define("list_deleted", auth.ActionList, scopeListing, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
 		"versions": {
 			allow: "GET, HEAD",
-			get:   define("list_versions", auth.ActionList, scopeListing, h.serveVersionList, "key", "prefix", "after", "after_version", "limit"),
+			get:   define("list_versions", auth.ActionList, scopeListing, h.serveVersionList, "key", "prefix", "after", "after_version", "limit", "history"),
 		},
 		"undelete": {hasKey: true, allow: "PUT", put: define("undelete", auth.ActionWrite, scopeKey, h.serveUndelete, "version", "as_of", "overwrite", "dry_run")},
 		"bulk":     {allow: "POST", post: define("bulk", auth.ActionWrite, scopeSomeKey, h.serveBulk)},

@@ -56,10 +56,11 @@ func (h *Handler) serveDeletedList(current exchange) (int, error) {
 func (h *Handler) serveVersionList(current exchange) (int, error) {
 	limit, limitErr := current.parseInteger("limit", names.MaxListEntries, 1, names.MaxListEntries)
 	afterVersionID, versionErr := current.parseVersionID("after_version")
+	isHistory, historyErr := current.parseBoolean("history", false)
 	query, bucket := current.query, current.name.Bucket
-	switch {
-	case limitErr != nil || versionErr != nil:
-		return 0, cmp.Or(limitErr, versionErr)
+	switch err := cmp.Or(limitErr, versionErr, historyErr); {
+	case err != nil:
+		return 0, err
 	case query.Has("key") && (query.Get("key") == "" || query.Get("prefix") != ""):
 		return 0, newRequestError("key must not be empty, and cannot be combined with prefix")
 	case afterVersionID != nil && query.Get("after") == "":
@@ -68,14 +69,15 @@ func (h *Handler) serveVersionList(current exchange) (int, error) {
 		return h.writeJSON(current, http.StatusOK, describeVersionPage(bucket, names.Page{})), nil
 	}
 	page, err := h.config.Names.Store.ListVersions(current.ctx, bucket, names.VersionListOptions{
-		Key: query.Get("key"), Prefix: query.Get("prefix"), After: query.Get("after"), AfterVersionID: afterVersionID, Limit: limit,
+		Key: query.Get("key"), Prefix: query.Get("prefix"), After: query.Get("after"), AfterVersionID: afterVersionID, Limit: limit, IsHistory: isHistory,
 	})
 	if err != nil {
 		return 0, err
 	}
 	result := describeVersionPage(bucket, page)
 	if page.IsTruncated {
-		result.NextAfterVersion = result.Versions[len(result.Versions)-1].VersionID
+		last := page.Entries[len(page.Entries)-1].Object
+		result.NextAfterVersion = wire.FormatVersionID(cmp.Or(last.Retention.GetHistoryId(), last.VersionId))
 	}
 	return h.writeJSON(current, http.StatusOK, result), nil
 }

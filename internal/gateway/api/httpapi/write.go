@@ -46,14 +46,11 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 		return 0, cmp.Or(err, newPreconditionError(current.getEntityTag()))
 	}
 	auth.GetActor(ctx).LogIntent(h.config.Logger, "delete", "sha256", current.hashText)
-	var err error
+	deleteFile := h.config.Backend.Delete
 	if h.config.Names != nil {
-		// This comes first, because a refusal for names is final for the request's idempotency key.
-		err = h.config.Names.Store.PurgeFile(ctx, current.sha256)
+		deleteFile = h.config.Names.Store.DeleteFile
 	}
-	if err == nil {
-		err = h.config.Backend.Delete(ctx, current.sha256)
-	}
+	err := deleteFile(ctx, current.sha256)
 	if !errors.Is(err, gateway.ErrNotFound) && !errors.Is(err, gateway.ErrReferenced) && !errors.Is(err, auth.ErrForbidden) && !changeguard.IsVersionError(err) {
 		auth.GetActor(ctx).LogChange(h.config.Logger, "delete", err, "sha256", current.hashText)
 	}

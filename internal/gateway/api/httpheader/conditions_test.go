@@ -1,11 +1,14 @@
 package httpheader
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 func formatDate(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(http.TimeFormat) }
@@ -84,4 +87,14 @@ func FuzzEntityTagLists(f *testing.F) {
 			t.Errorf("%q hides an earlier element", value)
 		}
 	})
+}
+
+// The client has read the earlier version at 10.9 s, during an overwrite that began at 10.2 s and was committed at 17 s.
+func TestOwnTimeInSecondOfLastModifiedCountsAsModified(t *testing.T) {
+	var symptom error
+	validators := Validators{EntityTag: "new", ModifiedMs: 10_200, CommittedMs: 17_000}
+	if status := validators.EvaluateConditions(http.Header{"If-Unmodified-Since": {formatDate(10)}}, ""); status != http.StatusPreconditionFailed {
+		symptom = fmt.Errorf("the status is %d; expected 412", status)
+	}
+	testutil.ExpectFailure(t, "a client's own time in the second of Last-Modified passes for that date", symptom)
 }

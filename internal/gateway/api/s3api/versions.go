@@ -50,8 +50,12 @@ func (e *exchange) setVersionHeader(name string, object *names.Object) {
 	}
 }
 
-// confirmVersionHeader is setVersionHeader after a committed change. It fails if runWithKeepalive has sent another ID.
+// confirmVersionHeader is setVersionHeader after a committed change. It fails if runWithKeepalive has sent another ID. object is
+// nil for a source that only an earlier attempt has found.
 func (e *exchange) confirmVersionHeader(name string, object *names.Object) error {
+	if object == nil {
+		return nil
+	}
 	if sentID := e.writer.Header().Get(name); e.status != 0 && sentID != "" && sentID != wire.FormatVersionID(object.VersionId) {
 		return fmt.Errorf("%w: the object is stored, but %s is not %s, because a key was changed meanwhile; repeat the request", gateway.ErrUnavailable, name, sentID)
 	}

@@ -1,0 +1,142 @@
+//go:build unix
+
+package versions
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
+)
+
+func (c testCluster) setQuota(bucket string, quotaBytes int) {
+	c.T.Helper()
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", bucket, fmt.Sprint(quotaBytes, "B"))
+}
+
+func (c testCluster) requireUsage(bucket string, expectedBytes int64) {
+	c.T.Helper()
+	var usage struct {
+		TotalBytes int64 `json:"total_bytes"`
+	}
+	c.Require(json.Unmarshal(c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/"+bucket+"/usage", nil).Body, &usage))
+	if usage.TotalBytes != expectedBytes {
+		c.T.Fatalf("bucket %s has %d bytes; expected %d", bucket, usage.TotalBytes, expectedBytes)
+	}
+}
+
+func TestDeletesAndMovesAreUndoneInFullBucket(t *testing.T) {
+	c, contents := startCluster(t, nil), map[string][]byte{}
+	for _, name := range []string{"family/1998/a", "family/1998/b", "family/1999/a", "family/1999/b"} {
+		contents[name] = c.putNewContent(name)
+	}
+	c.setQuota("family", 4000)
+	asOf := markTime()
+	requireContents := func() {
+		t.Helper()
+		for name, content := range contents {
+			c.requireContent(name, content)
+		}
+		c.requireUsage("family", 4000)
+	}
+	c.requireSummary(4, 0, "rm", "-r", "family")
+	c.requireSummary(4, 0, "undelete", "-r", "family")
+	requireContents()
+
+	c.requireSummary(2, 0, "mv", "-r", "--overwrite", "family/1999", "family/1998")
+	c.requireSummary(4, 0, "undelete", "-r", "--as-of", asOf, "family")
+	requireContents()
+
+	// The steps after a stolen token: delete what it added, and then return to the time before.
+	c.requireSummary(2, 0, "mv", "-r", "family/1999", "family/first")
+	c.requireSummary(2, 0, "mv", "-r", "family/first", "family/second")
+	c.requireSummary(2, 0, "rm", "-r", "family/second")
+	c.requireSummary(2, 2, "undelete", "-r", "--as-of", asOf, "family")
+	requireContents()
+}
+
+func TestUndeleteAsOfNamesKeysThatItCannotRestore(t *testing.T) {
+	c := startCluster(t, nil)
+	moved := c.putNewContent("family/moved")
+	c.putNewContent("family/purged")
+	lost := c.putNewContent("family/moved-and-purged")
+	c.putNewContent("family/purged-after-move")
+	asOf := markTime()
+	for _, key := range []string{"moved", "moved-and-purged", "purged-after-move"} {
+		c.RequireCommand(cliutil.ExitSuccess, "mv", "family/"+key, "family/new/"+key)
+	}
+	for _, key := range []string{"purged", "new/moved-and-purged", "purged-after-move"} {
+		c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "family/"+key)
+	}
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, makeFilePath(lost), nil)
+	c.requireSummary(0, 0, "undelete", "-r", "family")
+
+	var summary transfer.Summary
+	c.Require(json.Unmarshal(c.RequireCommand(cliutil.ExitNotFound, "undelete", "-r", "--as-of", asOf, "--json", "family"), &summary))
+	var failed []string
+	for _, problem := range summary.Failed {
+		failed = append(failed, problem.Path)
+	}
+	if expected := []string{"family/moved-and-purged", "family/purged", "family/purged-after-move"}; !slices.Equal(failed, expected) {
+		t.Errorf("the keys %q have failed; expected %q", failed, expected)
+	}
+	c.requireContent("family/moved", moved)
+}
+
+func TestUndeletesUnderShortenedRetentionStayWithinQuota(t *testing.T) {
+	c := startCluster(t, nil)
+	first, second := c.putNewContent("family/photo"), c.putNewContent("family/photo")
+	c.setQuota("family", 3000)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "retention", "0s")
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/photo")
+	c.RequireCommand(cliutil.ExitDenied, "undelete", "family/photo")
+	c.requireUsage("family", 3000)
+	// The undelete has consumed nothing, so this delete ends no content before its time.
+	c.deleteObject("family/photo")
+	c.requireVersions("family/photo", second, first)
+}
+
+func TestConcurrentMovesOfOneSourceStayWithinQuota(t *testing.T) {
+	c := startCluster(t, nil)
+	c.putNewContent("family/source")
+	c.setQuota("family", 1000)
+	var moves errgroup.Group
+	for index := range 8 {
+		moves.Go(func() error {
+			_, err := c.SendRequest(0, http.MethodPut, makePath("objects", fmt.Sprint("family/", index))+"?move_from=family/source", nil)
+			return err
+		})
+	}
+	c.Require(moves.Wait())
+	c.requireUsage("family", 1000)
+}
+
+func TestRerunOfInterruptedMoveKeepsLookAlikesApart(t *testing.T) {
+	c, contents := startCluster(t, nil), map[string][]byte{}
+	keys := []string{"e\u0301te\u0301/photo", "\u00e9t\u00e9/photo"}
+	for _, key := range keys {
+		contents[key] = c.putNewContent("family/in/" + key)
+	}
+	// The first run ends after its first move.
+	batch := transfer.NewBatch(c.API, transfer.Options{Log: &strings.Builder{}})
+	defer batch.Close()
+	key, err := batch.NewKeyChooser(t.Context(), parseName("family/in/"), parseName("family/out/"), true)("in/" + keys[0])
+	c.Require(err)
+	source, err := c.API.StatObject(t.Context(), parseName("family/in/"+keys[0]))
+	c.Require(err)
+	_, err = c.API.MoveObject(t.Context(), source, parseName("family/"+key), client.CopyOptions{})
+	c.Require(err)
+
+	c.requireSummary(1, 0, "mv", "-r", "--overwrite", "family/in", "family/out")
+	for key, content := range contents {
+		c.requireContent("family/out/"+key, content)
+	}
+}

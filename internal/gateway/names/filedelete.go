@@ -1,0 +1,230 @@
+package names
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// deferralPollInterval is the time between the attempts to add a reference while a delete by hash defers that.
+const deferralPollInterval = 20 * time.Millisecond
+
+// fileDelete is one attempt of a delete by hash.
+type fileDelete struct {
+	store              *Store
+	shards             []*shard
+	fileShard          *shard
+	fileID, requestKey []byte
+	// versions has the references of the retained versions that the delete purges.
+	versions map[string]bool
+}
+
+// DeleteFile is gateway.Gateway.Delete, and also purges the file's retained versions. It has changed nothing if it fails with
+// another error than gateway.ErrUnavailable or gateway.ErrDeletePending.
+func (s *Store) DeleteFile(ctx context.Context, sha256 [32]byte) error {
+	shards, err := s.listShards(ctx)
+	if err != nil {
+		return err
+	}
+	id := s.config.Key.ComputeFileID(sha256)
+	d := &fileDelete{
+		store: s, shards: shards, fileShard: s.getFileShard(&wire.FileReference{FileId: id[:]}),
+		fileID: id[:], requestKey: changeguard.ComputeFileDeleteKey(ctx, id[:]),
+	}
+	isBegun, err := d.beginDelete(ctx)
+	if err != nil {
+		return err
+	}
+	if !isBegun {
+		_, err = s.config.Files.Delete(ctx, sha256)
+		return err
+	}
+	if err = d.purgeVersions(ctx); err == nil {
+		err = s.config.Files.EndDelete(ctx, sha256)
+	}
+	if err != nil && !errors.Is(err, gateway.ErrDeletePending) && !errors.Is(err, gateway.ErrUnavailable) {
+		return fmt.Errorf("%w: the delete has begun, but %s", gateway.ErrUnavailable, err.Error())
+	}
+	return err
+}
+
+// beginDelete reports whether the file's shard has decided the delete. That needs a file whose references are all retained versions.
+func (d *fileDelete) beginDelete(ctx context.Context) (isBegun bool, err error) {
+	for range maxAttempts {
+		file, err := d.inspectUsedReferences(ctx)
+		if err != nil || file.IsRepeated || file.ReferenceCount == 0 {
+			return false, err
+		}
+		versionCount, err := d.listVersions(ctx)
+		if err != nil {
+			return false, err
+		}
+		if versionCount >= file.ReferenceCount {
+			if result, err := d.commitDecision(ctx, file); err != nil || result.IsRepeated || result.Status == wire.NameResult_STATUS_OK {
+				return err == nil && !result.IsRepeated, err
+			}
+		} else if isNamed, err := d.isNamed(ctx, file); isNamed || err != nil {
+			return false, err
+		}
+	}
+	return false, newContentionError("the file")
+}
+
+// isNamed reports whether a file with more references than versions has an object, a part or a write in progress. Otherwise a
+// version has ended since file was read.
+func (d *fileDelete) isNamed(ctx context.Context, file *wire.InspectDeleteResponse) (bool, error) {
+	rows, _, err := scanShards(ctx, d.shards, &wire.ScanNamesRequest{Prefix: wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_NAMES, d.fileID)}, 1)
+	if err != nil || len(rows) > 0 {
+		return true, err
+	}
+	current, err := d.inspectUsedReferences(ctx)
+	return current.GetReferenceVersion() == file.ReferenceVersion, err
+}
+
+// inspectUsedReferences first removes the references that shards have released already.
+func (d *fileDelete) inspectUsedReferences(ctx context.Context) (*wire.InspectDeleteResponse, error) {
+	request := &wire.InspectDeleteRequest{Shard: d.fileShard.index, FileId: d.fileID, RequestKey: d.requestKey}
+	if file, err := callShard(ctx, d.fileShard, wire.InspectDelete, request); err != nil || file.IsRepeated || file.ReferenceCount == 0 {
+		return file, err
+	}
+	err := visitShards(ctx, d.shards, func(ctx context.Context, shard *shard) error {
+		return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_RELEASED), func(_ []byte, entry *wire.FileReference) error {
+			// An empty reference would be a delete by hash.
+			if !bytes.Equal(entry.FileId, d.fileID) || len(entry.Reference) != wire.ReferenceSize {
+				return nil
+			}
+			return d.store.removeReferences(ctx, []*wire.FileReference{entry})
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return callShard(ctx, d.fileShard, wire.InspectDelete, request)
+}
+
+// scanFileVersions visits the retained versions of a file in one shard.
+func (s *shard) scanFileVersions(ctx context.Context, fileID []byte, visit func(reference []byte, version *wire.VersionName) error) error {
+	prefix := wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, fileID)
+	return scanRecords(ctx, s, prefix, func(key []byte, version *wire.VersionName) error { return visit(key[len(prefix):], version) })
+}
+
+func listVersionReferences(ctx context.Context, shards []*shard, fileID []byte) ([]*wire.FileReference, error) {
+	entries := make([][]*wire.FileReference, len(shards))
+	err := visitShards(ctx, shards, func(ctx context.Context, shard *shard) error {
+		return shard.scanFileVersions(ctx, fileID, func(reference []byte, _ *wire.VersionName) error {
+			entries[shard.index] = append(entries[shard.index], &wire.FileReference{FileId: fileID, Reference: reference})
+			return nil
+		})
+	})
+	return slices.Concat(entries...), err
+}
+
+// listVersions sets d.versions, and counts those whose references the file has. After an accepted loss it can lack some.
+func (d *fileDelete) listVersions(ctx context.Context) (count uint64, err error) {
+	entries, err := listVersionReferences(ctx, d.shards, d.fileID)
+	if err != nil {
+		return 0, err
+	}
+	d.versions = make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		d.versions[string(entry.Reference)] = true
+	}
+	for page := range slices.Chunk(entries, MaxListEntries) {
+		response, err := callShard(ctx, d.fileShard, wire.CheckReferences, &wire.CheckReferencesRequest{Shard: d.fileShard.index, References: page})
+		if err != nil {
+			return 0, err
+		}
+		count += uint64(len(page) - len(response.Missing))
+	}
+	return count, nil
+}
+
+// commitDecision has the guards of gateway.Gateway.Delete.
+func (d *fileDelete) commitDecision(ctx context.Context, file *wire.InspectDeleteResponse) (*wire.NameResult, error) {
+	if err := auth.AuthorizeActor(ctx, auth.ActionPurge, auth.Cluster()); err != nil {
+		return nil, fmt.Errorf("%w, and retained versions refer to the file", err)
+	}
+	if !d.store.hasCatalogVersion5() {
+		return nil, fmt.Errorf("%w: the delete of a file with retained versions needs all coordinators to be upgraded", gateway.ErrUnavailable)
+	}
+	if err := checkWaitingClient(ctx, file.VolumeId, file.Generation, file.ReferenceVersion); err != nil {
+		return nil, err
+	}
+	return d.store.sendFenced(ctx, d.fileShard, changeGuard{}, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
+		return d.fileShard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_BeginFileDelete{BeginFileDelete: &wire.BeginFileDelete{
+			FileId: d.fileID, VolumeId: file.VolumeId, Generation: file.Generation, ReferenceVersion: file.ReferenceVersion,
+			OperationMs: time.Now().UnixMilli(), RequestKey: d.requestKey, Deadline: deadline,
+		}}})
+	})
+}
+
+// purgeVersions leaves the versions of an upload that has followed the decision.
+func (d *fileDelete) purgeVersions(ctx context.Context) error {
+	err := visitShards(ctx, d.shards, func(ctx context.Context, shard *shard) error {
+		purge := versionPurge{store: d.store, shard: shard}
+		err := shard.scanFileVersions(ctx, d.fileID, func(reference []byte, version *wire.VersionName) error {
+			if !d.versions[string(reference)] {
+				return nil
+			}
+			return purge.addVersion(ctx, version)
+		})
+		return cmp.Or(err, purge.commitBatch(ctx))
+	})
+	if err == nil {
+		_, err = d.inspectUsedReferences(ctx) // Another command may have ended a version first.
+	}
+	return err
+}
+
+// CountFileVersions returns the number of retained versions that have a file's content.
+func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, error) {
+	shards, err := s.listShards(ctx)
+	if err != nil {
+		return 0, err
+	}
+	fileID := s.config.Key.ComputeFileID(sha256)
+	entries, err := listVersionReferences(ctx, shards, fileID[:])
+	return int64(len(entries)), err
+}
+
+// commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last status.
+func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference) (wire.NameResult_Status, error) {
+	for startedAt := time.Now(); ; {
+		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}})
+		if result.GetStatus() != wire.NameResult_STATUS_FILE_DELETING {
+			return result.GetStatus(), err
+		}
+		if time.Since(startedAt) > callTimeout || !syncutil.Sleep(ctx, deferralPollInterval) {
+			return result.Status, fmt.Errorf("%w: a delete by hash of the content is in progress", gateway.ErrUnavailable)
+		}
+	}
+}
+
+// holdLatestVersion gives the file of a name's latest retained version a further reference until release is called, if the entry with
+// removedID covers it. So no delete by hash is decided while it becomes the object, which its file's shard would not notice.
+func (s *Store) holdLatestVersion(ctx context.Context, shard *shard, name Name, removedID uint64) (release func(), err error) {
+	selected, err := shard.findRecord(ctx, shard.newVersionScan(name, 2), func(version *Object) bool { return version.Retention != nil })
+	if selected == nil || selected.VersionId >= removedID {
+		return func() {}, err
+	}
+	held := &Object{FileId: selected.FileId, Sha256: selected.Sha256}
+	if err := s.addReference(ctx, shard, held, nil, nil); err != nil && !errors.Is(err, gateway.ErrNotFound) {
+		return nil, err
+	}
+	return func() {
+		entry := &wire.FileReference{FileId: held.FileId, Reference: held.Reference}
+		if s.removeReferences(context.WithoutCancel(ctx), []*wire.FileReference{entry}) != nil {
+			s.cancelChange(shard, entry.FileId, entry.Reference)
+		}
+	}, nil
+}
