@@ -121,3 +121,32 @@ func TestAnotherCredentialDoesNotJoinAnUpload(t *testing.T) {
 		}
 	})
 }
+
+func TestObjectThatContinuesAbandonedPartGetsAllCopies(t *testing.T) {
+	const peerCount = 8
+	runSimulation(t, peerCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		defer time.Sleep(time.Hour)
+		for _, peer := range c.peers {
+			peer.downlink.Store(maxBufferedBytes / 7)
+		}
+		file := c.generateFile(1, maxBufferedBytes)
+		storeFile := func(isPart bool, timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			upload, err := g.Receive(ctx, bytes.NewReader(file.data), int64(len(file.data)))
+			testutil.RequireNoError(t, err)
+			defer upload.Close()
+			upload.IsPart = isPart
+			_, err = g.Store(ctx, upload, nil)
+			return err
+		}
+		if err := storeFile(true, 5500*time.Millisecond); err == nil {
+			t.Fatal("the part was stored before the peers had it")
+		}
+		testutil.RequireNoError(t, storeFile(false, time.Hour))
+		time.Sleep(10 * time.Minute)
+		if count, expected := c.sumPeers(func(p *mockPeer) *atomic.Int64 { return &p.appendCount }), peerCount*peerwrite.CountParts(maxBufferedBytes); count != expected {
+			t.Errorf("the peers received %d parts; expected %d", count, expected)
+		}
+	})
+}

@@ -7,7 +7,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// A leader checks the other copies of a file before it asks this peer to remove one. The request can then wait in a
+// A leader checks the other copies of a file before it asks this peer to remove or activate one. The request can then wait in a
 // socket buffer for as long as this process or a gateway is suspended, so it carries a token from the time of that check.
 
 // makeFencingToken encodes now in wall-clock time, which also advances while the computer sleeps. The offset hides the

@@ -47,3 +47,30 @@ func TestRemovalOrderWithExpiredTokenIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestActivationWithExpiredTokenIsRefused(t *testing.T) {
+	c, ctx := newFakeCluster(t, 1), t.Context()
+	g := c.gateways[c.addresses[0]]
+	invitation, _ := c.invite()
+	startPeer(t, t.TempDir(), invitation)
+	data := []byte("sixteen bytes...")
+	file := &wire.FileEntry{FileId: make([]byte, 32), Generation: 1, SealedSize: int64(len(data))}
+	request := &wire.AppendRequest{VolumeId: 1, Placement: 1, Staged: true, File: file, PayloadCrc32C: crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))}
+	_, _, err := wire.Append.CallWithPayload(ctx, g, request, data)
+	testutil.RequireNoError(t, err)
+	for _, test := range []struct {
+		offsetMs                 int64
+		activationCode, readCode link.Code
+	}{
+		{-wire.FencingTokenLifetime.Milliseconds() - 1, link.CodeAborted, link.CodeNotFound},
+		{0, link.CodeOK, link.CodeOK},
+	} {
+		response, err := wire.ListDamagedCopies.Call(ctx, g, &wire.DamagedCopiesRequest{VolumeId: 1})
+		testutil.RequireNoError(t, err)
+		_, activationErr := wire.Activate.Call(ctx, g, &wire.PlacementRequest{VolumeId: 1, Placement: 1, FencingToken: response.FencingToken + test.offsetMs})
+		_, _, readErr := wire.Read.CallWithPayload(ctx, g, &wire.ReadRequest{VolumeId: 1, FileId: file.FileId, Length: 1}, nil)
+		if link.GetCode(activationErr) != test.activationCode || link.GetCode(readErr) != test.readCode {
+			t.Errorf("the activation returned %v and the read %v; expected %+v", activationErr, readErr, test)
+		}
+	}
+}

@@ -39,6 +39,9 @@ func (d *daemon) newMux() *link.Mux {
 		return nil, d.store.Remove(request)
 	})
 	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
+		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
+			return nil, err
+		}
 		return d.store.Activate(request.VolumeId, request.Placement)
 	})
 	wire.DiscardStaged.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.Empty, error) {

@@ -249,7 +249,7 @@ func (c *copier) excludeUnlistedCopies(ctx context.Context, job *copyJob) error 
 	if job.copied.Count() < 2 {
 		return nil
 	}
-	listed, _, err := c.peerClient.listStoredFiles(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
+	listed, err := c.peerClient.listIntactCopies(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
 	unlisted := job.copied.Subtract(listed).Intersect(c.getVolume(job.volumeID).Live)
 	if job.copied = job.copied.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
 		return fmt.Errorf("peer %016x returned %d files of volume %016x that it no longer lists", job.sourcePeerIDs[0], unlisted.Count(), job.volumeID)

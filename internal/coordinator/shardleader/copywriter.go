@@ -95,10 +95,11 @@ func (w *copyWriter) activate(ctx context.Context, job *copyJob) error {
 	if err := w.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {
 		return err
 	}
-	if err := w.excludeStagedFiles(ctx, job, job.files.Subtract(needed)); err != nil {
+	request, err := w.prepareActivation(ctx, job, volume)
+	if err != nil {
 		return err
 	}
-	inventory, err := wire.Activate.Call(ctx, w.Network.Route(job.destination.PeerID), makePlacementRequest(volume, &job.destination))
+	inventory, err := wire.Activate.Call(ctx, w.Network.Route(job.destination.PeerID), request)
 	if err != nil {
 		return fmt.Errorf("activate volume %016x on peer %016x: %w", volume.ID, job.destination.PeerID, err)
 	}
@@ -106,6 +107,30 @@ func (w *copyWriter) activate(ctx context.Context, job *copyJob) error {
 	activated, err := seqset.Parse(inventory.Generations)
 	job.copied = job.copied.Intersect(activated)
 	return err
+}
+
+// prepareActivation excludes the staged files that are back at floor or at the copy limit. A holder can return during any commit
+// or call, so the last check follows them all, and the request's fencing token bounds the time from that check to the new copies.
+func (w *copyWriter) prepareActivation(ctx context.Context, job *copyJob, volume *catalog.Volume) (request *wire.PlacementRequest, err error) {
+	listUnneededFiles := func() seqset.Set {
+		current := w.getVolume(job.volumeID)
+		unwritable := job.copied.Subtract(w.slots.selectWritableFiles(current, job.destination.Placement, job.copied))
+		return job.files.Subtract(job.listNeededFiles()).Union(unwritable).Intersect(current.Live)
+	}
+	request = makePlacementRequest(volume, &job.destination)
+	for excluded := listUnneededFiles(); ; {
+		if err := w.excludeStagedFiles(ctx, job, excluded); err != nil {
+			return nil, err
+		}
+		if request.FencingToken, err = w.peerClient.fetchFencingToken(ctx, holderKey{job.volumeID, job.destination.PeerID}); err != nil {
+			return nil, err
+		}
+		unneeded := listUnneededFiles().Subtract(excluded)
+		if unneeded.IsEmpty() {
+			return request, nil
+		}
+		excluded = excluded.Union(unneeded)
+	}
 }
 
 // excludeStagedFiles has a job's destination remove the unneeded files and those that were deleted during the transfer,

@@ -138,8 +138,8 @@ func (j *trimJob) canReplaceCopy(table *peertable.Table, evicted fileSlot, slots
 	if countSlotGroups(table, others, isIntact) == wire.AcknowledgementGroups {
 		return len(filterSlots(slots, fileSlot.mayBeFilled)) > j.Settings.GetCopyLimit()
 	}
-	// A failure may pass, but an eviction is final. Only a repair evicts a failing copy, once the failure has lasted.
-	if !isIntact(evicted) {
+	// A failure may pass, but an eviction is final. So a failing copy goes only after its read-back, and only for the last group.
+	if !isIntact(evicted) && (evicted.isUnknown || countSlotGroups(table, others, isIntact) < wire.AcknowledgementGroups-1) {
 		return false
 	}
 	groupCount, freeCount := countSlotGroups(table, slots, isWorking), j.Settings.GetCopyLimit()-len(slots)

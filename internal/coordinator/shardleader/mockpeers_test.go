@@ -575,6 +575,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.Empty{}, err
 	})
 	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
+		if err := checkMockToken(request.FencingToken); err != nil {
+			return nil, err
+		}
 		err := n.activateFiles(peer, request.VolumeId, request.Placement)
 		return &wire.VolumeInventory{Generations: []byte(peer.listGenerations(request.VolumeId))}, err
 	})

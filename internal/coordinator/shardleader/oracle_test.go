@@ -360,15 +360,9 @@ func (o *oracle) listBlockingPeers(file *content) map[uint64]bool {
 }
 
 // checkRefusal checks an upload that a quiet cluster refused. Only promises 1 and 4 justify that: fewer than three
-// groups are online, or copies that cannot be removed leave no slots for three more. An upload must not remove a copy that
-// its online peer fails to return, as TestUploadWaitsUntilRepairHasReplacedUnreadableCopy requires.
+// groups are online, or copies that cannot be removed leave no slots for three more.
 func (o *oracle) checkRefusal(file *content, onlineGroupCount int, refusal error) {
 	blockingPeers := o.listBlockingPeers(file)
-	for _, stored := range file.copies {
-		if stored.generationKey == file.location && stored.disk.isOnline && !stored.isReachable() {
-			blockingPeers[stored.disk.id] = true
-		}
-	}
 	if onlineGroupCount >= requiredGroupCount && len(blockingPeers)+requiredGroupCount <= o.copyLimit {
 		o.reportViolation(ruleRefusal, file, "was refused (%v) with %d groups online, and only peers %v may have a copy that cannot be removed",
 			refusal, onlineGroupCount, slices.Sorted(maps.Keys(blockingPeers)))

@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,22 +48,33 @@ func TestUploadEvictsNoCopyWhileFreeSlotsCanRegainGroups(t *testing.T) {
 	}
 }
 
-func TestUploadWaitsUntilRepairHasReplacedUnreadableCopy(t *testing.T) {
+func TestUploadReplacesUnreadableCopyAtCopyLimit(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
 		file := s.uploadFiles(1, smallFileSize)[0]
 		holders := s.listDiskCopies(file)
 		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[0])
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]})
+		s.require(err)
+		if len(answer.Targets) != 3 {
+			s.t.Fatalf("the targets are %v; expected 3", answer.Targets)
+		}
+		s.requireDiskCopies(file, holders[1:]...)
+	})
+}
+
+// The holder failed only the upload's gateway, and the leader's read-back gives no verdict.
+func TestUploadEvictsNoCopyWithoutVerdict(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		var isFailing atomic.Bool
+		isFailing.Store(true)
+		s.restartLeaderWithNetwork(func(network Network) Network { return failingGatewayNetwork{network, holders[0], &isFailing} })
 		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]}
 		if _, err := s.leader.Load().BeginUpload(s.t.Context(), request); err == nil {
 			s.t.Fatal("BeginUpload succeeded with two working holders and no free slot; expected an error")
 		}
 		s.requireDiskCopies(file, holders...)
-		s.waitForCondition("another peer has the third copy", policyDay, func() bool {
-			copies := s.listRecordedCopies(file)
-			return len(copies) == 3 && !slices.Contains(copies, holders[0])
-		})
-		_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
-		s.require(err)
 	})
 }
 
@@ -99,7 +111,8 @@ func TestUploadEvictsNoUnreadableCopyBesideSingleReadableOne(t *testing.T) {
 	})
 }
 
-func TestUploadEvictsNoUnreadableCopyBesideEmptySlot(t *testing.T) {
+// The empty slot cannot be freed, because its peer does not answer.
+func TestUploadEvictsOnlyUnreadableCopyBesideEmptySlot(t *testing.T) {
 	runSimulation(t, layout{24, 12, 3, 1}, func(s *simulation) {
 		file := s.uploadFiles(1, smallFileSize)[0]
 		holders := s.listDiskCopies(file)
@@ -110,7 +123,8 @@ func TestUploadEvictsNoUnreadableCopyBesideEmptySlot(t *testing.T) {
 		replacementID := answer.Targets[slices.IndexFunc(answer.Targets, func(target *wire.UploadTarget) bool { return !target.HasCopy })].PeerId
 		s.editPeers(func(peer *mockPeer) { peer.refusesRequests = true }, replacementID)
 		request.FailedPeerIds = append(request.FailedPeerIds, replacementID)
-		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
-		s.requireDiskCopies(file, holders...)
+		_, err = s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
+		s.requireDiskCopies(file, holders[1:]...)
 	})
 }

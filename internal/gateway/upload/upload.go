@@ -71,7 +71,7 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 			if session == nil {
 				session = u.startSession(shard, id, sealer)
 			}
-			session.requestKey, session.probedAt = requestKey, probedAt
+			session.requestKey, session.probedAt, session.isPart = requestKey, probedAt, upload.IsPart
 			if created, err = session.run(ctx, key, reference); link.GetCode(err) != link.CodeAborted || ctx.Err() != nil {
 				break
 			}
@@ -109,6 +109,8 @@ type uploadSession struct {
 	requestKey []byte
 	// probedAt is when the client last passed a probe, or zero.
 	probedAt time.Time
+	// isPart is of the current request. The body may be an earlier one's.
+	isPart bool
 
 	// volumeID, file and isKnown are set by the first BeginUpload.
 	isKnown  bool
@@ -203,7 +205,7 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		request.Placements = append(request.Placements, target.placement)
 		target.isRecorded = true
 	}
-	request.RequestKey, request.FoundGeneration, request.IsPart = s.requestKey, s.sealer.upload.FoundGeneration, s.sealer.upload.IsPart
+	request.RequestKey, request.FoundGeneration, request.IsPart = s.requestKey, s.sealer.upload.FoundGeneration, s.isPart
 	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) { return s.submitCommit(ctx, request) })
 	if result.GetCommitUpload().GetIsRepeated() {
 		return false, ErrStoredByEarlierAttempt
@@ -299,7 +301,7 @@ func (s *uploadSession) startNewTargets(answer *wire.BeginUploadResponse) error 
 		return err
 	}
 	for _, target := range s.targets {
-		if !answer.Known && !s.sealer.upload.IsPart && !target.hasCopy && target.state.Load() == targetIdle {
+		if !answer.Known && !s.isPart && !target.hasCopy && target.state.Load() == targetIdle {
 			s.startTarget(target)
 		}
 	}

@@ -65,7 +65,9 @@ func (p *pack) readRange(fileID crypt.FileID, offset, length int64, buffer []byt
 		buffer = buffer[:alignedLength]
 		switch err := p.withFile(func(file File) error { return entry.readChunks(file, buffer, start) }); {
 		case err == nil:
-			p.store.failedPackCount.Store(0)
+			if p.store.failedPackCount.Store(0); entry.kind == kindDamaged {
+				p.noteMarkedCopyRead(entry, span{start, int64(alignedLength)})
+			}
 			return buffer[offset-start : end-start], nil
 		case !isDamage(err):
 			return nil, p.noteReadError(entry, span{start, int64(alignedLength)}, err)

@@ -42,7 +42,7 @@ func (b *backoff) recordQuickFailure() bool {
 	return b.quickFailureCount <= quickRetryCount
 }
 
-// readError is a range of a copy whose read met an I/O error. The pack's mu guards its backoff.
+// readError is a range of a copy whose read met an I/O error. The pack's mu guards its backoff, and the writes of failedRange.
 type readError struct {
 	failedRange span
 	// isAssumed is set for a copy that was loaded with a mark, whose cause is unknown.
@@ -76,6 +76,18 @@ func (p *pack) noteReadError(entry record, failedRange span, cause error) error 
 		}
 	}
 	return cause
+}
+
+// noteMarkedCopyRead follows a successful read of a marked copy. If that included the range that failed, the error has passed, and
+// maintenance verifies the copy at once.
+func (p *pack) noteMarkedCopyRead(entry record, read span) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if failed := p.readErrors[entry.fileID]; failed != nil && failed.isWaiting() && read.offset <= failed.failedRange.offset &&
+		min(failed.failedRange.offset+failed.failedRange.length, entry.size) <= read.offset+read.length {
+		failed.retryTime = time.Time{}
+		p.store.scheduleMaintenance(p)
+	}
 }
 
 // scheduleMarkedCopyReads has maintenance verify the marked copies that lie within fileSize. A pack does not store the cause
@@ -136,7 +148,9 @@ func (p *pack) retryRead(ctx context.Context, fileID crypt.FileID, failed *readE
 		for offset := int64(0); offset < entry.size && err == nil; offset += scanSize {
 			if err = ctx.Err(); err == nil {
 				if buffer, err = p.readRange(fileID, offset, scanSize, buffer); err != nil {
+					p.mu.Lock()
 					failed.failedRange = span{offset, scanSize}
+					p.mu.Unlock()
 				}
 			}
 		}

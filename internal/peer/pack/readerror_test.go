@@ -33,3 +33,18 @@ func TestCopyReturnsSoonAfterPassingReadError(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessfulReadEndsMarkAfterLongReadError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, file := newRunningFixture(t), makeFile(1, 1, 9000)
+		f.storeFiles(makeFile(2, 2, 9000), file)
+		f.setBadSector(f.getDataOffset(file))
+		f.expectCode(f.verifyFile(file), link.CodeUnavailable)
+		time.Sleep(7 * time.Minute)
+		f.setBadSector(-1)
+		f.expectInventory(2)
+		f.expectFiles(file)
+		time.Sleep(2 * maintenanceInterval)
+		f.expectInventory(1, 2)
+	})
+}

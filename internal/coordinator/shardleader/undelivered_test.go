@@ -1,0 +1,44 @@
+package shardleader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// uploadBesideFailingHolders uploads a file to five of its eight holders, and applies fail to the other three.
+func (s *simulation) uploadBesideFailingHolders(fail func(*mockPeer)) *simulatedFile {
+	file, err := s.storeFile(nil, volumeFileSize, 5)
+	s.require(err)
+	copies := s.listDiskCopies(file)
+	for _, holder := range s.group.shard.GetVolume(file.volumeID).Holders {
+		if !slices.Contains(copies, holder.PeerID) {
+			s.editPeers(fail, holder.PeerID)
+		}
+	}
+	s.require(s.commitFile(file))
+	return file
+}
+
+func TestPeersThatReleasedVolumesGetInitialCopies(t *testing.T) {
+	runSimulation(t, layout{10, 10, 8, 4}, func(s *simulation) {
+		earlier := s.uploadFiles(1, volumeFileSize)[0]
+		releasingIDs := s.listDiskCopies(earlier)[:2]
+		s.setLeaving(true, releasingIDs...)
+		s.waitForCondition("both holders are dropped", time.Minute, func() bool { return len(s.listDiskCopies(earlier)) == 6 })
+		time.Sleep(time.Second)
+		file := s.uploadBesideFailingHolders(func(peer *mockPeer) { peer.isFull = true })
+		s.setLeaving(false, releasingIDs...)
+		s.waitForCondition("the file is on every peer with room", time.Minute, func() bool { return len(s.listDiskCopies(file)) == 7 })
+	})
+}
+
+// A read-only disk can neither store a copy nor fence its slot, so the copy stays undelivered.
+func TestRefusedInitialCopyPostponesNoRepair(t *testing.T) {
+	runSimulation(t, layout{12, 12, 8, 4}, func(s *simulation) {
+		file := s.uploadBesideFailingHolders(func(peer *mockPeer) { peer.refusesWrites, peer.blockedMethods = true, []uint16{wire.Remove.ID} })
+		s.waitForCondition("the file is at floor", 30*time.Minute, func() bool { return len(s.listDiskCopies(file)) >= int(s.settings.Floor) })
+	})
+}
