@@ -422,13 +422,13 @@ func (c *mockCluster) beginUpload(_ context.Context, request *wire.BeginUploadRe
 		record.entry = &wire.FileEntry{FileId: id[:], Generation: c.generation, SealedSize: request.SealedSize}
 		c.records[id] = record
 	}
-	response := &wire.BeginUploadResponse{VolumeId: mockVolumeID, Generation: record.entry.Generation, Known: record.isCommitted, ZoneCount: 2, NetworkCount: 1}
+	response := &wire.BeginUploadResponse{VolumeId: mockVolumeID, Generation: record.entry.Generation, Known: record.isCommitted}
 	groups := map[int32]bool{}
 	for _, peer := range c.peers {
 		if group := c.getGroup(peer.id); len(response.Targets) < mockTarget && !slices.Contains(request.FailedPeerIds, peer.id) {
 			groups[group] = true
 			response.Targets = append(response.Targets, &wire.UploadTarget{
-				PeerId: peer.id, Placement: uint32(peer.id), Group: group, Zone: group % 2, HasCopy: slices.Contains(record.peerIDs, peer.id),
+				PeerId: peer.id, Placement: uint32(peer.id), Group: group, HasCopy: slices.Contains(record.peerIDs, peer.id),
 				VerifyOnly: peer.isVerifyOnly.Load(),
 			})
 		}
@@ -452,18 +452,18 @@ func (c *mockCluster) commitUpload(_ context.Context, request *wire.CommitUpload
 		return nil, link.Errorf(link.CodeAborted, "generation %d was aborted", request.Generation)
 	}
 	size, _ := crypt.ComputePlainSize(record.entry.SealedSize)
-	groups, zones := map[int32]bool{}, map[int32]bool{}
+	groups := map[int32]bool{}
 	for _, placement := range request.Placements {
 		peerID := uint64(placement)
 		if _, err := c.key.NewFileCipher(id, size).Open(nil, c.peers[peerID-1].getCopy(id), 0); err != nil {
 			return nil, link.Errorf(link.CodeInvalid, "peer %d has no intact copy", peerID)
 		}
-		groups[c.getGroup(peerID)], zones[c.getGroup(peerID)%2] = true, true
+		groups[c.getGroup(peerID)] = true
 		if !slices.Contains(record.peerIDs, peerID) {
 			record.peerIDs = slices.Concat(record.peerIDs, []uint64{peerID})
 		}
 	}
-	if len(groups) < wire.AcknowledgementGroups || len(zones) < 2 {
+	if len(groups) < wire.AcknowledgementGroups {
 		return nil, link.Errorf(link.CodeInvalid, "placements %v break the acknowledgement rule", request.Placements)
 	}
 	created := !record.isCommitted

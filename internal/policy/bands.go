@@ -31,6 +31,7 @@ func (p *Population) assignBands() {
 	for rank, peer := range ranking {
 		band := rank * bandCount / len(ranking)
 		p.profiles[peer.index].band = uint8(band)
+		p.peers[peer.index].bandGrowthFactor = p.getGrowthFactor(peer.index)
 		p.bandShares[band] += 1 / float32(len(ranking))
 	}
 	p.bandRevision++

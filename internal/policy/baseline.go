@@ -1,7 +1,5 @@
 package policy
 
-import "slices"
-
 // These are the values of Settings.Name. All but NameHoldfast are baselines for measurements.
 const (
 	NameHoldfast = "holdfast"
@@ -51,7 +49,7 @@ func (p *Planner) assessBaselineVolume(volume *Volume) (repair pendingRepair, is
 
 // scoreBaselineCandidate is scoreCandidate without forecasts of the set and without prices.
 func (p *Planner) scoreBaselineCandidate(s *search, index PeerIndex) bool {
-	if slices.Contains(p.set.excluded, index) || s.isEligible != nil && !s.isEligible(index) {
+	if !p.isEligible(s, index) {
 		return false
 	}
 	score := p.random.Float64()

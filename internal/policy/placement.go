@@ -31,8 +31,8 @@ type search struct {
 	pricing
 	required   diversity
 	isEligible func(PeerIndex) bool
-	// ignoresCapacity admits peers on which the volume does not fit.
-	ignoresCapacity bool
+	// reserveShare is the share of a peer's repair reserve that the volume must leave free.
+	reserveShare float64
 	// costScale converts a set's cost into the unit of prices. When it is 0, only prices matter.
 	costScale float64
 	// unservedShare is that of the holder set.
@@ -44,21 +44,21 @@ type search struct {
 	bestScore float64
 }
 
-// SelectHolders returns the holders of a new volume: Target accepting online peers with capacity for volumeBytes, or
-// all of them if there are fewer. They span three churn groups and the population's required spread; otherwise the
-// error names what is missing.
-//
-// If the only peers in a second zone or network lack capacity, one is selected nevertheless, because the required
-// spread includes it until it reports that it is full and stops accepting.
-func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
+// SelectHolders returns the holders of a new volume: Target accepting online peers with room for an upload of volumeBytes, or
+// all of them if there are fewer, and none of excluded. They span three churn groups; otherwise the error names what is
+// missing. They span the population's required spread as far as peers under their load limits can supply it.
+func (p *Planner) SelectHolders(volumeBytes int64, excluded ...PeerIndex) ([]PeerIndex, error) {
 	population := p.population
 	if groupCount := population.CountAcceptingGroups(); groupCount < RequiredGroupCount {
-		return nil, fmt.Errorf("a volume needs accepting peers in %d churn groups, but %d accepting peers in %d churn groups are online",
-			RequiredGroupCount, len(population.candidates), groupCount)
+		return nil, fmt.Errorf("a volume needs accepting peers in %d churn groups, but the online peers with room for uploads span %d churn groups",
+			RequiredGroupCount, groupCount)
 	}
 	p.syncPopulation()
-	prices := p.newPricing(volumeBytes)
-	holders := p.selectInitialHolders(prices)
+	s, prices := search{reserveShare: uploadReserveShare}, p.newHolderPricing(volumeBytes)
+	if len(excluded) > 0 {
+		s.isEligible = func(index PeerIndex) bool { return !slices.Contains(excluded, index) }
+	}
+	holders := p.selectInitialHolders(&s, &prices)
 	if groupCount, _, _ := CountSpread(p.set.spread); groupCount < RequiredGroupCount {
 		return nil, fmt.Errorf("a volume needs peers in %d churn groups, but too few of the %d accepting online peers have capacity for %d bytes",
 			RequiredGroupCount, len(population.candidates), volumeBytes)
@@ -72,8 +72,15 @@ func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 	for range swapPassCount {
 		for position, incumbent := range holders {
 			p.loadNewHolders(holders, position)
-			s := search{pricing: prices, required: p.set.findMissingDiversity(population), costScale: 1 / max(p.typicalCost, negligibleCost)}
-			s.best, s.bestScore, s.unservedShare = incumbent, math.Inf(1), p.computeUnservedShare(&prices)
+			// A replacement must supply what the set would lose with the incumbent.
+			missing, factors := p.set.findMissingDiversity(population), population.profiles[incumbent].factors
+			s.required = diversity{
+				group:   missing.group,
+				zone:    missing.zone && p.set.addsDiversity(factors, diversity{zone: true}),
+				network: missing.network && p.set.addsDiversity(factors, diversity{network: true}),
+			}
+			s.pricing, s.best, s.bestScore = prices.getPricing(position), incumbent, math.Inf(1)
+			s.costScale, s.unservedShare = 1/max(p.typicalCost, negligibleCost), p.computeUnservedShare(&s.pricing)
 			p.scoreCandidate(&s, incumbent)
 			p.sampleCandidates(&s, sampleCount)
 			holders[position] = s.best
@@ -87,7 +94,7 @@ func (p *Planner) SelectHolders(volumeBytes int64) ([]PeerIndex, error) {
 
 // selectInitialHolders returns a random set and leaves it in p.set. It adds a second zone, then a second network,
 // then a third group. Each step also adds a group, so three holders suffice for all of them.
-func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
+func (p *Planner) selectInitialHolders(s *search, prices *holderPricing) []PeerIndex {
 	population := p.population
 	holders := make([]PeerIndex, 0, min(population.settings.Target, len(population.candidates)))
 	p.set.reset(population)
@@ -95,21 +102,22 @@ func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
 	if population.settings.Name == NameMostAvailable {
 		count = sampleCount
 	}
+	var unavailable diversity
 	for len(holders) < cap(holders) {
-		s := search{pricing: prices}
+		s.pricing, s.required = prices.getPricing(len(holders)), diversity{}
 		switch missing := p.set.findMissingDiversity(population); {
 		case len(holders) == 0:
-		case missing.zone:
+		case missing.zone && !unavailable.zone:
 			s.required.zone = true
-		case missing.network:
+		case missing.network && !unavailable.network:
 			s.required.network = true
 		default:
 			s.required.group = missing.group
 		}
-		isFound := p.findCandidate(&s, count)
-		if !isFound && (s.required.zone || s.required.network) {
-			s.ignoresCapacity = true
-			isFound = p.findCandidate(&s, count)
+		isFound := p.findCandidate(s, count)
+		if !s.isWorthSpread() {
+			unavailable.zone, unavailable.network = unavailable.zone || s.required.zone, unavailable.network || s.required.network
+			continue
 		}
 		if !isFound {
 			break
@@ -118,6 +126,12 @@ func (p *Planner) selectInitialHolders(prices pricing) []PeerIndex {
 		p.set.addHolder(s.best, &population.profiles[s.best], 1, true)
 	}
 	return holders
+}
+
+// isWorthSpread is false if a search for a further zone or network has found no peer under its load limit. A few peers in
+// a zone would otherwise have to store every file.
+func (s *search) isWorthSpread() bool {
+	return !s.required.zone && !s.required.network || s.bestScore < overloadPrice
 }
 
 // loadNewHolders sets p.set to holders, all of which are online, without the one at skippedIndex.
@@ -141,17 +155,18 @@ func (p *Planner) SelectAdditionalHolder(holders []PeerIndex, volumeBytes int64,
 	return s.best, isFound
 }
 
-// HasCapacity reports whether a search for a new holder of volumeBytes would find capacity on a peer.
+// HasCapacity reports whether a search for a new holder of volumeBytes at risk would find capacity on a peer.
 func (p *Planner) HasCapacity(index PeerIndex, volumeBytes int64) bool {
 	p.loads = extendSlice(p.loads, p.population.countPeers())
-	return (&pricing{volumeBytes: volumeBytes}).hasCapacity(&p.population.profiles[index], p.loads[index])
+	return (&pricing{volumeBytes: volumeBytes}).hasCapacity(&p.population.profiles[index], p.loads[index]) &&
+		p.population.peers[index].space.hasRoom(volumeBytes, 0)
 }
 
 // prepareAddition sets p.set to the holders of an existing volume and returns a search for one more.
 func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search {
 	p.set.loadHolders(p.population, holders)
 	referenceCost := max(p.typicalCost, additionCostShare*p.set.computeCost(), negligibleCost)
-	s := search{pricing: p.newPricing(volumeBytes), costScale: 1 / referenceCost, best: noPeer, bestScore: math.Inf(1)}
+	s := search{pricing: p.newPricing(volumeBytes, true), costScale: 1 / referenceCost, best: noPeer, bestScore: math.Inf(1)}
 	s.unservedShare = additionCoverageShare * p.computeUnservedShare(&s.pricing)
 	return s
 }
@@ -163,7 +178,7 @@ func (p *Planner) findDiverseCandidate(s *search, missing diversity) bool {
 		if required == (diversity{}) || slices.Contains(levels[:index], required) {
 			continue
 		}
-		if s.required = required; p.findCandidate(s, sampleCount) {
+		if s.required = required; p.findCandidate(s, sampleCount) && s.isWorthSpread() {
 			return true
 		}
 	}
@@ -225,13 +240,13 @@ func (p *Planner) scanCandidates(s *search) {
 // counts toward the sample. The checks run in order of cost, and each stops if the peer can no longer win.
 func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 	profile, load := &p.population.profiles[index], p.loads[index]
-	if !p.set.addsDiversity(profile.factors, s.required) || !s.hasCapacity(profile, load) && !s.ignoresCapacity {
+	if !p.set.addsDiversity(profile.factors, s.required) || !s.hasCapacity(profile, load) {
 		return false
 	}
 	if p.isBaseline {
 		return p.scoreBaselineCandidate(s, index)
 	}
-	price := s.computePrice(profile, load) + s.computeCoveragePrice(profile, load)
+	price := s.computePrice(p.population, index, load) + s.computeCoveragePrice(profile, load)
 	isUnderLimit := price < overloadPrice
 	if price >= s.bestScore {
 		return isUnderLimit
@@ -250,9 +265,15 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 	if score >= s.bestScore {
 		return isUnderLimit
 	}
-	if slices.Contains(p.set.excluded, index) || s.isEligible != nil && !s.isEligible(index) {
+	if !p.isEligible(s, index) {
 		return false
 	}
 	s.best, s.bestScore = index, score
 	return isUnderLimit
+}
+
+// isEligible has the checks that read more than a peer's profile.
+func (p *Planner) isEligible(s *search, index PeerIndex) bool {
+	return !slices.Contains(p.set.excluded, index) && p.population.peers[index].space.hasRoom(s.volumeBytes, s.reserveShare) &&
+		(s.isEligible == nil || s.isEligible(index))
 }

@@ -70,9 +70,9 @@ func TestSelectHoldersMeetsSpreadWheneverPossible(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := drawCluster(t)
 		const volumeBytes = 800
-		accepting, fitting := c.listCandidates(-1e18), c.listCandidates(volumeBytes)
+		fitting := c.listCandidates(volumeBytes)
 		holders, err := c.planner.SelectHolders(volumeBytes)
-		fittingGroups, fittingZones, fittingNetworks := countPeerSpread(c.population, fitting)
+		fittingGroups, _, _ := countPeerSpread(c.population, fitting)
 		if err != nil {
 			if fittingGroups >= 3 {
 				t.Fatalf("refused although peers with capacity span %d groups: %v", fittingGroups, err)
@@ -80,19 +80,19 @@ func TestSelectHoldersMeetsSpreadWheneverPossible(t *testing.T) {
 			return
 		}
 		groups, zones, networks := countPeerSpread(c.population, holders)
-		_, onlineZones, onlineNetworks := countPeerSpread(c.population, accepting)
+		underLimit := slices.DeleteFunc(slices.Clone(fitting), func(index PeerIndex) bool {
+			prices := c.planner.newPricing(volumeBytes, false)
+			return prices.computePrice(c.population, index, c.planner.loads[index]) >= overloadPrice
+		})
+		_, onlineZones, onlineNetworks := countPeerSpread(c.population, underLimit)
 		if groups < 3 || zones < min(onlineZones, 2) || networks < min(onlineNetworks, 2) {
 			t.Fatalf("holders %v span %d groups, %d of %d zones and %d of %d networks", holders, groups, zones, onlineZones, networks, onlineNetworks)
 		}
 		if len(holders) > c.settings.Target || len(holders) < min(c.settings.Target, len(fitting)) {
 			t.Fatalf("%d holders were selected from %d", len(holders), len(fitting))
 		}
-		eligible := accepting
-		if fittingZones >= min(onlineZones, 2) && fittingNetworks >= min(onlineNetworks, 2) {
-			eligible = fitting
-		}
 		for position, holder := range holders {
-			if !slices.Contains(eligible, holder) || slices.Contains(holders[:position], holder) {
+			if !slices.Contains(fitting, holder) || slices.Contains(holders[:position], holder) {
 				t.Fatalf("holder %d of %v is not eligible or is a duplicate", holder, holders)
 			}
 		}
@@ -139,6 +139,26 @@ func TestSelectHoldersFindsRarePeersAboveLoadLimit(t *testing.T) {
 		if !slices.Contains(holders, rareZone) || !slices.Contains(holders, rareNetwork) {
 			t.Fatalf("holders %v lack peer %d or %d", holders, rareZone, rareNetwork)
 		}
+	}
+}
+
+func TestLonePeerOfSecondZoneStaysUnderLoadLimit(t *testing.T) {
+	const peerCount, volumeCount = 400, 500
+	population := NewPopulation(defaultSettings)
+	for range peerCount - 1 {
+		addOnlinePeer(population, newSpec(0, ""))
+	}
+	lonePeer, planner, copyCount := addOnlinePeer(population, newSpec(1, "")), NewPlanner(population, 1, 1), 0
+	for range volumeCount {
+		if slices.Contains(placeVolume(t, planner), lonePeer) {
+			copyCount++
+		}
+	}
+	if meanCount := volumeCount * defaultSettings.Target / peerCount; copyCount < 2*meanCount || copyCount > loadLimit*(meanCount+1)+1 {
+		t.Errorf("the only peer of its zone has %d of %d volumes; expected 2 to %d times the mean of %d", copyCount, volumeCount, loadLimit, meanCount)
+	}
+	if holders, err := NewPlanner(population, 1, 1).SelectHolders(1, lonePeer); err != nil || slices.Contains(holders, lonePeer) {
+		t.Errorf("got %v, %v; expected holders without the excluded peer %d", holders, err, lonePeer)
 	}
 }
 

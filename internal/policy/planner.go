@@ -33,6 +33,8 @@ const (
 	loadRecountInterval = time.Hour
 )
 
+var maxBandPrice = float32(math.Exp(bandSteepness * (bandLoadLimit - stableBandLoadTarget)))
+
 var priceTable = func() (prices [loadLimit * priceResolution]float32) {
 	for index := range prices {
 		prices[index] = float32(basePrice * math.Exp(priceSteepness*(float64(index)/priceResolution-1)))
@@ -52,9 +54,10 @@ type Planner struct {
 	// memberLoad is the total load of the members. It lags changes of membership by up to loadRecountInterval.
 	memberLoad    int64
 	loadCountedAt time.Duration
-	// bandLoads holds the load of each band's unexpired peers, with the same lag.
-	bandLoads    [bandCount]int64
-	bandRevision int
+	// bandLoads holds the load of each band's unexpired peers, with the same lag. In discountedBandLoads, each peer's is
+	// divided by its growth factor.
+	bandLoads, discountedBandLoads [bandCount]float64
+	bandRevision                   int
 
 	// typicalCost is a moving average of the cost of new holder sets.
 	typicalCost    float64
@@ -94,8 +97,14 @@ func (p *Planner) AddLoad(index PeerIndex, deltaBytes int64) {
 	if p.population.statuses[index].isMember {
 		p.memberLoad += deltaBytes
 	}
-	if p.population.Classify(index) != StateExpired {
-		p.bandLoads[p.population.profiles[index].band] += deltaBytes
+	p.addBandLoad(index, deltaBytes)
+}
+
+func (p *Planner) addBandLoad(index PeerIndex, deltaBytes int64) {
+	if population := p.population; deltaBytes != 0 && population.Classify(index) != StateExpired {
+		band := population.profiles[index].band
+		p.bandLoads[band] += float64(deltaBytes)
+		p.discountedBandLoads[band] += float64(deltaBytes) / float64(max(population.peers[index].bandGrowthFactor, 1))
 	}
 }
 
@@ -111,11 +120,9 @@ func (p *Planner) syncPopulation() {
 		return
 	}
 	p.memberLoad, p.loadCountedAt = 0, population.now
-	p.bandLoads, p.bandRevision = [bandCount]int64{}, population.bandRevision
+	p.bandLoads, p.discountedBandLoads, p.bandRevision = [bandCount]float64{}, [bandCount]float64{}, population.bandRevision
 	for index, load := range p.loads {
-		if population.Classify(PeerIndex(index)) != StateExpired {
-			p.bandLoads[population.profiles[index].band] += load
-		}
+		p.addBandLoad(PeerIndex(index), load)
 		if population.statuses[index].isMember {
 			p.memberLoad += load
 		}
@@ -131,24 +138,40 @@ type pricing struct {
 	loadPerUplinkUnit float32
 	shardCount        float32
 	bandPrices        [bandCount]float32
+	// maxLoadRatio caps a peer's load as a multiple of its fair load.
+	maxLoadRatio float32
+	// discountsGrowth divides the loads by the peers' growth factors.
+	discountsGrowth bool
 }
 
-func (p *Planner) newPricing(volumeBytes int64) pricing {
+// liftRelativeLimits makes a peer beyond a limit cost no more than one just below it.
+func (p *pricing) liftRelativeLimits() {
+	p.maxLoadRatio = loadLimit - 1.0/priceResolution
+	for band, price := range p.bandPrices {
+		p.bandPrices[band] = min(price, maxBandPrice)
+	}
+}
+
+func (p *Planner) newPricing(volumeBytes int64, discountsGrowth bool) pricing {
 	volumeBytes = max(volumeBytes, 0)
 	meanLoad := float32(float64(p.memberLoad) / max(p.population.memberLoadShare, 0.1))
 	result := pricing{
-		volumeBytes: volumeBytes,
-		meanLoad:    meanLoad,
-		slack:       min(float32(volumeBytes), meanLoad) + 1,
-		shardCount:  float32(p.shardCount),
+		volumeBytes:  volumeBytes,
+		meanLoad:     meanLoad,
+		slack:        min(float32(volumeBytes), meanLoad) + 1,
+		shardCount:   float32(p.shardCount),
+		maxLoadRatio: math.MaxFloat32,
 	}
 	result.loadPerUplinkUnit = float32(float64(p.memberLoad) / float64(p.population.settings.Target) / max(p.population.meanOnlineUplink/uplinkUnit, 1))
-	totalLoad := 1.0
-	for _, load := range p.bandLoads {
-		totalLoad += float64(load)
+	totalLoad, bandLoads := 1.0, &p.bandLoads
+	for _, load := range bandLoads {
+		totalLoad += load
+	}
+	if result.discountsGrowth = discountsGrowth && p.population.hasGrown(); result.discountsGrowth {
+		bandLoads = &p.discountedBandLoads
 	}
 	for band, share := range p.population.bandShares {
-		ratio, target := float64(p.bandLoads[band])/(totalLoad*float64(share)), bandLoadTarget
+		ratio, target := bandLoads[band]/(totalLoad*float64(share)), bandLoadTarget
 		if band == 0 {
 			target = stableBandLoadTarget
 		}
@@ -165,17 +188,21 @@ func (p *Planner) newPricing(volumeBytes int64) pricing {
 
 // computePrice prices a peer by its load relative to its fair load, its band's load, and the utilization of the shard's
 // share of its disk.
-func (p *pricing) computePrice(profile *placementProfile, load int64) float64 {
+func (p *pricing) computePrice(population *Population, index PeerIndex, load int64) float64 {
+	profile := &population.profiles[index]
 	utilization := float32(load) * p.shardCount / float32(profile.capacityBytes)
 	ratio := float32(load) / (profile.loadShare*p.meanLoad + p.slack)
-	if ratio >= loadLimit || utilization >= 1 {
+	if ratio > 1 && p.discountsGrowth {
+		ratio = max(ratio/population.getGrowthFactor(index), 1)
+	}
+	if ratio = min(ratio, p.maxLoadRatio); ratio >= loadLimit || utilization >= 1 {
 		return overloadPrice * float64(max(ratio, utilization*loadLimit))
 	}
 	squared := utilization * utilization
 	return float64(priceTable[int(ratio*priceResolution)] + p.bandPrices[profile.band] + fullDiskPrice*(squared*squared)*(squared*squared))
 }
 
-// hasCapacity reports whether the volume can fit on the peer, given only this shard's load.
+// hasCapacity reports whether the volume can fit on the peer, given only this shard's load, which precedes the peer's reports.
 func (p *pricing) hasCapacity(profile *placementProfile, load int64) bool {
 	return p.volumeBytes <= profile.capacityBytes-load
 }

@@ -47,6 +47,9 @@ type Population struct {
 	// memberLoadShare is the sum of loadShare over the members.
 	memberLoadShare float64
 	memberCount     int
+	// memberHours is the decayed time over which the peers' meanMemberShare is taken, and maxMemberShare the largest of those.
+	memberHours    float64
+	maxMemberShare float32
 	// memberUplink is the sum of the members' uplinks, and meanOnlineUplink that of uplink times availability.
 	memberUplink, meanOnlineUplink float64
 	// bandShares holds each band's fraction of the ranked peers. bandRevision counts the rankings.
@@ -85,14 +88,19 @@ type placementProfile struct {
 }
 
 type peerRecord struct {
-	history        history
-	forecast       forecast
-	labels         peerLabels
-	diskLosses     diskLosses
-	uplink         float64
-	candidateIndex int32
-	isAccepting    bool
-	hasBeenOnline  bool
+	history    history
+	forecast   forecast
+	labels     peerLabels
+	diskLosses diskLosses
+	uplink     float64
+	space      peerSpace
+	// meanMemberShare is the mean over time of 1 over the number of members, or of 0 while the peer was none.
+	meanMemberShare float32
+	// bandGrowthFactor is the growth factor at the last assignBands, or 0 before it.
+	bandGrowthFactor float32
+	candidateIndex   int32
+	isAccepting      bool
+	hasBeenOnline    bool
 }
 
 // NewPopulation returns an empty Population. The settings must have passed Validate.
@@ -194,6 +202,7 @@ func (p *Population) Advance(now time.Duration) {
 		decay := math.Exp(-float64(elapsed) / float64(historyLifetime))
 		p.calibration.updateFactors(decay)
 		p.updateSurvivalModels(decay)
+		p.recordMemberShares(elapsed, decay)
 		p.assignBands()
 		if now/periodDuration != previous/periodDuration {
 			p.learnWeekend()
@@ -248,11 +257,11 @@ func (p *Population) CountOnline() int { return p.onlineCount }
 // CountOnlineGroups returns the number of churn groups that have an online peer.
 func (p *Population) CountOnlineGroups() int { return p.onlineGroups.distinctCount }
 
-// CountAcceptingGroups returns the number of churn groups that have an online peer that accepts new data.
+// CountAcceptingGroups returns the number of churn groups that have an online, accepting peer with room for uploads.
 func (p *Population) CountAcceptingGroups() int { return p.candidateGroups.distinctCount }
 
-// GetRequiredSpread returns how many zones and networks acknowledged copies must span: 2 if the accepting online
-// peers span that many, else 1.
+// GetRequiredSpread returns how many zones and networks a file's holders span where peers have room for that: 2 if the
+// accepting online peers span that many, else 1. No acknowledgement waits for it.
 func (p *Population) GetRequiredSpread() (zoneCount, networkCount int) {
 	return min(max(p.candidateZones.distinctCount, 1), 2), min(max(p.candidateNetworks.distinctCount, 1), 2)
 }
@@ -291,7 +300,9 @@ func (p *Population) adjustTotals(index PeerIndex, delta int32) {
 	p.onlineCount += int(delta)
 	p.onlineGroups.add(profile.factors.Group, delta)
 	if peer.isAccepting {
-		p.candidateGroups.add(profile.factors.Group, delta)
+		if p.HasUploadRoom(index, 1) {
+			p.candidateGroups.add(profile.factors.Group, delta)
+		}
 		p.candidateZones.add(profile.factors.Zone, delta)
 		p.candidateNetworks.add(profile.factors.Network, delta)
 	}

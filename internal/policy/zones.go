@@ -22,7 +22,7 @@ const (
 	// only at a distance of leavePeakHours, and returns below rejoinPeakHours.
 	leavePeakHours  = 10
 	rejoinPeakHours = 8
-	// Every upload needs a second zone if one exists. Inference therefore creates none unless minOtherZoneShare of the
+	// Placement favors a second zone if one exists. Inference therefore creates none unless minOtherZoneShare of the
 	// members are outside the largest zone.
 	minOtherZoneShare = 0.15
 )

@@ -12,3 +12,9 @@ func TestPlacementSpansGroupsThatAcknowledgementNeeds(t *testing.T) {
 		t.Errorf("policy.RequiredGroupCount is %d; expected %d", policy.RequiredGroupCount, wire.AcknowledgementGroups)
 	}
 }
+
+func TestPlacementLeavesReserveThatPeersCompactFor(t *testing.T) {
+	if policy.RepairReserveDivisor != wire.RepairReserveDivisor {
+		t.Errorf("policy.RepairReserveDivisor is %d; expected %d", policy.RepairReserveDivisor, wire.RepairReserveDivisor)
+	}
+}

@@ -325,6 +325,9 @@ func (r *PeerTable) refresh(peerID uint64, mayHaveVisited bool) {
 		peer.BootID, peer.ConnectionID = report.GetBootId(), report.GetConnectionId()
 		peer.InventoryVersion, peer.Releasing = report.GetHealth().GetInventoryVersion(), report.GetHealth().GetReleasing()
 		r.table.Population.SetAccepting(peer.Index, peer.Accepting)
+		if freeBytes, isKnown := report.GetHealth().ComputeFreeBytes(report.GetSpec()); isKnown {
+			r.table.Population.SetSpace(peer.Index, report.GetHealth().GetUsedBytes(), freeBytes)
+		}
 	case presence.Offline:
 		observed = policy.Offline
 	case presence.Unknown:

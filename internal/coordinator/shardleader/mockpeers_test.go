@@ -97,6 +97,9 @@ func (p *mockPack) dropPlacement(placement uint32, expectedAbsent seqset.Set) er
 
 // mockPeer is a peer's disk and connection. The fields are guarded by mockNetwork.mutex.
 type mockPeer struct {
+	// freeBytes is nil unless the peer reports it.
+	freeBytes *int64
+
 	id, connectionID, inventoryVersion uint64
 	spec                               *wire.PeerSpec
 	isOnline, hasExpired               bool
@@ -384,6 +387,7 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 			Health: &wire.PeerHealth{
 				Serving: true, Accepting: peer.onReleasePoll == nil && !peer.isNotAccepting, Releasing: peer.onReleasePoll != nil,
 				InventoryVersion: peer.inventoryVersion, MeasuredUplinkBytesPerSecond: peer.getReportedUplink(),
+				FreeBytes: peer.freeBytes,
 			},
 		}
 	case peer.isPartitioned:

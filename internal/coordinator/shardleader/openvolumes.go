@@ -21,8 +21,6 @@ const (
 	busyVolumeBytes = 4 << 20
 	busyVolumeFiles = 64
 	maxOpenVolumes  = 256
-	// maxSelectionAttempts bounds the holder sets that are drawn to find one without a late peer.
-	maxSelectionAttempts = 3
 )
 
 // openVolume is a volume that takes new files. A new leader opens new volumes, so closing one needs no command.
@@ -35,6 +33,8 @@ type openVolume struct {
 	unknownPeerIDs []uint64
 	// onlineCount is the number of peers that were online when the holders were chosen.
 	onlineCount int
+	// requiredSpread is the one for which the holders were chosen. They lack it if no peer could supply it.
+	requiredSpread spread
 	// lateCount is the number of holders that were late when they were chosen. One more closes the volume.
 	lateCount int
 	// pendingBytes maps the IDs of the files being uploaded to their sizes.
@@ -46,12 +46,12 @@ func (v *openVolume) isBusy() bool {
 	return v.totalPendingBytes >= busyVolumeBytes || len(v.pendingBytes) >= busyVolumeFiles
 }
 
-// isUsable reports whether a new volume would be no better than this one.
-func (p *placer) isUsable(table *peertable.Table, volume *openVolume) bool {
+// isUsable reports whether a new volume would be no better than this one for a file.
+func (p *placer) isUsable(table *peertable.Table, volume *openVolume, sealedSize int64) bool {
 	factors := make([]policy.Factors, 0, len(volume.peerIDs))
 	for _, peerID := range volume.peerIDs {
 		peer := table.Find(peerID)
-		if !peer.IsOnline() || !peer.Accepting {
+		if !peer.IsOnline() || !peer.Accepting || !table.Population.HasUploadRoom(peer.Index, sealedSize) {
 			return false
 		}
 		factors = append(factors, table.Population.GetFactors(peer.Index))
@@ -59,7 +59,8 @@ func (p *placer) isUsable(table *peertable.Table, volume *openVolume) bool {
 	if len(volume.peerIDs) < int(p.Settings.Target) && table.Population.CountOnline() > volume.onlineCount {
 		return false
 	}
-	return countSpread(factors).covers(getRequiredSpread(table))
+	actual, required := countSpread(factors), getRequiredSpread(table)
+	return actual.covers(required) || actual.covers(groupSpread) && volume.requiredSpread.covers(required)
 }
 
 // reserveVolume returns the volume for a new file.
@@ -72,7 +73,7 @@ func (p *placer) reserveVolume(table *peertable.Table, request *wire.BeginUpload
 		volume = slices.MinFunc(p.openVolumes, func(left, right *openVolume) int {
 			return int(left.totalPendingBytes - right.totalPendingBytes)
 		})
-		if !p.isUsable(table, volume) || countCommon(volume.peerIDs, request.LatePeerIds) > volume.lateCount {
+		if !p.isUsable(table, volume, sealedSize) || countCommon(volume.peerIDs, request.LatePeerIds) > volume.lateCount {
 			p.closeVolume(volume.id)
 			volume = nil
 		}
@@ -107,21 +108,25 @@ func (p *placer) createVolume(table *peertable.Table, expectedBytes int64, lateP
 	}
 	volume := &openVolume{
 		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(p.term.termID), p.nextVolumeCounter),
-		onlineCount: table.Population.CountOnline(), pendingBytes: map[string]int64{},
+		onlineCount: table.Population.CountOnline(), requiredSpread: getRequiredSpread(table), pendingBytes: map[string]int64{},
 	}
-	for attempt := 0; attempt == 0 || attempt < maxSelectionAttempts && volume.lateCount > 0; attempt++ {
-		indexes, err := p.planner.SelectHolders(expectedBytes)
-		if err != nil {
-			return nil, link.Errorf(link.CodeUnavailable, "%v", err)
+	indexes, err := p.planner.SelectHolders(expectedBytes)
+	if err != nil {
+		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
+	}
+	if slices.ContainsFunc(indexes, func(index policy.PeerIndex) bool { return slices.Contains(latePeerIDs, table.Peers[index].ID) }) {
+		var lateIndexes []policy.PeerIndex
+		for _, peerID := range latePeerIDs {
+			lateIndexes = append(lateIndexes, table.Find(peerID).Index)
 		}
-		var peerIDs []uint64
-		for _, index := range indexes {
-			peerIDs = append(peerIDs, table.Peers[index].ID)
-		}
-		if lateCount := countCommon(peerIDs, latePeerIDs); attempt == 0 || lateCount < volume.lateCount {
-			volume.peerIDs, volume.lateCount = peerIDs, lateCount
+		if timely, err := p.planner.SelectHolders(expectedBytes, lateIndexes...); err == nil && len(timely) >= len(indexes) {
+			indexes = timely
 		}
 	}
+	for _, index := range indexes {
+		volume.peerIDs = append(volume.peerIDs, table.Peers[index].ID)
+	}
+	volume.lateCount = countCommon(volume.peerIDs, latePeerIDs)
 	volume.unknownPeerIDs = p.selectUnknownHolders(table, int(p.Settings.Target)-len(volume.peerIDs))
 	p.nextVolumeCounter++
 	p.openVolumes = append(p.openVolumes, volume)

@@ -19,7 +19,7 @@ func countSpread(factors []policy.Factors) (result spread) {
 	return result
 }
 
-// getRequiredSpread returns the spread that new content needs with the peers that are online now.
+// getRequiredSpread returns the spread that placement aims at with the peers that are online now.
 func getRequiredSpread(table *peertable.Table) spread {
 	required := groupSpread
 	required.zones, required.networks = table.Population.GetRequiredSpread()

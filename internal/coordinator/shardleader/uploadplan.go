@@ -20,9 +20,8 @@ const maxReplacementRounds = 3
 
 // uploadPlan is a choice of targets among a volume's online holders.
 type uploadPlan struct {
-	required spread
-	targets  []*wire.UploadTarget
-	factors  []policy.Factors
+	targets []*wire.UploadTarget
+	factors []policy.Factors
 	// vacancyCount is the number of holders to add so that new content gets its target copies. A volume can have
 	// fewer when deleted content returns to it.
 	vacancyCount int
@@ -34,14 +33,13 @@ func (p *uploadPlan) getSpread() spread { return countSpread(p.factors) }
 
 // isComplete reports whether the volume needs no further holder.
 func (p *uploadPlan) isComplete() bool {
-	return p.getSpread().covers(p.required) && p.vacancyCount <= 0
+	return p.getSpread().covers(groupSpread) && p.vacancyCount <= 0
 }
 
 func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadResponse {
-	achieved := p.getSpread().limit(p.required)
 	return &wire.BeginUploadResponse{
 		VolumeId: file.VolumeId, Generation: file.Generation, Known: file.State == catalogpb.FileRecord_STATE_COMMITTED,
-		Targets: p.targets, ZoneCount: uint32(achieved.zones), NetworkCount: uint32(achieved.networks),
+		Targets: p.targets,
 	}
 }
 
@@ -49,7 +47,7 @@ func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadRespons
 // to the target count. It starts or renews the generation's timeout.
 func (u *uploadService) planUpload(table *peertable.Table, file *catalogpb.FileRecord, failedPeerIDs []uint64) *uploadPlan {
 	isKnown := file.State == catalogpb.FileRecord_STATE_COMMITTED
-	volume, getClass, plan := u.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{required: groupSpread}
+	volume, getClass, plan := u.getVolume(file.VolumeId), newClassifier(table), &uploadPlan{}
 	// file can be older than a delete. A dead generation has no slots, so nothing would count or remove a copy of it.
 	if !volume.Live.Contains(file.Generation) && !volume.Pending.Contains(file.Generation) {
 		plan.isUnwritable = true
@@ -59,16 +57,17 @@ func (u *uploadService) planUpload(table *peertable.Table, file *catalogpb.FileR
 	candidates := make([]*catalog.Holder, 0, len(volume.Holders))
 	for index := range volume.Holders {
 		// An outdated holder can confirm its copy, but gets no write.
-		holder, required := &volume.Holders[index], classMember
+		holder, class := &volume.Holders[index], classMember
 		if isKnown && holder.HasFile(file.Generation) {
-			required = classCounted
+			class = classCounted
 		}
-		if getClass(holder).includes(required) && holder.CanStore(file.Generation) {
+		if getClass(holder).includes(class) && holder.CanStore(file.Generation) {
 			candidates = append(candidates, holder)
 		}
 	}
+	required := groupSpread
 	if !isKnown {
-		plan.required = getRequiredSpread(table)
+		required = getRequiredSpread(table)
 		plan.vacancyCount = min(int(u.Settings.Target), table.Population.CountOnline()) - len(candidates)
 	}
 	candidates = slices.DeleteFunc(candidates, func(holder *catalog.Holder) bool {
@@ -88,13 +87,13 @@ func (u *uploadService) planUpload(table *peertable.Table, file *catalogpb.FileR
 			plan.factors = append(plan.factors, factors)
 			plan.targets = append(plan.targets, &wire.UploadTarget{
 				PeerId: holder.PeerID, Placement: holder.Placement, HasCopy: hasCopy, VerifyOnly: plan.isUnwritable || !getClass(holder).includes(classWritable),
-				Group: factors.Group, Zone: factors.Zone, Network: factors.Network,
+				Group: factors.Group,
 			})
 			return true
 		})
 	}
 	choose(func(hasCopy bool, _ policy.Factors) bool { return hasCopy })
-	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, plan.required) })
+	choose(func(_ bool, factors policy.Factors) bool { return improvesSpread(plan.factors, factors, required) })
 	choose(func(bool, policy.Factors) bool { return !isKnown && len(plan.targets) < int(u.Settings.Target) })
 	// A refused upload of known content must not keep the volume's empty holders from being dropped.
 	if !isKnown || plan.isComplete() {
@@ -103,8 +102,8 @@ func (u *uploadService) planUpload(table *peertable.Table, file *catalogpb.FileR
 	return plan
 }
 
-// growVolume gives a file further slots until its online holders have the required spread. At the copy limit, it replaces
-// copies to reach three churn groups. The file stays in its volume, because holders that failed may have a copy of it.
+// growVolume gives a file further slots until its online holders span three churn groups. At the copy limit, it replaces
+// copies for that. The file stays in its volume, because holders that failed may have a copy of it.
 func (u *uploadService) growVolume(ctx context.Context, file *catalogpb.FileRecord, failedPeerIDs []uint64) (*uploadPlan, error) {
 	u.placer.countGrowingUpload(file.VolumeId, 1)
 	defer u.placer.countGrowingUpload(file.VolumeId, -1)
@@ -231,11 +230,13 @@ func (u *uploadService) selectNewHolders(table *peertable.Table, file *catalogpb
 	for _, target := range plan.targets {
 		indexes = append(indexes, table.Find(target.PeerId).Index)
 	}
-	for !countSpread(factors).covers(plan.required) || len(peerIDs) < plan.vacancyCount {
-		isSpread := countSpread(factors).covers(plan.required)
+	for !countSpread(factors).covers(groupSpread) || len(peerIDs) < plan.vacancyCount {
+		isSpread := countSpread(factors).covers(groupSpread)
 		isUseful := func(index policy.PeerIndex) bool {
-			return !slices.Contains(failedPeerIDs, table.Peers[index].ID) && !slices.Contains(indexes, index) &&
-				(isSpread || improvesSpread(factors, table.Population.GetFactors(index), plan.required))
+			// Restoring the groups of stored content is a repair.
+			hasRoom := file.State == catalogpb.FileRecord_STATE_COMMITTED || table.Population.HasUploadRoom(index, file.SealedSize)
+			return hasRoom && !slices.Contains(failedPeerIDs, table.Peers[index].ID) && !slices.Contains(indexes, index) &&
+				(isSpread || improvesSpread(factors, table.Population.GetFactors(index), groupSpread))
 		}
 		index, ok := findHolderWithoutSlot(table, volume, file.Generation, isUseful)
 		if !ok {

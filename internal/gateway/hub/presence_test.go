@@ -111,6 +111,15 @@ func TestSmallChangeOfUsedBytesIsNotPublished(t *testing.T) {
 	}
 }
 
+func TestChangeOfFreeBytesIsPublishedRelativeToThem(t *testing.T) {
+	previous := &wire.PeerPresence{Spec: &wire.PeerSpec{QuotaBytes: 64 << 30}, Health: &wire.PeerHealth{FreeBytes: new(int64(80 << 20))}}
+	for freeBytes, expected := range map[int64]bool{75 << 20: false, 60 << 20: true, 100 << 20: true, -1: true} {
+		if actual := hasSignificantChange(previous, normalizeHealth(&wire.PeerHealth{FreeBytes: &freeBytes})); actual != expected {
+			t.Errorf("hasSignificantChange is %t for free_bytes %d", actual, freeBytes)
+		}
+	}
+}
+
 func TestSilentPeerIsOfflineButSendingPeerIsNot(t *testing.T) {
 	runWithFakeClock(t, 1, func(t *testing.T, c *testCluster) {
 		g, silent, sending := c.gateways[0], c.newPeer("silent"), c.newPeer("sending")

@@ -23,6 +23,8 @@ const (
 	// A change of used_bytes is published when it reaches 1/usedBytesSteps of the quota, and minUsedBytesStep.
 	usedBytesSteps   = 64
 	minUsedBytesStep = 1 << 20
+	// A change of the free bytes is published when it exceeds 1/freeBytesChangeDivisor of the published value.
+	freeBytesChangeDivisor = 8
 	// A change of the measured uplink is published when it exceeds 1/uplinkChangeDivisor of the published value.
 	uplinkChangeDivisor = 4
 )
@@ -197,7 +199,10 @@ func hasSignificantChange(previous *wire.PeerPresence, health *wire.PeerHealth) 
 	published := previous.Health
 	usedBytesChange := max(health.UsedBytes-published.UsedBytes, published.UsedBytes-health.UsedBytes)
 	uplinkChange := health.MeasuredUplinkBytesPerSecond - published.MeasuredUplinkBytesPerSecond
-	return health.Serving != published.Serving || health.Accepting != published.Accepting ||
+	freeBytes, _ := health.ComputeFreeBytes(previous.Spec)
+	publishedFreeBytes, _ := published.ComputeFreeBytes(previous.Spec)
+	return max(freeBytes-publishedFreeBytes, publishedFreeBytes-freeBytes) > publishedFreeBytes/freeBytesChangeDivisor ||
+		health.Serving != published.Serving || health.Accepting != published.Accepting ||
 		health.InventoryVersion != published.InventoryVersion || health.Releasing != published.Releasing ||
 		max(uplinkChange, -uplinkChange) > published.MeasuredUplinkBytesPerSecond/uplinkChangeDivisor ||
 		usedBytesChange >= max(previous.Spec.QuotaBytes/usedBytesSteps, minUsedBytesStep)

@@ -65,7 +65,7 @@ func formatPrefix(address net.Addr) string {
 
 // normalizeHealth returns a copy of health that has bounded byte counts and no unknown fields.
 func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
-	return &wire.PeerHealth{
+	normalized := &wire.PeerHealth{
 		Serving:          health.GetServing(),
 		Accepting:        health.GetAccepting() && !health.GetReleasing(),
 		Releasing:        health.GetReleasing(),
@@ -74,4 +74,8 @@ func normalizeHealth(health *wire.PeerHealth) *wire.PeerHealth {
 
 		MeasuredUplinkBytesPerSecond: min(max(health.GetMeasuredUplinkBytesPerSecond(), 0), wire.MaxDeclaredBytes),
 	}
+	if health != nil && health.FreeBytes != nil {
+		normalized.FreeBytes = new(min(max(*health.FreeBytes, 0), wire.MaxDeclaredBytes))
+	}
+	return normalized
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 type targetState = int32
@@ -20,11 +21,11 @@ const (
 )
 
 type uploadTarget struct {
-	peer                 *health.Peer
-	placement            uint32
-	hasCopy              bool
-	group, zone, network int32
-	startedAt            time.Time
+	peer      *health.Peer
+	placement uint32
+	hasCopy   bool
+	group     int32
+	startedAt time.Time
 	// isRecorded means that the leader has been told of the synced copy.
 	isRecorded bool
 
@@ -56,34 +57,23 @@ func (t *uploadTarget) isStalled(now time.Time) bool {
 		t.peer.CheckSilence(now, t.startedAt) > max(targetSilenceTimeout, 2*t.peer.GetProbeDelay())
 }
 
-// spread counts distinct churn groups, time zones and networks.
-type spread struct{ groupCount, zoneCount, networkCount int }
-
-func measureSpread(targets []*uploadTarget) spread {
-	countDistinct := func(getFactor func(*uploadTarget) int32) (count int) {
-		for index, target := range targets {
-			if !slices.ContainsFunc(targets[:index], func(other *uploadTarget) bool { return getFactor(other) == getFactor(target) }) {
-				count++
-			}
+func countGroups(targets []*uploadTarget) (count int) {
+	for index, target := range targets {
+		if !slices.ContainsFunc(targets[:index], func(other *uploadTarget) bool { return other.group == target.group }) {
+			count++
 		}
-		return count
 	}
-	return spread{
-		groupCount:   countDistinct(func(t *uploadTarget) int32 { return t.group }),
-		zoneCount:    countDistinct(func(t *uploadTarget) int32 { return t.zone }),
-		networkCount: countDistinct(func(t *uploadTarget) int32 { return t.network }),
-	}
+	return count
 }
 
-// countDeficit returns zero if targets meet the rule.
-func (rule spread) countDeficit(targets []*uploadTarget) int {
-	actual := measureSpread(targets)
-	return max(rule.groupCount-actual.groupCount, 0) + max(rule.zoneCount-actual.zoneCount, 0) + max(rule.networkCount-actual.networkCount, 0)
+// countDeficit returns the number of churn groups that targets lack for an acknowledgement.
+func countDeficit(targets []*uploadTarget) int {
+	return max(wire.AcknowledgementGroups-countGroups(targets), 0)
 }
 
 // prioritizeFastest makes the other targets yield to those that will meet the rule first. Where targets
 // share a bottleneck, that brings the acknowledgement forward; elsewhere a yielding target can still overtake.
-func (rule spread) prioritizeFastest(targets []*uploadTarget) {
+func prioritizeFastest(targets []*uploadTarget) {
 	progress := make(map[*uploadTarget]int64, len(targets))
 	for _, target := range targets {
 		// Counting the parts in flight keeps equally fast targets from taking turns at yielding.
@@ -96,7 +86,7 @@ func (rule spread) prioritizeFastest(targets []*uploadTarget) {
 	fastest := targets
 	for _, target := range targets {
 		others := slices.DeleteFunc(slices.Clone(fastest), func(other *uploadTarget) bool { return other == target })
-		if rule.countDeficit(others) == 0 {
+		if countDeficit(others) == 0 {
 			fastest = others
 		}
 	}

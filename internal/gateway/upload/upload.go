@@ -116,7 +116,6 @@ type uploadSession struct {
 	isKnown  bool
 	volumeID uint64
 	file     *wire.FileEntry
-	rule     spread
 	targets  []*uploadTarget
 	// hasMetRule is set before the commit, which a later attempt must not share.
 	hasMetRule bool
@@ -139,7 +138,7 @@ type uploadSession struct {
 
 func (u *Uploader) newSession(shard *shardclient.Shard, id crypt.FileID, size int64) *uploadSession {
 	return &uploadSession{
-		uploader: u, shard: shard, id: id, size: size, rule: spread{groupCount: wire.AcknowledgementGroups}, changed: make(chan struct{}, 1),
+		uploader: u, shard: shard, id: id, size: size, changed: make(chan struct{}, 1),
 	}
 }
 
@@ -317,7 +316,6 @@ func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 		return errGenerationChanged
 	}
 	s.renewedAt = time.Now()
-	s.rule.zoneCount, s.rule.networkCount = int(answer.ZoneCount), int(answer.NetworkCount)
 	for _, offered := range answer.Targets {
 		index := slices.IndexFunc(s.targets, func(t *uploadTarget) bool { return t.peer.ID == offered.PeerId })
 		if index < 0 {
@@ -329,7 +327,7 @@ func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 		}
 		target := s.targets[index]
 		target.verifyOnly.Store(offered.VerifyOnly)
-		target.group, target.zone, target.network = offered.Group, offered.Zone, offered.Network
+		target.group = offered.Group
 	}
 	return nil
 }
@@ -391,13 +389,13 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 	var refusal error
 	for roundCount := 1; ; {
 		status := s.classifyTargets()
-		if s.rule.countDeficit(status.synced) == 0 {
+		if countDeficit(status.synced) == 0 {
 			return status.synced, nil
 		}
 		if s.isAborted.Load() {
 			return nil, errGenerationChanged
 		}
-		if expected := s.startNeededTargets(slices.Concat(status.synced, status.healthy)); s.rule.countDeficit(expected) > 0 {
+		if expected := s.startNeededTargets(slices.Concat(status.synced, status.healthy)); countDeficit(expected) > 0 {
 			if s.sealer != nil && roundCount < maxTargetRounds+status.countFenced() && s.addFailedPeers(slices.Concat(status.failed, status.stalled)) {
 				roundCount++
 				if refusal = s.requestTargets(ctx); link.GetCode(refusal) == link.CodeAborted {
@@ -406,7 +404,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 				continue
 			}
 			// Without replacements, stalled targets may still finish before their timeouts.
-			if s.rule.countDeficit(slices.Concat(expected, status.stalled)) > 0 {
+			if countDeficit(slices.Concat(expected, status.stalled)) > 0 {
 				// The leader cannot tell that the failed peers are those of a generation that was deleted meanwhile.
 				if s.sealer != nil && (s.isKnown || status.countFenced() > 0) && s.isGenerationDead(ctx) {
 					return nil, errGenerationChanged
@@ -415,7 +413,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 			}
 		}
 		if s.sealer != nil && s.size > MaxBufferedBytes {
-			s.rule.prioritizeFastest(slices.Concat(status.synced, status.healthy))
+			prioritizeFastest(slices.Concat(status.synced, status.healthy))
 		}
 		s.renewIfDue()
 		select {
@@ -430,14 +428,14 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 // startNeededTargets starts idle targets until those expected to sync meet the rule, and returns those. It prefers
 // verifying to writing, and responsive peers to others.
 func (s *uploadSession) startNeededTargets(expected []*uploadTarget) []*uploadTarget {
-	for deficit := s.rule.countDeficit(expected); deficit > 0; deficit = s.rule.countDeficit(expected) {
+	for deficit := countDeficit(expected); deficit > 0; deficit = countDeficit(expected) {
 		var best *uploadTarget
 		var bestRank []int64
 		for _, target := range s.targets {
 			if target.state.Load() != targetIdle {
 				continue
 			}
-			remaining := s.rule.countDeficit(append(expected, target))
+			remaining := countDeficit(append(expected, target))
 			if remaining == deficit {
 				continue
 			}
@@ -471,9 +469,7 @@ func (s *uploadSession) addFailedPeers(targets []*uploadTarget) bool {
 }
 
 func (s *uploadSession) describeRefusal(status targetStatus, remaining []*uploadTarget, refusal error) error {
-	actual := measureSpread(remaining)
-	message := fmt.Sprintf("the remaining targets span %d churn groups, %d time zones and %d networks; expected %d, %d and %d",
-		actual.groupCount, actual.zoneCount, actual.networkCount, s.rule.groupCount, s.rule.zoneCount, s.rule.networkCount)
+	message := fmt.Sprintf("the remaining targets span %d churn groups; expected %d", countGroups(remaining), wire.AcknowledgementGroups)
 	if len(status.failed) > 0 {
 		message += fmt.Sprintf("; %d targets failed, such as %v", len(status.failed), status.failed[0].err)
 	}

@@ -38,6 +38,7 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 	syncutil.Notify(s.probeWakeup)
 	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
 	return &wire.PeerHealth{
+		FreeBytes:        new(s.estimateFreeBytes()),
 		Serving:          isServing,
 		Accepting:        isServing && !s.isReadOnly.Load() && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
 		UsedBytes:        s.usedBytes.Load(),
@@ -48,6 +49,23 @@ func (s *Store) GetHealth() *wire.PeerHealth {
 // IsIdle reports whether the disk should be left to spin down, because no recent request has used it.
 func (s *Store) IsIdle() bool {
 	return time.Since(s.openTime)-time.Duration(s.lastRequestTime.Load()) >= idleTimeout
+}
+
+// estimateFreeBytes returns what the quota and the disk leave for further copies, without touching the disk.
+func (s *Store) estimateFreeBytes() int64 {
+	limit := int64(wire.MaxDeclaredBytes)
+	for _, other := range [...]int64{s.quotaBytes.Load(), s.diskCapacityBytes.Load()} {
+		if other > 0 {
+			limit = min(limit, other)
+		}
+	}
+	return max(limit-s.usedBytes.Load(), 0)
+}
+
+// isUsingRepairReserve reports whether the store is too full to get uploads.
+func (s *Store) isUsingRepairReserve() bool {
+	freeBytes := s.estimateFreeBytes()
+	return freeBytes <= (s.usedBytes.Load()+freeBytes)/wire.RepairReserveDivisor
 }
 
 func (s *Store) isNearQuota() bool {
@@ -124,7 +142,7 @@ func (s *Store) setFailing(err error) {
 }
 
 func (s *Store) runProbes(ctx context.Context) {
-	syncTime, wasNearQuota, wasReplaced := time.Now().Add(rand.N(syncProbeInterval)), false, false
+	syncTime, wasUsingReserve, wasReplaced := time.Now().Add(rand.N(syncProbeInterval)), false, false
 	for probeTime := (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
@@ -157,13 +175,13 @@ func (s *Store) runProbes(ctx context.Context) {
 			s.setFailing(s.checkDisk())
 		}
 		s.updateFreeSpace()
-		isNearQuota := s.isNearQuota()
-		if isNearQuota && !wasNearQuota {
+		isUsingReserve := s.isUsingRepairReserve()
+		if isUsingReserve && !wasUsingReserve {
 			for _, p := range s.listPacks() {
 				s.scheduleMaintenance(p)
 			}
 		}
-		wasNearQuota = isNearQuota
+		wasUsingReserve = isUsingReserve
 	}
 }
 
@@ -279,4 +297,7 @@ func (s *Store) updateFreeSpace() {
 	isFull := IsDiskFull(s.resizeReserve())
 	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
 	s.isLowOnSpace.Store(isFull || err == nil && freeBytes < s.keptFreeBytes.Load()+minAcceptingBytes)
+	if err == nil && !s.isLoading() {
+		s.diskCapacityBytes.Store(max(s.usedBytes.Load()-s.unwrittenBytes.Load()+freeBytes-s.keptFreeBytes.Load(), 1))
+	}
 }

@@ -267,7 +267,7 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	p.unlockCommits()
 	p.writeMu.RUnlock()
 
-	shouldCompact := garbageBytes > 0 && (liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isNearQuota())
+	shouldCompact := garbageBytes > 0 && (liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isUsingRepairReserve())
 	if !shouldCompact && !pending.needsRewrite {
 		return false, nil
 	}

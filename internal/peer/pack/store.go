@@ -92,7 +92,9 @@ type Store struct {
 	uncheckedBytes                          atomic.Int64
 	inventoryVersion                        atomic.Uint64
 	isFailing, hasRecentError, isLowOnSpace atomic.Bool
-	isReadOnly                              atomic.Bool
+	// diskCapacityBytes is the usedBytes at which the disk would be full, as of the last probe. It is 0 before the first.
+	diskCapacityBytes atomic.Int64
+	isReadOnly        atomic.Bool
 }
 
 // Open finds the packs in dataDirectory, and starts the reading of their indexes, compaction, scrubbing and disk probes.

@@ -167,6 +167,7 @@ func TestQuotaRefusesAppendsButNotRemovals(t *testing.T) {
 	f.storeFiles(first, first)
 	f.expectCode(f.appendFile(second), link.CodeFull)
 	f.expectTrue(!f.GetHealth().Accepting && f.GetHealth().Serving, "health is %v", f.GetHealth())
+	f.expectTrue(f.GetHealth().FreeBytes != nil && f.GetHealth().GetFreeBytes() == max(f.quota-f.GetHealth().UsedBytes, 0), "health is %v", f.GetHealth())
 	f.expectCode(f.removeFile(first), link.CodeOK)
 	f.runBackgroundWork()
 	f.expectTrue(f.GetHealth().Accepting, "store does not accept after a removal")

@@ -1,0 +1,45 @@
+package shardleader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func TestUploadsAvoidPeersThatOtherShardsHaveFilled(t *testing.T) {
+	runSimulation(t, layout{24, 6, 4, 4}, func(s *simulation) {
+		const spaciousCount, fileBytes = 4, 1000
+		s.uploadFiles(10, fileBytes) // Their volume stays open.
+		for _, peer := range s.peers[spaciousCount:] {
+			s.editPeers(func(peer *mockPeer) { peer.freeBytes = new(int64(fileBytes - 1)) }, peer.id)
+		}
+		time.Sleep(time.Second) // The clock is virtual.
+		for _, file := range s.uploadFiles(10, fileBytes) {
+			if holderIDs := s.listDiskCopies(file); len(holderIDs) != spaciousCount || slices.Max(holderIDs) > spaciousCount {
+				s.t.Fatalf("peers %v have a file; expected the %d with room for it", holderIDs, spaciousCount)
+			}
+		}
+	})
+}
+
+func TestUploadsDoNotNeedLonePeerOfSecondZone(t *testing.T) {
+	runSimulation(t, layout{12, 6, 4, 4}, func(s *simulation) {
+		for _, peer := range s.peers {
+			s.editPeers(func(peer *mockPeer) {
+				peer.spec = proto.CloneOf(peer.spec)
+				if peer.spec.TimeZoneMinutes = proto.Int32(0); peer.id == 1 {
+					peer.spec.TimeZoneMinutes, peer.freeBytes = proto.Int32(60), new(int64(1))
+				}
+			}, peer.id)
+		}
+		time.Sleep(time.Second) // The clock is virtual.
+		files := s.uploadFiles(10, smallFileSize)
+		for _, file := range files {
+			if holderIDs := s.listDiskCopies(file); slices.Contains(holderIDs, 1) || file.volumeID != files[0].volumeID {
+				s.t.Fatalf("peers %v have a file in volume %x; expected volume %x, without peer 1", holderIDs, file.volumeID, files[0].volumeID)
+			}
+		}
+	})
+}
