@@ -94,3 +94,16 @@ func TestSlowDestinationGetsNoRepeatedParts(t *testing.T) {
 		time.Sleep(10 * time.Minute) // The mock's messages in progress end.
 	})
 }
+
+func TestVerificationOfLargeFileKeepsToItsRate(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const partCount, partSeconds = 11, 4
+		file, start := c.addFile(1, partCount*peerwrite.PartBytes, 1), time.Now()
+		response, err := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
+			VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{1}, MaxBytesPerSecond: wire.PartSize / partSeconds,
+		})
+		if expected := (partCount - 1) * partSeconds * time.Second; err != nil || response.Failure != "" || time.Since(start).Round(time.Second) != expected {
+			t.Errorf("the verification returned %v, %v after %v; expected %v", response, err, time.Since(start), expected)
+		}
+	})
+}

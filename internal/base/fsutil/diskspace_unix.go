@@ -12,5 +12,11 @@ func GetDiskSpace(path string) (freeBytes, totalBytes int64, err error) {
 	if err := unix.Statfs(path, &status); err != nil {
 		return 0, 0, err
 	}
-	return int64(uint64(status.Bavail) * uint64(status.Bsize)), int64(uint64(status.Blocks) * uint64(status.Bsize)), nil
+	freeBytes, totalBytes = computeDiskSpace(&status)
+	return freeBytes, totalBytes, nil
+}
+
+func computeDiskSpace(status *unix.Statfs_t) (freeBytes, totalBytes int64) {
+	blockBytes := getBlockBytes(status)
+	return int64(uint64(status.Bavail) * blockBytes), int64(uint64(status.Blocks) * blockBytes)
 }

@@ -39,7 +39,9 @@ type copyJob struct {
 	destination   catalog.Holder
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
-	urgency      jobUrgency
+	// maxBytesPerSecond limits the rate of each batch, unless it is 0.
+	maxBytesPerSecond int64
+	urgency           jobUrgency
 	// mayEndEarly lets the job succeed without some of files, which a further job then copies.
 	mayEndEarly bool
 	// abandonsSlowDestination makes a gateway report a slow destination as full.
@@ -159,13 +161,16 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	if !job.samplesChunk {
 		doubleCount = c.batchTimeouts.getDoubleCount(sourceID)
 	}
+	if job.maxBytesPerSecond > 0 {
+		baseTimeout += time.Duration(min(batchBytes/job.maxBytesPerSecond, 1<<25)) * time.Second
+	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout<<doubleCount)
 	defer cancel()
 	response, err := c.callCopyFiles(ctx, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.urgency.batchUrgency != policy.UrgencyRoutine, IsLastCopy: job.urgency.batchUrgency == policy.UrgencyLastCopy,
-		IsDeferrable: job.destination.PeerID != 0, AbandonsSlowDestination: job.abandonsSlowDestination,
+		IsDeferrable: job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
 		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(),
 	})
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()

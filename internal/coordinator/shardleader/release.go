@@ -27,6 +27,7 @@ type releaseTable map[uint64]*peerRelease
 // peerRelease is one peer's request. The peer is untrusted, so a request only starts checks.
 type peerRelease struct {
 	poll       taskSlot
+	backoff    pollBackoff
 	allVolumes bool
 	volumeIDs  map[uint64]bool
 	volumes    map[uint64]*volumeRelease
@@ -77,7 +78,7 @@ func (r *releaseScheduler) pollReleases(ctx context.Context) {
 	}
 	maps.DeleteFunc(r.index.releases, func(_ uint64, release *peerRelease) bool {
 		if !release.requestTime.Equal(now) {
-			release.allVolumes, release.volumeIDs = false, nil
+			release.allVolumes, release.volumeIDs, release.backoff = false, nil, pollBackoff{}
 		}
 		return now.Sub(release.requestTime) > releaseRetention && release.taskCount == 0
 	})
@@ -92,8 +93,12 @@ func (r *releaseScheduler) pollPeer(ctx context.Context, peer *peerState, releas
 			request.HeldVolumeCount, request.WaitReason = 1, err.Error()
 		}
 	}
+	if !release.backoff.isDue(request, peer.ConnectionID) {
+		r.advanceReleases(ctx, peer, release)
+		return
+	}
 	var response *wire.PollReleasesResponse
-	peerID := peer.ID
+	peerID, connectionID := peer.ID, peer.ConnectionID
 	r.runner.startTask(ctx, taskReleasePoll, &release.poll, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, releasePollTimeout)
 		defer cancel()
@@ -103,6 +108,7 @@ func (r *releaseScheduler) pollPeer(ctx context.Context, peer *peerState, releas
 		if err != nil {
 			return
 		}
+		release.backoff.noteAnswer(request, response, connectionID)
 		release.allVolumes, release.volumeIDs = response.AllVolumes, map[uint64]bool{}
 		for _, volumeID := range response.VolumeIds {
 			if state := r.index.volumes[volumeID]; state != nil && state.volume.FindPeer(peerID) != nil {

@@ -187,6 +187,9 @@ func (c *peerVerification) readBatches(ctx context.Context, volumeID uint64, cop
 		if err != nil || len(files) == 0 {
 			return verified, bad, failed, err
 		}
+		if sumSealedSizes(files) > c.request.MaxBytes {
+			job.maxBytesPerSecond = c.request.MaxBytesPerSecond
+		}
 		_ = c.copier.copyBatch(ctx, job, files) // job has the outcome.
 		c.response.TransferredBytes += job.transferredBytes
 		verified, bad = verified.Union(job.copied), bad.Union(job.damaged)

@@ -24,6 +24,17 @@ func (p *pacer) reserveBytes(byteCount, bytesPerSecond int64) time.Duration {
 		p.paidUntil = earliest
 	}
 	delay := p.paidUntil.Sub(now)
-	p.paidUntil = p.paidUntil.Add(time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second)))
+	p.paidUntil = p.paidUntil.Add(computeSendTime(byteCount, bytesPerSecond))
 	return delay
+}
+
+// addSentBytes charges bytes that were sent since the last reserveBytes, so all of that time pays for them.
+func (p *pacer) addSentBytes(byteCount, bytesPerSecond int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.paidUntil = p.paidUntil.Add(computeSendTime(byteCount, bytesPerSecond))
+}
+
+func computeSendTime(byteCount, bytesPerSecond int64) time.Duration {
+	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
 }

@@ -207,6 +207,7 @@ func (r *jobRun) callLeader(ctx context.Context, work *peerWork, bytesPerSecond 
 		Shard: current.shard, JobId: r.job.Id, PeerId: work.peerID, FirstVolumeId: work.nextVolumeID, MaxBytes: callBytes, RefusesDeferral: refusesDeferral,
 	}
 	if bytesPerSecond > 0 {
+		request.MaxBytesPerSecond = bytesPerSecond
 		request.MaxBytes = min(bytesPerSecond, callBytes/int64(peerBurst.Seconds())) * int64(peerBurst.Seconds())
 		syncutil.Sleep(ctx, work.pacer.reserveBytes(0, bytesPerSecond))
 	}
@@ -223,7 +224,7 @@ func (r *jobRun) callLeader(ctx context.Context, work *peerWork, bytesPerSecond 
 	byteCount := response.GetTransferredBytes()
 	work.prepaidBytes, current.pendingBytes = work.prepaidBytes-byteCount, max(current.pendingBytes-byteCount, 0)
 	if bytesPerSecond > 0 {
-		work.pacer.reserveBytes(byteCount, bytesPerSecond)
+		work.pacer.addSentBytes(byteCount, bytesPerSecond)
 	}
 	return response, err
 }

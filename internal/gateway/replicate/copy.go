@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
@@ -59,6 +60,8 @@ type copyJob struct {
 	// appends has one unit acquired for each append in progress.
 	appends  *semaphore.Weighted
 	deferral deferral
+	// limiter is nil without max_bytes_per_second.
+	limiter *rate.Limiter
 
 	mutex       sync.Mutex
 	generations []uint64
@@ -93,6 +96,9 @@ func (c *Copier) CopyFiles(ctx context.Context, request *wire.CopyFilesRequest) 
 	job := &copyJob{
 		copier: c, shard: volumeShard, request: request, abort: cancel, digests: map[uint64][]byte{},
 		sourceFailures: make([]atomic.Pointer[error], len(request.SourcePeerIds)), appends: semaphore.NewWeighted(maxCopyAppendCount),
+	}
+	if request.MaxBytesPerSecond > 0 {
+		job.limiter = rate.NewLimiter(rate.Limit(request.MaxBytesPerSecond), wire.PartSize)
 	}
 	if request.DestinationPeerId != 0 {
 		c.copyDestinations.Store(job, request.DestinationPeerId)
@@ -205,6 +211,11 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	transferPart := func(ctx context.Context, index int64) error {
 		chunks := peerwrite.GetPartChunks(index, size)
 		length := chunks.GetSealedLength(size)
+		if j.limiter != nil {
+			if err := j.limiter.WaitN(ctx, int(length)); err != nil {
+				return err
+			}
+		}
 		// The peers' limits come first, so that the parts which wait for a slow one hold few of the shared buffers.
 		source := c.config.Health.GetPeer(j.getFirstSource())
 		var reservation *health.CopyReservation

@@ -1,0 +1,6 @@
+package fsutil
+
+import "golang.org/x/sys/unix"
+
+// getBlockBytes returns the unit of the block counts. Bsize is only the preferred size of a transfer.
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
