@@ -33,6 +33,8 @@ type search struct {
 	isEligible func(PeerIndex) bool
 	// reserveShare is the share of a peer's repair reserve that the volume must leave free.
 	reserveShare float64
+	// allowsPartialFit admits a peer with any free space.
+	allowsPartialFit bool
 	// costScale converts a set's cost into the unit of prices. When it is 0, only prices matter.
 	costScale float64
 	// unservedShare is that of the holder set.
@@ -128,10 +130,10 @@ func (p *Planner) selectInitialHolders(s *search, prices *holderPricing) []PeerI
 	return holders
 }
 
-// isWorthSpread is false if a search for a further zone or network has found no peer under its load limit. A few peers in
-// a zone would otherwise have to store every file.
+// isWorthSpread is false if a search for a further zone or network has found only volatile peers, or those beyond their
+// load limits. A few peers in a zone would otherwise have to store every file.
 func (s *search) isWorthSpread() bool {
-	return !s.required.zone && !s.required.network || s.bestScore < overloadPrice
+	return !s.required.zone && !s.required.network || s.bestScore < volatilePrice
 }
 
 // loadNewHolders sets p.set to holders, all of which are online, without the one at skippedIndex.
@@ -274,6 +276,10 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 
 // isEligible has the checks that read more than a peer's profile.
 func (p *Planner) isEligible(s *search, index PeerIndex) bool {
-	return !slices.Contains(p.set.excluded, index) && p.population.peers[index].space.hasRoom(s.volumeBytes, s.reserveShare) &&
+	neededBytes := s.volumeBytes
+	if s.allowsPartialFit {
+		neededBytes = 1
+	}
+	return !slices.Contains(p.set.excluded, index) && p.population.peers[index].space.hasRoom(neededBytes, s.reserveShare) &&
 		(s.isEligible == nil || s.isEligible(index))
 }

@@ -19,6 +19,9 @@ func TestFreeSpaceGoesToUploadsThenRoutineRepairsThenFilesAtRisk(t *testing.T) {
 		if (err == nil) != test.expectsUpload || isRepaired(4) != test.expectsRoutine || isRepaired(2) != test.expectsAtRisk {
 			t.Errorf("%+v: the upload returned %v; the routine repair started: %t; the one at risk: %t", test, err, isRepaired(4), isRepaired(2))
 		}
+		if !isRepaired(1) {
+			t.Errorf("no peer takes some of a volume's last copies with %d bytes free", test.freeBytes)
+		}
 		if isAccepting := population.CountAcceptingGroups() > 0; isAccepting != (test.freeBytes > capacityBytes/RepairReserveDivisor) {
 			t.Errorf("%d groups accept uploads with %d of %d bytes free", population.CountAcceptingGroups(), test.freeBytes, capacityBytes)
 		}

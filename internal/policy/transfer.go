@@ -148,10 +148,16 @@ func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIn
 		if exists && best != noPeer && population.isVolatile(best) {
 			return p.replaceVolatileDestination(volume, &s, repair, best)
 		}
-		if exists || !s.required.group {
+		switch {
+		case exists:
 			return best
+		case s.required.group:
+			s.required.group = false
+		case repair.urgency == UrgencyLastCopy && !s.allowsPartialFit:
+			s.allowsPartialFit = true // The files that fit are saved.
+		default:
+			return noPeer
 		}
-		s.required.group = false
 	}
 }
 

@@ -43,7 +43,7 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	}
 	addGauge("files_at_risk", "Files with fewer than three reachable copies, or than floor if that is lower.", float64(overview.FilesAtRisk), nil)
 	addGauge("low_copy_files", "Files with at most half of the target's copies on online and recently departed peers.", float64(overview.LowCopyFiles), nil)
-	addGauge("free_bytes", "Unused quota of the peers that are neither expired nor revoked.", float64(overview.Capacity.FreeBytes), nil)
+	addGauge("free_bytes", "Unused quota of the peers that are neither expired nor revoked, less the reserve for repair.", float64(overview.Capacity.FreeBytes), nil)
 	if days := overview.Capacity.DaysLeft; days != nil {
 		addGauge("capacity_left_seconds", "Time until the free quota is used at the last week's growth.", *days*daySeconds, nil)
 	}

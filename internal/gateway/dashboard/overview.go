@@ -68,7 +68,8 @@ type StabilityClass struct {
 type Capacity struct {
 	QuotaBytes  int64 `json:"quota_bytes"`
 	StoredBytes int64 `json:"stored_bytes"`
-	FreeBytes   int64 `json:"free_bytes"`
+	// FreeBytes omits the reserve for repair.
+	FreeBytes int64 `json:"free_bytes"`
 	// UnlimitedPeerCount is the number of peers without a quota, which add nothing to QuotaBytes and FreeBytes.
 	UnlimitedPeerCount int `json:"unlimited_peer_count"`
 	// GrowthBytesPerDay counts every copy. It is nil until the samples span minGrowthSpan, or while a shard is missing.
@@ -149,7 +150,7 @@ func (s *snapshot) summarizePeers() {
 			o.Capacity.UnlimitedPeerCount++
 		}
 		o.Capacity.StoredBytes += peer.StoredBytes
-		o.Capacity.FreeBytes += max(0, peer.QuotaBytes-peer.StoredBytes)
+		o.Capacity.FreeBytes += max(0, peer.QuotaBytes-peer.QuotaBytes/wire.RepairReserveDivisor-peer.StoredBytes)
 	}
 	o.ChurnGroupCount = len(churnGroups)
 }
