@@ -77,6 +77,8 @@ type labelTable struct {
 	groups                    []Factors
 	// defaultZone is the zone of a peer about which nothing is known.
 	defaultZone int32
+	// learnedByDeclared has, by declared network, the learned network that all of its members share, or noLabel.
+	learnedByDeclared map[int32]int32
 	// peersByComputer lists the peers of each known computer, in the order in which they joined it.
 	peersByComputer map[uint64][]PeerIndex
 }
@@ -118,6 +120,10 @@ func (t *labelTable) applySpec(labels *peerLabels, index PeerIndex, spec PeerSpe
 		labels.declaredNetwork, network = declaredNetwork, declaredNetwork
 		labels.learnedNetwork.remove(now)
 		labels.suspectedNetwork.remove(now)
+		// Otherwise learning would separate peers that declare one network.
+		if learned, isFound := t.learnedByDeclared[declaredNetwork]; isFound && learned != noLabel {
+			labels.learnedNetwork, network = learnedLabel{learned, now}, learned
+		}
 	}
 	labels.group, labels.isDeclared = t.internGroup(zone, network), true
 }
@@ -194,8 +200,9 @@ func (p *Population) learnGroups() {
 		return max(labels.declaredZone, unknownZone), labels.declaredNetwork
 	}
 	getLabels := getLearned
+	p.labels.learnedByDeclared = p.findSharedNetworks()
 	if p.countMemberGroups(getLearned) < p.countMemberGroups(getDeclared) {
-		getLabels, p.labels.defaultZone = getDeclared, unknownZone
+		getLabels, p.labels.defaultZone, p.labels.learnedByDeclared = getDeclared, unknownZone, nil
 	}
 	for index := range p.peers {
 		p.peers[index].labels.group = p.labels.internGroup(getLabels(index))
@@ -203,6 +210,21 @@ func (p *Population) learnGroups() {
 	for index := range p.peers {
 		p.updateFactors(PeerIndex(index), p.findRepresentative(PeerIndex(index)))
 	}
+}
+
+// findSharedNetworks returns the value of labelTable.learnedByDeclared.
+func (p *Population) findSharedNetworks() map[int32]int32 {
+	shared := map[int32]int32{}
+	for index := range p.peers {
+		if labels := &p.peers[index].labels; p.statuses[index].isMember {
+			if learned, isFound := shared[labels.declaredNetwork]; isFound && learned != labels.learnedNetwork.label {
+				shared[labels.declaredNetwork] = noLabel
+			} else {
+				shared[labels.declaredNetwork] = labels.learnedNetwork.label
+			}
+		}
+	}
+	return shared
 }
 
 // countMemberGroups returns the number of groups that have a member, up to minLearnedGroupCount.

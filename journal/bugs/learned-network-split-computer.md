@@ -8,9 +8,10 @@
 A container has its own host name, which was part of both IDs of a computer.
 
 **Fix.** The policy knows each peer's computer, and gives all of its peers the factors of the one with the latest evidence, as the last step.
+Learning also separated a newcomer from the peers whose network it declares. It now takes the learned network that all of those share.
 The gateway derives a computer's boot ID from the kernel's alone, which Docker, Podman and runc share with their host. Running peers need no update.
 
-**Tests.** `TestLearnedNetworkAppliesToEveryPeerOfComputer` and `TestContainersOfOneKernelAreOneComputer`. `TestComputerBootIDIsIndependentOfAddress` no longer requires a container to be a computer of its own.
+**Tests.** `TestLearnedNetworkAppliesToNewPeerOfComputerOrDeclaredNetwork` and `TestContainersOfOneKernelAreOneComputer`. `TestComputerBootIDIsIndependentOfAddress` no longer requires a container to be a computer of its own.
 
 **Cost.** Virtual machines that were cloned with their memory count as one computer until they restart, which risks no copy.
 

@@ -87,17 +87,23 @@ func TestChangedDeclarationRemovesLearnedNetworkFromHistory(t *testing.T) {
 	}
 }
 
-func TestLearnedNetworkAppliesToEveryPeerOfComputer(t *testing.T) {
-	f := newHistoryFixture(t, 1, 1)
-	spec := &wire.PeerSpec{ComputerId: 7, Network: "home"}
-	_ = f.commitObservation(&wire.Observation{PolicyMs: outageOrigin.Milliseconds(), Peers: []*wire.PeerRecord{{PeerId: 1, Spec: spec}}})
-	f.recordOutageHistory(0, 4*day)
-	r := f.loadTable(4 * day)
-	const newPeerID = 100
-	r.publish(r.putPeer(newPeerID, spec))
-	for _, elapsed := range []time.Duration{4 * day, 6 * day} {
-		if r.advance(outageOrigin + elapsed); !r.table.isOneGroup(newPeerID, 1) || !r.table.isOneGroup(newPeerID, 15) {
-			t.Errorf("on day %d, the computer's second peer is not in its learned network", elapsed/day)
+func TestLearnedNetworkAppliesToNewPeerOfComputerOrDeclaredNetwork(t *testing.T) {
+	for name, test := range map[string]struct {
+		first, second *wire.PeerSpec
+	}{
+		"computer":         {&wire.PeerSpec{ComputerId: 7}, &wire.PeerSpec{ComputerId: 7}},
+		"declared network": {&wire.PeerSpec{ComputerId: 7, Network: "home"}, &wire.PeerSpec{ComputerId: 8, Network: "home"}},
+	} {
+		f := newHistoryFixture(t, 1, 1)
+		_ = f.commitObservation(&wire.Observation{PolicyMs: outageOrigin.Milliseconds(), Peers: []*wire.PeerRecord{{PeerId: 1, Spec: test.first}}})
+		f.recordOutageHistory(0, 4*day)
+		r := f.loadTable(4 * day)
+		const newPeerID = 100
+		r.publish(r.putPeer(newPeerID, test.second))
+		for _, elapsed := range []time.Duration{4 * day, 6 * day} {
+			if r.advance(outageOrigin + elapsed); !r.table.isOneGroup(newPeerID, 1) || !r.table.isOneGroup(newPeerID, 15) {
+				t.Errorf("on day %d, the second peer of a %s is not in the learned network of the first", elapsed/day, name)
+			}
 		}
 	}
 }
