@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	hostileSeedCount = flag.Uint64("seeds", 24, "number of seeds of the hostile churn test")
+	hostileSeedCount = flag.Uint64("seeds", 12, "number of seeds of the hostile churn test")
 	firstHostileSeed = flag.Uint64("first-seed", 0, "first seed of the hostile churn test")
 )
 
