@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -89,6 +90,12 @@ func TestUndeleteAsOfNamesKeysThatItCannotRestore(t *testing.T) {
 		t.Errorf("the keys %q have failed; expected %q", failed, expected)
 	}
 	c.requireContent("family/moved", moved)
+
+	log, err := os.ReadFile(c.GetNode("gateway-0").LogFile)
+	const record = "msg=audit action=move bucket=family key=moved destination_bucket=family destination_key=new/moved confirmed=true"
+	if c.Require(err); !strings.Contains(string(log), record) {
+		t.Errorf("the audit log lacks %q", record)
+	}
 }
 
 func TestUndeletesUnderShortenedRetentionStayWithinQuota(t *testing.T) {

@@ -107,23 +107,28 @@ func getAuditAction(change *wire.ChangeName) string {
 		return "purge"
 	case change.Restored != nil && !condition.GetIsEqual():
 		return "undelete"
+	// Only the delete of a move's source names a reference.
+	case change.Kind == wire.ChangeName_KIND_DELETE && len(condition.GetReference()) > 0:
+		return "move"
 	case change.Kind == wire.ChangeName_KIND_DELETE:
 		return "delete"
 	case change.Kind != wire.ChangeName_KIND_PUT || condition.GetIsAbsent() || condition.GetIsEqual():
 		return ""
-	// A put that names the version it follows keeps that version's content. One that names itself only looks up its request key.
+	// A put that names the version it follows keeps that version's content.
 	case len(condition.GetReference()) > 0:
-		if bytes.Equal(condition.Reference, change.Object.GetReference()) {
-			return ""
-		}
 		return "update"
 	}
 	return "overwrite"
 }
 
-func describeAuditSubject(change *wire.ChangeName) []any {
+// moveDestinationKey has the destination's Name in the context of the delete of a move's source.
+type moveDestinationKey struct{}
+
+func describeAuditSubject(ctx context.Context, change *wire.ChangeName) []any {
 	subject := []any{"bucket", change.Bucket, "key", change.Key}
-	if change.Restored != nil {
+	if destination, isMove := ctx.Value(moveDestinationKey{}).(Name); isMove {
+		subject = append(subject, "destination_bucket", destination.Bucket, "destination_key", destination.Key)
+	} else if change.Restored != nil {
 		subject = append(subject, "version", wire.FormatVersionID(change.Restored.VersionId))
 	} else if change.RemovedVersionId != nil {
 		subject = append(subject, "version", wire.FormatVersionID(*change.RemovedVersionId))
@@ -134,7 +139,7 @@ func describeAuditSubject(change *wire.ChangeName) []any {
 // logIntent precedes a command that may remove an object.
 func (s *Store) logIntent(ctx context.Context, change *wire.ChangeName) {
 	if action := getAuditAction(change); action != "" {
-		auth.GetActor(ctx).LogIntent(s.config.Logger, action, describeAuditSubject(change)...)
+		auth.GetActor(ctx).LogIntent(s.config.Logger, action, describeAuditSubject(ctx, change)...)
 	}
 }
 
@@ -148,6 +153,6 @@ func (s *Store) logChange(ctx context.Context, change *wire.ChangeName, result *
 		if isUnknown {
 			err = gateway.ErrUnavailable
 		}
-		auth.GetActor(ctx).LogChange(s.config.Logger, action, err, describeAuditSubject(change)...)
+		auth.GetActor(ctx).LogChange(s.config.Logger, action, err, describeAuditSubject(ctx, change)...)
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
-	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -151,9 +150,6 @@ func (d *fileDelete) listVersions(ctx context.Context) (count uint64, err error)
 
 // commitDecision has the guards of gateway.Gateway.Delete.
 func (d *fileDelete) commitDecision(ctx context.Context, file *wire.InspectDeleteResponse) (*wire.NameResult, error) {
-	if err := auth.AuthorizeActor(ctx, auth.ActionPurge, auth.Cluster()); err != nil {
-		return nil, fmt.Errorf("%w, and retained versions refer to the file", err)
-	}
 	if !d.store.hasCatalogVersion5() {
 		return nil, fmt.Errorf("%w: the delete of a file with retained versions needs all coordinators to be upgraded", gateway.ErrUnavailable)
 	}

@@ -142,7 +142,7 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 	case retention == 0:
 		deletion.RetentionMs = new(minMoveRetention.Milliseconds())
 	}
-	_, err = t.deleteName(ctx, deletion, func() error {
+	_, err = t.deleteName(context.WithValue(ctx, moveDestinationKey{}, t.destination), deletion, func() error {
 		// The user of a client that gave up may rely on the source, and remove the destination.
 		return cmp.Or(t.checkMoveDestination(ctx, t.source, t.destination, reference), changeguard.CheckRecentVersion(ctx, reference))
 	})
