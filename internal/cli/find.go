@@ -67,10 +67,10 @@ leading slash the whole key. A time is a year, a month, a date or a date with a 
 // parsePeriodStart is parseTime, and also accepts a time without its last fields.
 func parsePeriodStart(text string, location *time.Location) (time.Time, error) {
 	value, err := parseTime(text, location, "2006", "2006-01", time.DateOnly, "2006-01-02T15:04")
-	if err != nil || value.IsZero() {
+	if err != nil && !errors.Is(err, errAmbiguousTime) || value.IsZero() {
 		return value, errors.New("expected a time such as 1998, 1998-05, 1998-05-31, '1998-05-31 09:00' or 1998-05-31T09:00:00Z")
 	}
-	return value, nil
+	return value, err
 }
 
 func (f *findFlags) findObjects(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) (err error) {

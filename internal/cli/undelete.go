@@ -51,6 +51,8 @@ After an interruption, run the recursive command again.`,
 func parseAsOf(text string, now time.Time) (time.Time, error) {
 	asOf, err := parseTime(text, now.Location())
 	switch {
+	case errors.Is(err, errAmbiguousTime):
+		return asOf, cliutil.UsageErrorf("--as-of is %.60q: %v", text, err)
 	case err != nil || asOf.Unix() < 0:
 		return asOf, cliutil.UsageErrorf("--as-of is %.60q; expected a time such as 2024-05-31T09:00:00Z, or '2024-05-31 09:00:00' in local time", text)
 	case asOf.After(now.Add(maxClockSkew)):
@@ -63,12 +65,31 @@ func parseAsOf(text string, now time.Time) (time.Time, error) {
 func parseTime(text string, location *time.Location, otherLayouts ...string) (value time.Time, err error) {
 	// RFC 3339 allows lower case, and a space in place of the T.
 	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
-	for _, layout := range append([]string{time.RFC3339, "2006-01-02T15:04:05"}, otherLayouts...) {
+	if value, err = time.Parse(time.RFC3339, normalized); err == nil {
+		return value, nil
+	}
+	for _, layout := range append([]string{"2006-01-02T15:04:05"}, otherLayouts...) {
 		if value, err = time.ParseInLocation(layout, normalized, location); err == nil {
-			break
+			return value, checkUnambiguous(value)
 		}
 	}
 	return value, err
+}
+
+var errAmbiguousTime = errors.New("that local time occurs twice, because the clocks are set back")
+
+// checkUnambiguous fails if another instant has the local time of value.
+func checkUnambiguous(value time.Time) error {
+	_, offset := value.Zone()
+	start, end := value.ZoneBounds()
+	for _, neighbor := range []time.Time{start.Add(-time.Second), end} {
+		_, otherOffset := neighbor.In(value.Location()).Zone()
+		other := value.Add(time.Duration(offset-otherOffset) * time.Second)
+		if _, actualOffset := other.Zone(); actualOffset == otherOffset && otherOffset != offset {
+			return fmt.Errorf("%w; pass %s or %s", errAmbiguousTime, value.Format(time.RFC3339Nano), other.Format(time.RFC3339Nano))
+		}
+	}
+	return nil
 }
 
 func (f *undeleteFlags) parseOptions(run *batchRun) (options client.UndeleteOptions, err error) {
