@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 
 // MaxBulkChanges is the most changes of one ApplyChanges.
 const MaxBulkChanges = 1000
+
+// shrinkDivisor divides the size of a request whose versions have expired on its way.
+const shrinkDivisor = 4
 
 // The values of BulkChange.Action. Each does what DeleteObject, PurgeObject, CopyObject, MoveObject or Undelete does.
 const (
@@ -95,30 +99,37 @@ type bulkOperation struct {
 	outcomes []ChangeOutcome
 }
 
-// runAttempt fails if a change is left for another gateway.
+// runAttempt fails if a change is left for another gateway. The version that a move names expires, so on a slow connection the
+// requests shrink until the repetition arrives in time.
 func (b *bulkOperation) runAttempt(attempt *attempt) (lastErr error) {
-	sent := b.pending
-	for b.pending = nil; len(sent) > 0; {
+	queue, maxCount := b.pending, MaxBulkChanges
+	// The first repeatedCount changes of queue got their versions from the last response.
+	repeatedCount := 0
+	for b.pending = nil; len(queue) > 0; {
+		sent := queue[:cmp.Or(repeatedCount, min(len(queue), maxCount))]
 		results, err := b.sendChanges(attempt, sent)
 		if err != nil {
-			b.pending = append(b.pending, sent...)
+			b.pending = append(b.pending, queue...)
 			return err
 		}
 		attempt.hasProgress.Store(true)
 		var repeated []*pendingChange
+		isTooSlow := false
 		for index, change := range sent {
-			switch result := results[index]; {
+			switch result, renewalCount := results[index], change.renewalCount; {
 			case result.Error == nil:
 				b.outcomes[change.index].IsUnchanged = result.IsUnchanged
 			case change.adoptVersion(result.Error):
-				repeated = append(repeated, change)
+				repeated, isTooSlow = append(repeated, change), isTooSlow || repeatedCount > 0 && change.renewalCount > renewalCount
 			case errors.Is(result.Error, ErrUnavailable):
 				b.pending, lastErr = append(b.pending, change), result.Error
 			default:
 				b.outcomes[change.index].Err = result.Error
 			}
 		}
-		sent = repeated
+		if queue, repeatedCount = append(repeated, queue[len(sent):]...), len(repeated); isTooSlow {
+			maxCount, repeatedCount = max(len(sent)/shrinkDivisor, 1), 0
+		}
 	}
 	return lastErr
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -72,15 +73,19 @@ func (c *changeState) adoptVersion(err error) bool {
 	if c == nil || !ok || response.Version == "" || c.versionCount > maxVersionCount {
 		return false
 	}
-	switch state, _, _ := strings.Cut(response.Version, "."); {
-	case !strings.Contains(c.version, state+"."):
+	state, _, _ := strings.Cut(response.Version, ".")
+	named := strings.Split(c.version, ", ")
+	// A renewed version replaces the expired one.
+	others := slices.DeleteFunc(slices.Clone(named), func(version string) bool { return strings.HasPrefix(version, state+".") })
+	switch {
+	case len(others) == len(named):
 		c.versionCount++
 	case c.renewalCount == maxRenewalCount:
 		return false
 	default:
 		c.renewalCount++
 	}
-	c.version += ", " + response.Version
+	c.version = strings.Join(append(others, response.Version), ", ")
 	return true
 }
 

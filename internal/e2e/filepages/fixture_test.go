@@ -43,6 +43,7 @@ func TestFileBrowser(t *testing.T) {
 	for name, run := range map[string]func(*page){
 		"keyboard": testKeyboardOnPhone, "upload": testUpload, "hostile": testHostileNamesAndContent, "limits": testLimitedCredentials,
 		"camera": testUploadOfCameraFiles, "paging": testPagingAndSearch, "video": testDroppedVideoPlays, "tickets": testTickets, "zip": testArchive, "zip64": testLargeArchive,
+		"slow-moves": testMovesShrinkUntilVersionsArriveInTime,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,7 +2,7 @@
 
 const requestTimeoutMs = 60000;
 const maxRetryDelayMs = 15000;
-const maxVersionAttempts = 8;
+const maxVersionAttempts = 8, maxRenewalCount = 16;
 
 export const connection = { token: "", onUnauthorized: () => {} };
 
@@ -86,17 +86,28 @@ export async function callAPI(method, url, options = {}) {
 }
 
 // Makes up to 1,000 changes in a bucket, and repeats each as callAPI would. Returns the error of each change, or null.
+// The version of a move, STATE.TIME, expires. So on a slow connection the requests shrink until the repetition arrives in time.
 export async function applyChanges(bucket, changes, options) {
-  const headers = { "Idempotency-Key": createIdempotencyKey() }, states = changes.map((change) => ({ change, versions: ["none"], error: null }));
-  for (let pending = states, retryCount = 0; pending.length;) {
-    const body = JSON.stringify({ changes: pending.map(({ change, versions }) => ({ ...change, replaces: versions.join(", ") })) });
+  const headers = { "Idempotency-Key": createIdempotencyKey() }, getState = (version) => version.split(".")[0];
+  const states = changes.map((change) => ({ change, versions: ["none"], renewalCount: 0, error: null }));
+  for (let queue = states, maxCount = states.length, repeatedCount = 0, retryCount = 0; queue.length;) {
+    const sent = queue.slice(0, repeatedCount || maxCount);
+    const body = JSON.stringify({ changes: sent.map(({ change, versions }) => ({ ...change, replaces: versions.join(", ") })) });
     const { results } = await callAPI("POST", formatBucketURL(bucket, "/bulk"), { ...options, headers, body, timeoutMs: requestTimeoutMs });
-    pending = pending.filter((state, index) => {
+    let isTooSlow = false;
+    const repeated = sent.filter((state, index) => {
       const { status, error } = results[index];
       state.error = error ? Object.assign(new Error(error.message), { status, code: error.code }) : null;
-      return status === 428 ? state.versions.push(error.version) <= maxVersionAttempts : error && isTemporary(state.error);
+      if (status !== 428) return error && isTemporary(state.error);
+      const others = state.versions.filter((version) => getState(version) !== getState(error.version)), isRenewal = others.length < state.versions.length;
+      isTooSlow ||= isRenewal && repeatedCount > 0;
+      state.versions = [...others, error.version];
+      return isRenewal ? ++state.renewalCount <= maxRenewalCount : state.versions.length <= maxVersionAttempts;
     });
-    const delayed = pending.find(({ error }) => isTemporary(error));
+    queue = [...repeated, ...queue.slice(sent.length)];
+    repeatedCount = isTooSlow ? 0 : repeated.length;
+    if (isTooSlow) maxCount = Math.ceil(sent.length / 4);
+    const delayed = repeated.find(({ error }) => isTemporary(error));
     if (delayed) await waitForRetry(delayed.error, retryCount++, options);
   }
   return states.map(({ error }) => error);
