@@ -6,12 +6,15 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -113,6 +116,39 @@ func TestStoppingGatewayFinishesDownload(t *testing.T) {
 	}
 	if body, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(body, file.Content) {
 		t.Errorf("the download has %d bytes, with error %v; expected the file's %d", len(body), err, len(file.Content))
+	}
+	waitForExit(c, "gateway-0")
+}
+
+// The gateway's handler returns long before its client has the file. HAProxy ends that download if the gateway exits meanwhile.
+func TestStoppingGatewayFinishesSlowDownloadBehindHAProxy(t *testing.T) {
+	c := clustertest.Start(t, func(options *localcluster.Options) {
+		options.Peers, options.GatewayCount = localcluster.GeneratePeers(4), 3
+	})
+	file, gatewayURL, s3URL := c.Upload(clustertest.MakeContent(12<<20)), c.Manifest().Gateways[0], c.Manifest().S3.Endpoints[0]
+	b := startBalancer(c, []string{gatewayURL, gatewayURL, gatewayURL}, []string{s3URL, s3URL, s3URL})
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: b.client.Transport.(*http.Transport).TLSClientConfig.RootCAs}}
+	defer transport.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(t.Context(), "GET", b.apiURL+"/v1/files/"+file.Hash, nil)
+	c.Require(err)
+	request.Header.Set("Authorization", "Bearer "+c.Manifest().Token)
+	var response *http.Response
+	c.WaitUntil(func() error {
+		if response, err = (&http.Client{Transport: transport, Timeout: 2 * time.Minute}).Do(request); err == nil && response.StatusCode != http.StatusOK {
+			return errors.Join(fmt.Errorf("the status is %d", response.StatusCode), response.Body.Close())
+		}
+		return err
+	})
+	defer response.Body.Close()
+
+	c.Require(syscall.Kill(c.GetNode("gateway-0").PID, syscall.SIGTERM))
+	var body bytes.Buffer
+	for err == nil {
+		_, err = io.CopyN(&body, response.Body, 64<<10)
+		time.Sleep(100 * time.Millisecond) // This sets the client's rate.
+	}
+	if !errors.Is(err, io.EOF) || !bytes.Equal(body.Bytes(), file.Content) {
+		t.Errorf("the download has %d bytes, with error %v; expected the file's %d", body.Len(), err, len(file.Content))
 	}
 	waitForExit(c, "gateway-0")
 }

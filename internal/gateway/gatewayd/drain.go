@@ -19,13 +19,10 @@ const (
 	drainPollInterval = 10 * time.Millisecond
 )
 
-// drainState is what a stop waits for before it closes the listeners. A balancer may end a gateway's running requests once
-// that refuses connections.
+// drainState takes a stopping gateway out of its balancers' pools.
 type drainState struct {
-	isStopping, isOutOfPool atomic.Bool
-	probes                  probeTracker
-	// earlierRequestCount is the number of running requests that began before isOutOfPool was set.
-	earlierRequestCount atomic.Int64
+	isStopping atomic.Bool
+	probes     probeTracker
 }
 
 // wrapHandler ends each connection after its next response once the gateway stops. net/http sends GOAWAY for that header in
@@ -36,10 +33,6 @@ func (s *drainState) wrapHandler(handler http.Handler) http.Handler {
 			if writer.Header().Set("Connection", "close"); request.ContentLength != 0 {
 				writer = &closingWriter{writer}
 			}
-		}
-		if !s.isOutOfPool.Load() {
-			s.earlierRequestCount.Add(1)
-			defer s.earlierRequestCount.Add(-1)
 		}
 		handler.ServeHTTP(writer, request)
 	})
@@ -58,12 +51,7 @@ func (w *closingWriter) WriteHeader(status int) {
 // leavePool fails /healthz, and returns when every balancer has noticed that.
 func (s *drainState) leavePool(ctx context.Context) {
 	s.isStopping.Store(true)
-	waitWhile(ctx, s.probes.hasRoutingBalancer)
-	s.isOutOfPool.Store(true)
-}
-
-func waitWhile(ctx context.Context, isPending func() bool) {
-	for isPending() {
+	for s.probes.hasRoutingBalancer() {
 		if !syncutil.Sleep(ctx, drainPollInterval) {
 			return
 		}
@@ -77,9 +65,16 @@ func (d *daemon) stopServing(ctx context.Context, endpoints []endpoint) {
 	d.redirects.WaitForArrivals(ctx)
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	closeTime := time.Now().Add(requestTimeout - minShutdownTime)
-	waitWhile(ctx, func() bool { return d.drain.earlierRequestCount.Load() > 0 && time.Now().Before(closeTime) })
+	// The ports stay open meanwhile, because a balancer may end a gateway's responses once that refuses connections.
+	drainContext, cancelDrain := context.WithTimeout(ctx, requestTimeout-minShutdownTime)
+	defer cancelDrain()
 	var tasks sync.WaitGroup
+	for _, current := range endpoints {
+		if current.drain != nil {
+			tasks.Go(func() { _ = current.drain(drainContext) }) // The shutdown reports what is unfinished.
+		}
+	}
+	tasks.Wait()
 	tasks.Go(func() { d.peers.WaitForMovingPeers(ctx) })
 	for _, current := range endpoints {
 		tasks.Go(func() {

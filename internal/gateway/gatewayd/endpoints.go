@@ -24,8 +24,9 @@ import (
 
 // endpoint is an HTTP server.
 type endpoint struct {
-	serve    func() error
-	shutdown func(context.Context) error
+	serve func() error
+	// drain is nil for the server of other gateways.
+	drain, shutdown func(context.Context) error
 }
 
 // wrapReads serves handler to other gateways, and returns the handler for clients. isProxied is an argument of
@@ -37,7 +38,7 @@ func (d *daemon) wrapReads(name readproxy.Endpoint, handler http.Handler, isProx
 
 func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listener net.Listener) endpoint {
 	server := httpserver.New(httpserver.Config{Handler: d.drain.wrapHandler(handler), TLS: tlsConfig, Logger: d.config.Logger})
-	return endpoint{shutdown: server.Shutdown, serve: func() error {
+	return endpoint{drain: server.Drain, shutdown: server.Shutdown, serve: func() error {
 		if err := server.Serve(listener); err != nil {
 			return fmt.Errorf("serve HTTP address: %w", err)
 		}

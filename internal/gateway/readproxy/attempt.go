@@ -2,6 +2,7 @@ package readproxy
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,20 @@ type attempt struct {
 	addresses []string
 	// isDecided is set by the response's header, or by the decision to use another gateway, whichever comes first.
 	isDecided atomic.Bool
+	// waitsForClient is set between the reads of the response's body. The rest of that may be in the sockets, and outlast its gateway.
+	waitsForClient atomic.Bool
+}
+
+// watchedBody maintains attempt.waitsForClient.
+type watchedBody struct {
+	io.ReadCloser
+	attempt *attempt
+}
+
+func (b watchedBody) Read(buffer []byte) (int, error) {
+	b.attempt.waitsForClient.Store(false)
+	defer b.attempt.waitsForClient.Store(true)
+	return b.ReadCloser.Read(buffer)
 }
 
 func (a *attempt) getAddress() string { return a.addresses[len(a.addresses)-1] }
@@ -27,7 +42,7 @@ func (a *attempt) getAddress() string { return a.addresses[len(a.addresses)-1] }
 func (a *attempt) waitForSilence(ctx context.Context) {
 	for answeredAt := time.Now(); syncutil.Sleep(ctx, searchInterval); {
 		switch {
-		case a.targets.isResponsive(ctx, a.getAddress()):
+		case a.waitsForClient.Load() || a.targets.isResponsive(ctx, a.getAddress()):
 			answeredAt = time.Now()
 		case time.Since(answeredAt) >= maxSilence:
 			return

@@ -30,6 +30,12 @@ func refuseRead(writer http.ResponseWriter, _ func(time.Duration)) {
 
 // readThroughTargets returns the body of one proxied read. The gateways answer searches in the order of targets.
 func readThroughTargets(t *testing.T, targets []mockTarget) string {
+	recorder := httptest.NewRecorder()
+	serveThroughTargets(t, targets, recorder)
+	return recorder.Body.String()
+}
+
+func serveThroughTargets(t *testing.T, targets []mockTarget, client http.ResponseWriter) {
 	directory, muxes, listeners := &wire.Directory{}, map[string]*link.Mux{}, map[string]net.Listener{}
 	for index, serve := range targets {
 		address, isPaused := fmt.Sprintf("gateway-%d:1", index), &atomic.Bool{}
@@ -63,9 +69,7 @@ func readThroughTargets(t *testing.T, targets []mockTarget) string {
 		time.Sleep(searchTimeout)
 	})
 	local := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "local") })
-	recorder := httptest.NewRecorder()
-	proxy.Wrap(EndpointS3, local, func(*http.Request) bool { return true }).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
-	return recorder.Body.String()
+	proxy.Wrap(EndpointS3, local, func(*http.Request) bool { return true }).ServeHTTP(client, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 }
 
 func TestProxiedReadOutlastsFailedTargets(t *testing.T) {
@@ -109,4 +113,54 @@ func TestProxiedReadOutlastsFailedTargets(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowClient takes writeTime for each write, and records when it was first flushed.
+type slowClient struct {
+	*httptest.ResponseRecorder
+	writeTime time.Duration
+	flushedAt time.Time
+}
+
+func (c *slowClient) Write(data []byte) (int, error) {
+	time.Sleep(c.writeTime)
+	return c.ResponseRecorder.Write(data)
+}
+
+func (c *slowClient) Flush() {
+	if c.flushedAt.IsZero() && c.Body.Len() > 0 {
+		c.flushedAt = time.Now()
+	}
+}
+
+func TestWaitForSlowClientIsNoSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &slowClient{ResponseRecorder: httptest.NewRecorder(), writeTime: 2 * maxSilence}
+		// The gateway answers no search any more, like one that has exited, and its socket delivers the rest.
+		serveThroughTargets(t, []mockTarget{func(writer http.ResponseWriter, pause func(time.Duration)) {
+			writer.Header().Set("Content-Length", "8")
+			fmt.Fprint(writer, "head")
+			_ = http.NewResponseController(writer).Flush()
+			pause(2 * maxSilence)
+			fmt.Fprint(writer, "tail")
+		}}, client)
+		if body := client.Body.String(); body != "headtail" {
+			t.Errorf("the body is %q; expected headtail", body)
+		}
+	})
+}
+
+func TestDownloadPageIsStreamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, startTime := &slowClient{ResponseRecorder: httptest.NewRecorder()}, time.Now()
+		serveThroughTargets(t, []mockTarget{func(writer http.ResponseWriter, _ func(time.Duration)) {
+			writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+			fmt.Fprint(writer, "progress")
+			_ = http.NewResponseController(writer).Flush()
+			time.Sleep(time.Hour)
+		}}, client)
+		if client.flushedAt.IsZero() || client.flushedAt.Sub(startTime) >= time.Hour {
+			t.Errorf("the page's start was flushed at %v; expected that before its end", client.flushedAt)
+		}
+	})
 }

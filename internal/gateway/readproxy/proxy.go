@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"sync"
 	"time"
 
@@ -141,6 +142,7 @@ func (p *Proxy) forwardRequest(writer http.ResponseWriter, request *http.Request
 			if current.isDecided.Swap(true) {
 				return context.Canceled
 			}
+			response.Body = watchedBody{response.Body, current}
 			return p.prepareResponse(response)
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) { failure = err },
@@ -159,10 +161,11 @@ func (p *Proxy) prepareResponse(response *http.Response) error {
 	if response.Header[owner.GatewayHeader] != nil {
 		response.Header.Set(owner.GatewayHeader, owner.ComputeGatewayID(p.config.Address).String())
 	}
-	if response.ContentLength >= 0 {
+	// The download page shows its progress while it arrives.
+	if response.ContentLength >= 0 || strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
 		return nil
 	}
-	// Only pages of listings lack a length, without which the client could not detect a truncation.
+	// Otherwise only pages of listings lack a length, without which the client could not detect a truncation.
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
@@ -191,3 +194,4 @@ type pacedWriter struct {
 
 func (w pacedWriter) WriteHeader(status int)         { w.body.WriteHeader(status) }
 func (w pacedWriter) Write(data []byte) (int, error) { return w.body.Write(data) }
+func (w pacedWriter) Unwrap() http.ResponseWriter    { return w.ResponseWriter }

@@ -42,6 +42,9 @@ const (
 	lingerTimeout = time.Second
 )
 
+// finalPing follows the last response of a draining connection. Its acknowledgement shows that the client has read them all.
+var finalPing = [8]byte{'f', 'i', 'n', 'a', 'l'}
+
 // Transport is a connection after its handshake. One goroutine reads it, and one at a time writes.
 type Transport interface {
 	io.Reader
@@ -179,7 +182,10 @@ func (c *conn) restartCloseTimer() {
 	switch {
 	case c.handlerCount > 0 || c.isClosing:
 	case c.isDraining:
-		c.closeTimer.Reset(lingerTimeout)
+		// The socket may still hold megabytes, which a close would discard at the client's next frame.
+		c.queueControl(c.controlFramer.WritePing(false, finalPing))
+		_, writeDeadline := c.transport.GetDeadlines()
+		c.closeTimer.Reset(max(time.Until(writeDeadline), lingerTimeout))
 	default:
 		c.closeTimer.Reset(c.IdleTimeout)
 	}
@@ -267,6 +273,8 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			c.queueControl(c.controlFramer.WritePing(true, frame.Data))
+		} else if frame.Data == finalPing && c.isDraining && c.handlerCount == 0 && !c.isClosing {
+			c.closeTimer.Reset(lingerTimeout)
 		}
 	case *http2.GoAwayFrame:
 		c.startDraining()

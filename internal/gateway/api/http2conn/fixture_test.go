@@ -109,7 +109,9 @@ func (c *rawClient) startReading() *rawClient {
 			case *http2.GoAwayFrame:
 				c.events <- fmt.Sprintf("goaway %d %v", frame.LastStreamID, frame.ErrCode)
 			case *http2.PingFrame:
-				c.events <- "pong"
+				if frame.IsAck() {
+					c.events <- "pong"
+				}
 			}
 		}
 	}()

@@ -40,10 +40,7 @@ func getReplayConn(conn net.Conn) *replayConn {
 	return nil
 }
 
-func (c *replayConn) Close() error {
-	c.entry.removeEntry()
-	return c.Conn.Close()
-}
+func (c *replayConn) Close() error { return c.entry.closeConnection(c.Conn.Close) }
 
 func (c *replayConn) Read(buffer []byte) (int, error) {
 	// After a header, and possibly before endHeader, another goroutine of net/http reads one byte to detect a disconnect.

@@ -46,6 +46,6 @@ func (s *Server) serveHTTP2(secure *tls.Conn) {
 	http2conn.Serve(ctx, http2Transport{secure, &socket.progress}, http2conn.Config{
 		Handler:        http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.serveOnEntry(socket.entry, writer, request) }),
 		PrefaceTimeout: s.standard.ReadHeaderTimeout, IdleTimeout: s.standard.IdleTimeout, MaxHeaderBytes: maxHeaderBytes + 10*http2FieldBytes,
-		Workers: &s.workers, Budget: s.http2Budget, Draining: s.draining, Logger: s.logger,
+		Workers: &s.workers, Budget: s.http2Budget, Draining: socket.entry.draining, Logger: s.logger,
 	})
 }

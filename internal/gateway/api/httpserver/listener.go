@@ -26,6 +26,10 @@ type connectionTable struct {
 type connectionEntry struct {
 	table  *connectionTable
 	socket net.Conn
+	// draining ends when the connection should close after its running requests.
+	draining context.Context
+	// isProxied is set by a request with X-Forwarded-For.
+	isProxied, isClosed atomic.Bool
 	// requestCount is the number of running handlers. Without one, the connection waits for a request.
 	requestCount atomic.Int32
 	// waitStart is the Unix time in nanoseconds of the accept or the latest response's end.
@@ -34,7 +38,7 @@ type connectionEntry struct {
 
 // addConnection closes a connection that waits for a request if the table is full, so that silent clients cannot lock
 // others out. It returns nil if every connection has a running request.
-func (t *connectionTable) addConnection(socket net.Conn) *connectionEntry {
+func (t *connectionTable) addConnection(socket net.Conn, draining context.Context) *connectionEntry {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.entries) >= t.maxCount {
@@ -45,7 +49,7 @@ func (t *connectionTable) addConnection(socket net.Conn) *connectionEntry {
 		delete(t.entries, victim)
 		_ = victim.socket.Close()
 	}
-	entry := &connectionEntry{table: t, socket: socket}
+	entry := &connectionEntry{table: t, socket: socket, draining: draining}
 	entry.waitStart.Store(time.Now().UnixNano())
 	t.entries[entry] = struct{}{}
 	return entry
@@ -68,7 +72,31 @@ func (t *connectionTable) selectVictim() (victim *connectionEntry) {
 	return victim
 }
 
-func (e *connectionEntry) beginRequest() { e.requestCount.Add(1) }
+// hasEntry reports whether isSelected is true for an open connection.
+func (t *connectionTable) hasEntry(isSelected func(*connectionEntry) bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for entry := range t.entries {
+		if isSelected(entry) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *connectionTable) closeSockets() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for entry := range t.entries {
+		_ = entry.socket.Close()
+	}
+}
+
+func (e *connectionEntry) beginRequest(request *http.Request) {
+	if e.requestCount.Add(1); request.Header["X-Forwarded-For"] != nil {
+		e.isProxied.Store(true)
+	}
+}
 
 func (e *connectionEntry) endRequest() {
 	e.waitStart.Store(time.Now().UnixNano())
@@ -103,7 +131,11 @@ func (l limitingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		switch entry := s.connections.addConnection(socket); {
+		draining := s.draining
+		if draining.Err() != nil {
+			draining = s.stopping
+		}
+		switch entry := s.connections.addConnection(socket, draining); {
 		case entry == nil:
 			_ = socket.Close()
 		case s.tlsConfig == nil:
@@ -117,7 +149,7 @@ func (l limitingListener) Accept() (net.Conn, error) {
 
 func (s *Server) acceptSecureConn(entry *connectionEntry) {
 	goroutine.GrowStack()
-	ctx, cancel := context.WithTimeout(s.draining, s.standard.ReadHeaderTimeout)
+	ctx, cancel := context.WithTimeout(entry.draining, s.standard.ReadHeaderTimeout)
 	defer cancel()
 	secure := tls.Server(&coalescingConn{Conn: rawsocket.Wrap(entry.socket), entry: entry}, s.tlsConfig)
 	// net/http also gets a failed connection, to log the error and to answer a client that sent plain HTTP.

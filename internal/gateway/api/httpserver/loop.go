@@ -38,7 +38,7 @@ func newReadLoop(server *Server, conn net.Conn, buffers *bufio.ReadWriter) *read
 	l := &readLoop{server: server, conn: getReplayConn(conn), reader: buffers.Reader, watchEnded: make(chan struct{}, 1)}
 	l.conn.unreadBuffered(l.reader)
 	l.reader.Reset(l.conn)
-	l.response = response{conn: l.conn.Conn, draining: server.draining, header: http.Header{}, output: buffers.AvailableBuffer()}
+	l.response = response{conn: l.conn.Conn, draining: l.conn.entry.draining, header: http.Header{}, output: buffers.AvailableBuffer()}
 	l.watchTimer = time.AfterFunc(time.Hour, l.watchClient)
 	return l
 }
@@ -51,8 +51,7 @@ func (l *readLoop) serveRequests(first *http.Request) {
 			_ = l.conn.Close()
 		}
 	}()
-	defer context.AfterFunc(l.server.closed, func() { _ = l.conn.Close() })()
-	defer context.AfterFunc(l.server.draining, l.interruptIfIdle)()
+	defer context.AfterFunc(l.conn.entry.draining, l.interruptIfIdle)()
 	for request := first; l.serveRequest(request) && l.waitForRequest(); {
 		if request = l.parser.takePlainRead(l.reader); request == nil {
 			l.conn.unreadBuffered(l.reader)
@@ -72,7 +71,7 @@ func (l *readLoop) serveRequest(request *http.Request) bool {
 	l.isHandling.Store(true)
 	l.watchTimer.Reset(watchDelay)
 	defer l.stopWatching()
-	l.conn.entry.beginRequest()
+	l.conn.entry.beginRequest(request)
 	defer l.conn.entry.endRequest()
 	l.server.serveWithinLimit(&l.response, request)
 	return l.response.finish()
@@ -108,7 +107,7 @@ func (l *readLoop) waitForRequest() bool {
 	// TLS can write while it reads, so this also replaces the response's deadline.
 	_ = l.conn.SetDeadline(time.Now().Add(l.server.standard.IdleTimeout))
 	l.isIdle.Store(true)
-	if l.server.draining.Err() != nil {
+	if l.conn.entry.draining.Err() != nil {
 		return false
 	}
 	_, err := l.reader.Peek(len("GET "))

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/http2conn"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
@@ -33,6 +34,7 @@ const (
 	defaultHeaderTimeout  = 15 * time.Second
 	defaultIdleTimeout    = 2 * time.Minute
 	defaultMaxConnections = 16384
+	drainPollInterval     = 10 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -65,9 +67,9 @@ type Server struct {
 	// headerBytes is headerMeter.sharedBytes.
 	headerBytes atomic.Int64
 	http2Budget *http2conn.Budget
-	// draining ends when Shutdown begins, and closed when it stops waiting for requests.
-	draining, closed          context.Context
-	startDraining, closeLoops context.CancelFunc
+	// draining ends when Drain or Shutdown begins, stopping when Shutdown begins, and closed when that stops waiting.
+	draining, stopping, closed               context.Context
+	startDraining, startStopping, closeLoops context.CancelFunc
 }
 
 // connKey is the context key of a request's connection.
@@ -77,7 +79,8 @@ type connKey struct{}
 func New(config Config) *Server {
 	s := &Server{handler: config.Handler, returned: newReturnListener(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	s.http2Budget = http2conn.NewBudget(http2RequestBytes, http2WindowBytes)
-	s.draining, s.startDraining = context.WithCancel(context.Background())
+	s.stopping, s.startStopping = context.WithCancel(context.Background())
+	s.draining, s.startDraining = context.WithCancel(s.stopping)
 	s.closed, s.closeLoops = context.WithCancel(context.Background())
 	context.AfterFunc(s.closed, s.workers.Close)
 	s.connections.maxCount, s.connections.entries = cmp.Or(config.MaxConnections, getConnectionLimit()), map[*connectionEntry]struct{}{}
@@ -113,20 +116,38 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-// Shutdown closes idle connections and waits for running requests. If ctx ends first, it closes their connections and
-// returns the error of ctx.
+// Drain ends the open connections after their running requests, and returns once their clients have the responses. It
+// returns the error of ctx if that ends first. The server still accepts connections, and ends those of HTTP/1 after one request.
+func (s *Server) Drain(ctx context.Context) error {
+	s.startDraining()
+	return s.waitForConnections(ctx, func(entry *connectionEntry) bool { return entry.draining == s.draining })
+}
+
+func (s *Server) waitForConnections(ctx context.Context, isAwaited func(*connectionEntry) bool) error {
+	// Each call closes the connections that are idle in net/http, or have been silent since their start for 5 s.
+	for s.standard.SetKeepAlivesEnabled(false); s.connections.hasEntry(isAwaited); s.standard.SetKeepAlivesEnabled(false) {
+		if !syncutil.Sleep(ctx, drainPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Shutdown is Drain that accepts no connection. If ctx ends first, it closes all connections and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.closeLoops()
-	s.startDraining()
+	defer s.connections.closeSockets()
+	s.startStopping()
 	if err := s.standard.Shutdown(ctx); err != nil {
-		_ = s.standard.Close() // It reports only errors of listeners, which Shutdown has closed.
+		s.connections.closeSockets() // No duplicate outlasts a closed socket.
+		_ = s.standard.Close()       // It reports only errors of listeners, which Shutdown has closed.
 		return err
 	}
 	drained := make(chan struct{})
 	go func() { s.loops.Wait(); close(drained) }()
 	select {
 	case <-drained:
-		return nil
+		return s.waitForConnections(ctx, func(*connectionEntry) bool { return true })
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -151,9 +172,13 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) serveOnEntry(entry *connectionEntry, writer http.ResponseWriter, request *http.Request) {
-	entry.beginRequest()
+	entry.beginRequest(request)
 	defer entry.endRequest()
-	s.serveWithinLimit(writer, request)
+	if request.ProtoAtLeast(1, 1) {
+		s.serveWithinLimit(writer, request)
+	} else {
+		entry.runWithReset(func() { s.serveWithinLimit(writer, request) })
+	}
 }
 
 // isPlainRead reports whether a request needs nothing from the server but its response.
