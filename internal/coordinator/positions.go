@@ -58,22 +58,25 @@ func (r *loadedPeerTable) waitForPeerPositions(ctx context.Context, monitor *pee
 	}
 }
 
-// checkedNetwork delays every request that removes bytes until checked is closed.
+// checkedNetwork delays every request that removes bytes until checked is closed, unless that is nil, and waitForRecheck has succeeded.
 type checkedNetwork struct {
 	shardleader.Network
-	checked <-chan struct{}
+	checked        <-chan struct{}
+	waitForRecheck func(context.Context) error
 }
 
 func (n checkedNetwork) Route(peerID uint64) link.Caller {
 	route := n.Network.Route(peerID)
 	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
 		if request.Method == wire.Remove.ID || request.Method == wire.DropVolume.ID {
-			select {
-			case <-n.checked:
-			case <-ctx.Done():
+			if n.checked != nil {
+				select {
+				case <-n.checked:
+				case <-ctx.Done():
+				}
 			}
 			// A halt ends the leader's contexts.
-			if err := ctx.Err(); err != nil {
+			if err := n.waitForRecheck(ctx); err != nil {
 				return link.Response{}, err
 			}
 		}
@@ -81,7 +84,7 @@ func (n checkedNetwork) Route(peerID uint64) link.Caller {
 	})
 }
 
-// newShardNetwork omits the delay for a shard without volumes, which can remove only what its current term writes.
+// newShardNetwork omits the first delay for a shard without volumes, which can remove only what its current term writes.
 func (c *coordinator) newShardNetwork(group *consensus.Group, monitor *peerposition.Monitor) shardleader.Network {
 	var volumeIDs []uint64
 	err := group.View(func(reader pebble.Reader) (err error) {
@@ -89,7 +92,7 @@ func (c *coordinator) newShardNetwork(group *consensus.Group, monitor *peerposit
 		return err
 	})
 	if err == nil && len(volumeIDs) == 0 {
-		return network{c}
+		return checkedNetwork{network{c}, nil, monitor.WaitForRecheck}
 	}
-	return checkedNetwork{network{c}, monitor.Checked()}
+	return checkedNetwork{network{c}, monitor.Checked(), monitor.WaitForRecheck}
 }

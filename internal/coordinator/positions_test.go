@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -19,11 +20,11 @@ func (answeringNetwork) Route(uint64) link.Caller {
 
 func TestOnlyRemovalsWaitForPeersPositions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		checked := make(chan struct{})
+		checked, recheckErr := make(chan struct{}), error(nil)
 		isSent := func(method uint16) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
-			_, err := checkedNetwork{answeringNetwork{}, checked}.Route(1).Call(ctx, link.Request{Method: method})
+			_, err := checkedNetwork{answeringNetwork{}, checked, func(ctx context.Context) error { return cmp.Or(ctx.Err(), recheckErr) }}.Route(1).Call(ctx, link.Request{Method: method})
 			return err == nil
 		}
 		if !isSent(wire.Inventory.ID) || isSent(wire.Remove.ID) || isSent(wire.DropVolume.ID) {
@@ -31,6 +32,9 @@ func TestOnlyRemovalsWaitForPeersPositions(t *testing.T) {
 		}
 		if close(checked); !isSent(wire.Remove.ID) || !isSent(wire.DropVolume.ID) {
 			t.Error("after the check, a removal was not sent")
+		}
+		if recheckErr = context.Canceled; !isSent(wire.Inventory.ID) || isSent(wire.Remove.ID) || isSent(wire.DropVolume.ID) {
+			t.Error("without a recheck, expected an inventory and no removal to be sent")
 		}
 	})
 }

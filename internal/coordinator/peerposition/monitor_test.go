@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,7 +29,9 @@ type fixture struct {
 	peers        []peertable.Peer
 	records      map[uint64][]byte
 	appliedIndex uint64
-	isHalted     bool
+	// changeCount is added to appliedIndex during a term.
+	changeCount atomic.Uint64
+	isHalted    bool
 }
 
 func newFixture(peerCount uint64, state policy.State) *fixture {
@@ -58,23 +61,27 @@ func (f *fixture) routeToPeer(peerID uint64) link.Caller {
 	return mux
 }
 
+func (f *fixture) newMonitor() *Monitor {
+	return NewMonitor(Config{
+		GroupID: testGroupID, ShardCount: 1, Key: testKey, Route: f.routeToPeer,
+		ReadPeers:   func(visit func([]peertable.Peer)) { f.runLocked(func() { visit(f.peers) }) },
+		GetPosition: func() *wire.LogPosition { return &wire.LogPosition{Index: f.appliedIndex + f.changeCount.Load()} },
+		CheckPosition: func(_ context.Context, position *wire.LogPosition) error {
+			if position.Index <= f.appliedIndex+f.changeCount.Load() {
+				return nil
+			}
+			f.runLocked(func() { f.isHalted = true })
+			return errors.New("the group is halted")
+		},
+	})
+}
+
 // runTerm runs a monitor for duration on the fake clock.
 func (f *fixture) runTerm(t *testing.T, duration time.Duration) (isAnswered, isChecked bool) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		monitor := NewMonitor(Config{
-			GroupID: testGroupID, ShardCount: 1, Key: testKey, Route: f.routeToPeer,
-			ReadPeers:   func(visit func([]peertable.Peer)) { visit(f.peers) },
-			GetPosition: func() *wire.LogPosition { return &wire.LogPosition{Index: f.appliedIndex} },
-			CheckPosition: func(_ context.Context, position *wire.LogPosition) error {
-				if position.Index <= f.appliedIndex {
-					return nil
-				}
-				f.runLocked(func() { f.isHalted = true })
-				return errors.New("the group is halted")
-			},
-		})
+		monitor := f.newMonitor()
 		monitor.Run(ctx)
 		isAnswered, isChecked = isClosed(monitor.Answered()), isClosed(monitor.Checked())
 	})
@@ -164,4 +171,44 @@ func FuzzOpenPosition(f *testing.F) {
 			t.Fatalf("isOpened is %t for %x", isOpened, sealed)
 		}
 	})
+}
+
+// Another history's leader stores its positions during this term.
+func TestLeaderNoticesLaterHistoryDuringItsTerm(t *testing.T) {
+	for name, trigger := range map[string]func(context.Context, *fixture, *Monitor){
+		"change": func(_ context.Context, f *fixture, _ *Monitor) { f.changeCount.Add(1) },
+		"reconnection": func(_ context.Context, f *fixture, _ *Monitor) {
+			f.runLocked(func() { f.peers[0].ConnectionID++ })
+		},
+		"removal": func(ctx context.Context, _ *fixture, monitor *Monitor) {
+			ctx, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			if monitor.WaitForRecheck(ctx) == nil {
+				t.Error("a removal was permitted")
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(6, policy.StateOnline)
+			monitor, later := f.newMonitor(), sealPosition(testKey, testGroupID, &wire.LogPosition{Index: 1000})
+			go monitor.Run(t.Context())
+			time.Sleep(time.Minute)
+			if startTime := time.Now(); monitor.WaitForRecheck(t.Context()) != nil || time.Since(startTime) > 0 {
+				t.Errorf("%s: a recheck of the own history took %v; expected no wait", name, time.Since(startTime))
+			}
+			time.Sleep(recheckLifetime)
+			f.runLocked(func() {
+				for peerID := range f.records {
+					f.records[peerID] = later
+				}
+			})
+			trigger(t.Context(), f, monitor)
+			time.Sleep(2 * roundInterval)
+			f.runLocked(func() {
+				if !f.isHalted || !bytes.Equal(f.records[0], later) {
+					t.Errorf("%s: isHalted is %t, or the later position was replaced; expected a halt", name, f.isHalted)
+				}
+			})
+		})
+	}
 }
