@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
 const (
@@ -56,6 +57,7 @@ func (c testCluster) sendOvertakenRequest(line string, content []byte, silence t
 		prepareSocket(conn.(*net.TCPConn))
 	}
 	c.ApplyToNodes(c.ResumeNode, paused)
+	c.Require(conn.SetDeadline(time.Now().Add(clustertest.WaitTimeout)))
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	c.Require(err)
 	defer response.Body.Close()

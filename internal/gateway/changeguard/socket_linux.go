@@ -3,6 +3,7 @@ package changeguard
 import (
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -47,17 +48,44 @@ func sendAcknowledgement(socket net.Conn) {
 	_ = controlSocket(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 }
 
-// setKeepaliveInterval makes the kernel probe an idle socket that often, until restore is called. It needs the keepalives
+// maxKeepaliveCount is the most unanswered probes that Linux allows before it aborts a connection.
+const maxKeepaliveCount = 127
+
+// probedSockets has the sockets whose keepalive interval is shortened. The changes of one request, or of several streams, overlap.
+var probedSockets = struct {
+	sync.Mutex
+	entries map[net.Conn]*probedSocket
+}{entries: map[net.Conn]*probedSocket{}}
+
+type probedSocket struct{ userCount, previousSeconds int }
+
+// setKeepaliveInterval makes the kernel probe an idle socket that often, until every caller has called restore. It needs the keepalives
 // that net.Listen enables, and fails only for a closed socket.
 func setKeepaliveInterval(socket net.Conn, interval time.Duration) (restore func()) {
 	swapSeconds := func(seconds int) (previous int) {
 		_ = controlSocket(socket, func(fd int) {
 			previous, _ = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+			// The default of 9 would abort the connection before its client gets the refusal. The probes stay counted after restore.
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, maxKeepaliveCount)
 			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, seconds)
 			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, seconds)
 		})
 		return previous
 	}
-	previous := swapSeconds(int(interval / time.Second))
-	return func() { swapSeconds(previous) }
+	probedSockets.Lock()
+	defer probedSockets.Unlock()
+	entry := probedSockets.entries[socket]
+	if entry == nil {
+		entry = &probedSocket{previousSeconds: swapSeconds(int(interval / time.Second))}
+		probedSockets.entries[socket] = entry
+	}
+	entry.userCount++
+	return func() {
+		probedSockets.Lock()
+		defer probedSockets.Unlock()
+		if entry.userCount--; entry.userCount == 0 {
+			delete(probedSockets.entries, socket)
+			swapSeconds(entry.previousSeconds)
+		}
+	}
 }
