@@ -67,6 +67,8 @@ func TestConcurrentAppendsShareSyncAndStallIsReported(t *testing.T) {
 		}
 		time.Sleep(stallTimeout)
 		f.expectTrue(!f.GetHealth().Serving, "a stalled store is serving")
+		time.Sleep(maxWriteStall)
+		f.expectTrue(f.GetHealth().Serving && !f.GetHealth().Accepting, "health is %v; expected a disk whose syncs hang to serve, and not to accept", f.GetHealth())
 		close(resume)
 		appends.Wait()
 		f.expectTrue(syncCount.Load() <= 5, "20 appends and a probe took %d syncs; expected at most two commits of two each", syncCount.Load())
@@ -85,6 +87,9 @@ func TestProbeFindsFailingDiskAndDeletedFiles(t *testing.T) {
 			return nil
 		})
 		f.expectCode(f.appendFile(makeFile(2, 2, 100)), link.CodeUnavailable)
+		f.expectTrue(f.probeServing() && !f.GetHealth().Accepting, "health is %v; expected a disk that fails only writes to serve, and not to accept", f.GetHealth())
+		f.expectFiles(file)
+		f.failOperations(errInjected, "write", "read")
 		f.expectTrue(!f.probeServing(), "a failing store is serving")
 		f.disk.setIntercept(nil)
 		f.expectTrue(f.probeServing(), "a recovered store is not serving")

@@ -17,6 +17,8 @@ import (
 const (
 	// stallTimeout is the age of an unfinished disk operation at which the disk counts as stalled.
 	stallTimeout = 10 * time.Second
+	// maxWriteStall is the age of an unfinished write or sync at which the disk counts as read-only instead, so that repair can read it.
+	maxWriteStall = time.Minute
 	// minProbeInterval bounds the rate of probes, which GetHealth triggers.
 	minProbeInterval = 2 * time.Second
 	// syncProbeInterval is the time between the probes of a healthy disk that also write and sync.
@@ -36,11 +38,13 @@ const (
 // GetHealth returns the last known health without touching the disk, and triggers a probe in the background.
 func (s *Store) GetHealth() *wire.PeerHealth {
 	syncutil.Notify(s.probeWakeup)
-	isServing := !s.isFailing.Load() && s.fileSystem.getOldestAge() < stallTimeout
+	readAge, writeAge := s.fileSystem.getOldestAges()
+	isWriteStalled := writeAge >= stallTimeout
+	isServing := !s.isFailing.Load() && readAge < stallTimeout && (!isWriteStalled || writeAge >= maxWriteStall)
 	return &wire.PeerHealth{
 		FreeBytes:        new(s.estimateFreeBytes()),
 		Serving:          isServing,
-		Accepting:        isServing && !s.isReadOnly.Load() && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
+		Accepting:        isServing && !isWriteStalled && !s.isReadOnly.Load() && !s.isLoading() && !s.isLowOnSpace.Load() && !s.isNearQuota(),
 		UsedBytes:        s.usedBytes.Load(),
 		InventoryVersion: s.inventoryVersion.Load(),
 	}
@@ -207,16 +211,17 @@ func (s *Store) openProbeFile() error {
 	return err
 }
 
-// checkDisk returns an error if the disk is failing. A read-only disk is not, unless reads of several packs in a row have failed.
+// checkDisk returns an error if the disk is failing. One that fails only writes counts as read-only, because it may have a
+// file's last copy. It is failing once reads of several packs in a row have failed.
 func (s *Store) checkDisk() error {
-	err := s.probeDisk()
-	if wasReadOnly := s.isReadOnly.Swap(IsReadOnly(err)); IsReadOnly(err) && !wasReadOnly {
-		s.logger.Error("disk is read-only, so the peer takes and removes no copies", "directory", s.directory, "error", err)
+	writeErr, readErr := s.probeDisk()
+	if wasReadOnly := s.isReadOnly.Swap(writeErr != nil && readErr == nil); writeErr != nil && readErr == nil && !wasReadOnly {
+		s.logger.Error("disk is read-only, so the peer takes and removes no copies", "directory", s.directory, "error", writeErr)
 	}
-	if IsReadOnly(err) && s.failedPackCount.Load() < maxFailedPacks {
+	if readErr == nil && s.failedPackCount.Load() < maxFailedPacks {
 		return nil
 	}
-	return err
+	return errors.Join(writeErr, readErr)
 }
 
 // probeReadOnly reports whether the disk is read-only, even if nothing was written since it became so. It does not sync,
@@ -229,22 +234,25 @@ func (s *Store) probeReadOnly() bool {
 }
 
 // probeDisk writes, syncs and reads one slot. A full disk is not a failing one.
-func (s *Store) probeDisk() (err error) {
+func (s *Store) probeDisk() (writeErr, readErr error) {
 	s.probeMu.Lock()
 	defer s.probeMu.Unlock()
 	if s.probeFile.Load() == nil {
-		err = s.openProbeFile()
-	}
-	if err == nil {
-		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
-		if err = writeAt(file, buffer, 0); err == nil {
-			err = errors.Join(file.Sync(), readPadded(file, buffer, 0))
+		if writeErr = s.openProbeFile(); writeErr != nil {
+			_, readErr = s.fileSystem.ListDirectory(s.directory)
 		}
 	}
-	if IsDiskFull(err) {
-		return nil
+	if writeErr == nil {
+		file, buffer := *s.probeFile.Load(), make([]byte, slotSize)
+		if writeErr = writeAt(file, buffer, 0); writeErr == nil {
+			writeErr = file.Sync()
+		}
+		readErr = readPadded(file, buffer, 0)
 	}
-	return err
+	if IsDiskFull(writeErr) {
+		writeErr = nil
+	}
+	return writeErr, readErr
 }
 
 // findChangedPacks has the packs reloaded that another program has deleted or put back. It reads only the directory and

@@ -57,9 +57,9 @@ func newMonitor(inner FileSystem) *monitor {
 	return &monitor{inner, newLimiter(maxConcurrentReads), newLimiter(maxConcurrentWrites), newLimiter(maxConcurrentSyncs)}
 }
 
-// getOldestAge returns how long the oldest unfinished operation has run.
-func (m *monitor) getOldestAge() time.Duration {
-	return max(m.reads.getOldestAge(), m.writes.getOldestAge(), m.syncs.getOldestAge())
+// getOldestAges returns how long the oldest unfinished read has run, and the oldest write or sync.
+func (m *monitor) getOldestAges() (readAge, writeAge time.Duration) {
+	return m.reads.getOldestAge(), max(m.writes.getOldestAge(), m.syncs.getOldestAge())
 }
 
 func (m *monitor) wrapFile(file File, err error) (File, error) {
