@@ -544,11 +544,9 @@ type BeginUploadResponse struct {
 	VolumeId   uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// True when the content is already committed.
-	Known   bool            `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
-	Targets []*UploadTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
-	// The confirmed targets must span three groups, zone_count zones and network_count networks.
-	ZoneCount     uint32 `protobuf:"varint,5,opt,name=zone_count,json=zoneCount,proto3" json:"zone_count,omitempty"`
-	NetworkCount  uint32 `protobuf:"varint,6,opt,name=network_count,json=networkCount,proto3" json:"network_count,omitempty"`
+	Known bool `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
+	// The confirmed targets must span three groups.
+	Targets       []*UploadTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,27 +609,11 @@ func (x *BeginUploadResponse) GetTargets() []*UploadTarget {
 	return nil
 }
 
-func (x *BeginUploadResponse) GetZoneCount() uint32 {
-	if x != nil {
-		return x.ZoneCount
-	}
-	return 0
-}
-
-func (x *BeginUploadResponse) GetNetworkCount() uint32 {
-	if x != nil {
-		return x.NetworkCount
-	}
-	return 0
-}
-
 type UploadTarget struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PeerId    uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
 	Placement uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	Group     int32                  `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Zone      int32                  `protobuf:"varint,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Network   int32                  `protobuf:"varint,5,opt,name=network,proto3" json:"network,omitempty"`
 	// True when the holder is on record as having the file: verify its copy, and write only if that fails.
 	HasCopy bool `protobuf:"varint,6,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
 	// True when the copy limit forbids a write: a copy that fails verification is only reported.
@@ -687,20 +669,6 @@ func (x *UploadTarget) GetPlacement() uint32 {
 func (x *UploadTarget) GetGroup() int32 {
 	if x != nil {
 		return x.Group
-	}
-	return 0
-}
-
-func (x *UploadTarget) GetZone() int32 {
-	if x != nil {
-		return x.Zone
-	}
-	return 0
-}
-
-func (x *UploadTarget) GetNetwork() int32 {
-	if x != nil {
-		return x.Network
 	}
 	return 0
 }
@@ -1738,26 +1706,21 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x11requires_capacity\x18\x14 \x01(\bR\x10requiresCapacity\x12\x1f\n" +
 	"\vrequest_key\x18\x15 \x01(\fR\n" +
 	"requestKey\x12&\n" +
-	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"\xe3\x01\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"\xab\x01\n" +
 	"\x13BeginUploadResponse\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\bR\x05known\x125\n" +
-	"\atargets\x18\x04 \x03(\v2\x1b.holdfast.wire.UploadTargetR\atargets\x12\x1d\n" +
-	"\n" +
-	"zone_count\x18\x05 \x01(\rR\tzoneCount\x12#\n" +
-	"\rnetwork_count\x18\x06 \x01(\rR\fnetworkCount\"\xc5\x01\n" +
+	"\atargets\x18\x04 \x03(\v2\x1b.holdfast.wire.UploadTargetR\atargetsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xa3\x01\n" +
 	"\fUploadTarget\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\x05R\x05group\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\x05R\x04zone\x12\x18\n" +
-	"\anetwork\x18\x05 \x01(\x05R\anetwork\x12\x19\n" +
+	"\x05group\x18\x03 \x01(\x05R\x05group\x12\x19\n" +
 	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
 	"\vverify_only\x18\a \x01(\bR\n" +
-	"verifyOnly\"\xce\x02\n" +
+	"verifyOnlyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xce\x02\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
