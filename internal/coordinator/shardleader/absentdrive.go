@@ -25,8 +25,12 @@ func (r *releaseScheduler) checkLostFiles(volume *catalog.Volume, leaving *catal
 	return r.checkReadable(volume, lost.Subtract(leaving.Undelivered).Subtract(leaving.Corrupt))
 }
 
-// checkEmptiedVolumes fails if a leaving peer lost a volume within the departure timeout, and no holder can serve one of its files.
+// checkEmptiedVolumes fails if a leaving peer lost a volume within the departure timeout, and no holder can serve one of its files. It
+// also fails while the volumes of a drive that has returned are not on record again.
 func (r *releaseScheduler) checkEmptiedVolumes(leaving *peerState) error {
+	if leaving.readBack != nil {
+		return fmt.Errorf("the copies of %d volumes that are not on record are being read back", len(leaving.readBack.volumeIDs))
+	}
 	timeout := r.Settings.GetDepartureTimeout()
 	start := time.Now().Add(-r.PeerTable.ConvertToRealTime(timeout, timeout))
 	for _, state := range r.index.volumeList {

@@ -24,6 +24,8 @@ const (
 	minAuditBytes = 256
 	// maxQueuedAudits bounds the suspects that wait. Random audits find the rest later.
 	maxQueuedAudits = 4096
+	// suspectReportDelay is the time after a suspect's read-back in which reports of it can still arrive.
+	suspectReportDelay = 5 * time.Second
 	// A failed audit adds one to a peer's score, up to distrustScore. A passed one halves it, as does each
 	// scoreHalfLife without an audit. A peer is distrusted from distrustScore until its score is zero.
 	distrustScore = 4
@@ -53,6 +55,13 @@ type auditRecord struct {
 	restoreTrust func()
 }
 
+// suspectRead is the one read-back of a holder that sent wrong bytes. The reports of its own failures start no other.
+type suspectRead struct {
+	task taskSlot
+	// endTime is the last sweep at which the read-back was running, or zero before its start.
+	endTime time.Time
+}
+
 // auditor reads copies back, and distrusts the peers that fail. Only the maintenance goroutine may use it.
 type auditor struct {
 	*shardAccess
@@ -61,7 +70,7 @@ type auditor struct {
 	runner     *taskRunner
 	index      *stateIndex
 
-	auditQueue   map[holderKey]struct{}
+	suspectReads map[holderKey]*suspectRead
 	auditRecords map[*peerState]*auditRecord
 	slowPeers    map[*peerState]*slowness
 }
@@ -75,8 +84,8 @@ func (a *auditor) suspectHolder(key holderKey, kind wire.CopyReport_Kind) {
 		return
 	case kind == wire.CopyReport_KIND_MISSING:
 		a.index.queueInventory(peer)
-	case len(a.auditQueue) < maxQueuedAudits:
-		a.auditQueue[key] = struct{}{}
+	case a.suspectReads[key] == nil && len(a.suspectReads) < maxQueuedAudits:
+		a.suspectReads[key] = &suspectRead{}
 	}
 	if a.auditRecords[peer] == nil {
 		a.scoreAudit(peer, false)
@@ -90,17 +99,28 @@ func (a *auditor) startAudits(ctx context.Context) {
 		a.startFollowUpAudit(ctx, peer, record)
 	}
 	a.forgetOldSlowness()
-	for key := range a.auditQueue {
-		if state := a.index.volumes[key.volumeID]; state != nil {
-			holder := state.volume.FindPeer(key.peerID)
-			if holder != nil && !a.startAudit(ctx, taskAudit, &taskSlot{}, key, state.volume.ListCopies(holder), false) {
-				return
-			}
-		}
-		delete(a.auditQueue, key)
-	}
+	a.startSuspectReads(ctx)
 	for range taskLimits[taskAudit] {
 		a.startRandomAudit(ctx)
+	}
+}
+
+// startSuspectReads reads one volume of each suspect at a time, so that one failing disk does not take all slots.
+func (a *auditor) startSuspectReads(ctx context.Context) {
+	isBusy := map[uint64]bool{}
+	for key, read := range a.suspectReads {
+		isBusy[key.peerID] = isBusy[key.peerID] || read.task.isRunning()
+	}
+	for key, read := range a.suspectReads {
+		volume := a.getVolume(key.volumeID)
+		switch holder := volume.FindPeer(key.peerID); {
+		case read.task.isRunning():
+			read.endTime = time.Now()
+		case holder == nil || !read.endTime.IsZero() && time.Since(read.endTime) > suspectReportDelay:
+			delete(a.suspectReads, key)
+		case read.endTime.IsZero() && !isBusy[key.peerID] && a.startAudit(ctx, taskSuspectRead, &read.task, key, volume.ListCopies(holder), false):
+			read.endTime, isBusy[key.peerID] = time.Now(), read.task.isRunning()
+		}
 	}
 }
 
@@ -172,6 +192,10 @@ func (a *auditor) startAudit(ctx context.Context, kind taskKind, slot *taskSlot,
 		return true
 	}
 	job := &copyJob{volumeID: key.volumeID, files: files, sourcePeerIDs: []uint64{key.peerID}, samplesChunk: samplesChunk}
+	runJob := a.copier.runCopyJob
+	if !samplesChunk {
+		runJob = a.copier.verifyAllBatches
+	}
 	var duration time.Duration
 	// Only a lasting overload is worth a call to every gateway.
 	asksAllGateways := a.auditRecords[peer] != nil && a.auditRecords[peer].overloadCount >= maxOverloadCount/2
@@ -180,7 +204,7 @@ func (a *auditor) startAudit(ctx context.Context, kind taskKind, slot *taskSlot,
 			return err
 		}
 		start := time.Now()
-		err := a.copier.runCopyJob(ctx, job)
+		err := runJob(ctx, job)
 		if duration = time.Since(start); asksAllGateways && job.isSourceOverloaded && !job.isSourceServing {
 			job.isSourceServing = a.Network.IsServingClients(ctx, key.peerID)
 		}
@@ -192,7 +216,7 @@ func (a *auditor) startAudit(ctx context.Context, kind taskKind, slot *taskSlot,
 			a.forgetSlowness(peer)
 		}
 		// A timeout of the job is no result: its reads wait behind clients' reads, so a busy peer would fail it.
-		hasPeerFailed := job.hasPeerFailed || errors.Is(err, errReadUnanswered)
+		hasPeerFailed := job.hasPeerFailed || !job.damaged.IsEmpty() || errors.Is(err, errReadUnanswered)
 		if err != nil && job.isSourceOverloaded && !job.isSourceServing {
 			hasPeerFailed = a.recordOverload(peer) > maxOverloadCount || hasPeerFailed
 		} else if record := a.auditRecords[peer]; record != nil && (!job.copied.IsEmpty() || job.isSourceServing || duration >= readProbeTimeout) {

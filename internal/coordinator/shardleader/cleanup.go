@@ -85,7 +85,7 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 		case !holder.Unremoved.IsEmpty():
 			plan.requests = append(plan.requests, cleanupStep{c.remover.removeFilesInBackground, holder})
 		}
-		if !holder.HasCopies() || !peer.IsOnline() || !peer.isInventoried || peer.IsOutdated() || isTransferring {
+		if !holder.HasCopies() || !peer.IsOnline() || !peer.isReconciled(volume.ID) || peer.IsOutdated() || isTransferring {
 			continue
 		}
 		// A peer that refuses files would be chosen for them again after its drop.
@@ -149,7 +149,7 @@ func (c *cleanupScheduler) startTrim(ctx context.Context, state *volumeState, ex
 	}
 	if time.Since(work.excessTime) < trimInventoryTimeout && slices.ContainsFunc(volume.Holders, func(holder catalog.Holder) bool {
 		peer := c.index.peers[holder.PeerID]
-		return peer.IsOnline() && !peer.isInventoried
+		return peer.IsOnline() && !peer.isReconciled(volume.ID)
 	}) {
 		return
 	}

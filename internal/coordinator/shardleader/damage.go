@@ -16,10 +16,10 @@ type failedRecheck struct {
 }
 
 // reconcileDamage brings Holder.Corrupt into agreement with a peer's inventory, in which listed has the intact copies by volume.
-func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) error {
+// It returns the copies for recheckCopies.
+func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes map[uint64]*catalog.Volume, listed map[uint64]seqset.Set) (rechecks []*catalogpb.CopyUpdate, err error) {
 	listContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
-	var rechecks []*catalogpb.CopyUpdate
 	for volumeID := range volumes {
 		holder := r.getVolume(volumeID).FindPeer(peerID)
 		if holder == nil || !holder.HasCopies() {
@@ -36,11 +36,11 @@ func (r *reconciler) reconcileDamage(ctx context.Context, peerID uint64, volumes
 		if damaged, _ := r.peerClient.fetchDamagedCopies(listContext, holderKey{volumeID, peerID}); !damaged.Intersect(unlisted).IsEmpty() {
 			update := &catalogpb.CopyUpdate{VolumeId: volumeID, PeerId: peerID, Placement: holder.Placement, Corrupt: []byte(damaged.Intersect(unlisted))}
 			if err := r.updateHolder(ctx, update); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return r.recheckCopies(ctx, peerID, rechecks)
+	return rechecks, nil
 }
 
 // recheckCopies reads back the copies that failed a read and that their peer lists as intact, and records those that pass.

@@ -24,7 +24,8 @@ func addDamagedCopies(intact map[uint64]seqset.Set, damaged []*wire.VolumeInvent
 // removeDeadCopies asks a peer to remove the dead generations that it listed, and that no request on record covers.
 // The request needs no command, and the peer's claim alone changes nothing in the catalog.
 func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed map[uint64]seqset.Set) (failure error) {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	// Each attempt removes at least one page of files, and the next continues after it.
+	ctx, cancel := context.WithTimeout(ctx, listPageTimeout+peerCallTimeout)
 	defer cancel()
 	for volumeID, dead := range listed {
 		if volume := r.Shard.GetVolume(volumeID); volume != nil {
@@ -47,7 +48,8 @@ func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed
 
 // removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
 func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
-	return r.peerClient.visitRequestedPages(ctx, peerID, &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, func(page *wire.ListFilesResponse) error {
+	request := &wire.ListFilesRequest{VolumeId: volumeID, AfterGeneration: max(generations.GetMinimum(), 1) - 1, IncludesDamaged: true}
+	return r.peerClient.visitRequestedPages(ctx, peerID, request, func(page *wire.ListFilesResponse) error {
 		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
 		files, err := r.peerClient.selectRecordedFiles(holderKey{volumeID, peerID}, files)
 		if err != nil {

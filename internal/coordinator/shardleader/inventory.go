@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
@@ -36,23 +36,43 @@ type reconciler struct {
 	failedRechecks sync.Map
 }
 
-// takeInventory compares a peer's disk with the catalog, and records the differences. It removes only dead generations.
+// readBacks is the copies that a peer lists, and that count only once it has returned them.
+type readBacks struct {
+	peerID uint64
+	// rechecks failed an earlier read, and claims are not on record.
+	rechecks, claims []*catalogpb.CopyUpdate
+}
+
+// takeInventory reconciles a peer's copies in some volumes completely, which includes reading them back.
 func (r *reconciler) takeInventory(ctx context.Context, peerID uint64, volumeIDs []uint64) error {
+	pending, inventoryErr := r.recordInventory(ctx, peerID, volumeIDs)
+	pending.claims = slices.DeleteFunc(pending.claims, func(claim *catalogpb.CopyUpdate) bool { return !slices.Contains(volumeIDs, claim.VolumeId) })
+	return cmp.Or(r.recordReadBacks(ctx, pending), inventoryErr)
+}
+
+func (r *reconciler) recordReadBacks(ctx context.Context, pending readBacks) error {
+	if err := r.recheckCopies(ctx, pending.peerID, pending.rechecks); err != nil {
+		return err
+	}
+	return r.recordClaims(ctx, pending.claims)
+}
+
+// recordInventory compares a peer's disk with the catalog, records its losses and returns the copies to read back, also with
+// errFalseInventory. It reads no file, and removes only dead generations.
+func (r *reconciler) recordInventory(ctx context.Context, peerID uint64, volumeIDs []uint64) (readBacks, error) {
 	// Only a copy that was on record before the peer answered can be called lost.
 	volumes := make(map[uint64]*catalog.Volume, len(volumeIDs))
 	for _, volumeID := range volumeIDs {
 		volumes[volumeID] = r.getVolume(volumeID)
 	}
-	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
-	response, err := wire.Inventory.Call(callContext, r.Network.Route(peerID), &wire.InventoryRequest{Shard: r.Shard.GetMeta().Shard})
+	response, err := r.peerClient.fetchInventory(ctx, peerID)
 	if err != nil {
-		return fmt.Errorf("inventory of peer %016x: %w", peerID, err)
+		return readBacks{}, err
 	}
 	listed := make(map[uint64]seqset.Set, len(response.Volumes))
 	for _, inventory := range response.Volumes {
 		if listed[inventory.VolumeId], err = seqset.Parse(inventory.Generations); err != nil {
-			return fmt.Errorf("inventory of peer %016x, volume %016x: %w", peerID, inventory.VolumeId, err)
+			return readBacks{}, fmt.Errorf("inventory of peer %016x, volume %016x: %w", peerID, inventory.VolumeId, err)
 		}
 		if _, isKnown := volumes[inventory.VolumeId]; !isKnown {
 			// A volume that is newer than the index of volumes by peer has no lost copies to look for.
@@ -78,17 +98,17 @@ func (r *reconciler) takeInventory(ctx context.Context, peerID uint64, volumeIDs
 	}
 	for batch := range slices.Chunk(losses, maxUpdatesPerCommand) {
 		if err := r.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {
-			return err
+			return readBacks{}, err
 		}
 	}
-	if err := r.reconcileDamage(ctx, peerID, volumes, listed); err != nil {
-		return err
+	rechecks, err := r.reconcileDamage(ctx, peerID, volumes, listed)
+	if err != nil {
+		return readBacks{}, err
 	}
-	removalErr := r.removeDeadCopies(ctx, peerID, stored)
-	if err := r.recordClaims(ctx, claims); err != nil || removalErr == nil {
-		return err
+	if err = r.removeDeadCopies(ctx, peerID, stored); err != nil {
+		err = fmt.Errorf("%w: %w", errFalseInventory, err)
 	}
-	return fmt.Errorf("%w: %w", errFalseInventory, removalErr)
+	return readBacks{peerID, rechecks, claims}, err
 }
 
 // compareInventory returns the copies on record that a peer did not list, and the live files that only the peer lists.

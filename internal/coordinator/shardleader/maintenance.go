@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,7 @@ type maintenance struct {
 	repairs    *repairScheduler
 	cleanups   *cleanupScheduler
 	releaser   *releaseScheduler
+	readBacks  *readBackScheduler
 
 	status        atomic.Pointer[wire.ShardStatus]
 	volumeChanges *changeset.Set[uint64, *catalog.Volume]
@@ -108,6 +110,7 @@ func (m *maintenance) run(ctx context.Context) {
 			m.index.queuePeriodicInventories()
 			m.guard.evidence.deleteUnusedEntries()
 			m.auditor.startAudits(ctx)
+			m.readBacks.startReadBacks(ctx)
 			m.releaser.pollReleases(ctx)
 		}
 		if !isTicking && (hasChange || m.index.hasWork()) {
@@ -298,8 +301,15 @@ func (m *maintenance) startInventories(ctx context.Context) {
 		for index, state := range peer.volumes {
 			volumeIDs[index] = state.volume.ID
 		}
-		task := func(ctx context.Context) error { return m.reconciler.takeInventory(ctx, peerID, volumeIDs) }
+		var pending readBacks
+		task := func(ctx context.Context) (err error) {
+			pending, err = m.reconciler.recordInventory(ctx, peerID, volumeIDs)
+			return err
+		}
 		m.runner.startTask(ctx, taskInventory, peer.inventory, task, func(err error) {
+			if err == nil || errors.Is(err, errFalseInventory) {
+				m.readBacks.noteInventory(ctx, peer, pending)
+			}
 			if err != nil || peer.needsInventory || !peer.IsOnline() {
 				m.index.queueInventory(peer)
 				return

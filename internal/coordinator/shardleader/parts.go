@@ -45,9 +45,10 @@ func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
 	}
 	m.auditor = &auditor{
 		shardAccess: access, peerClient: p.peerClient, copier: p.copier, runner: runner, index: index,
-		auditQueue: map[holderKey]struct{}{}, auditRecords: map[*peerState]*auditRecord{}, slowPeers: map[*peerState]*slowness{},
+		suspectReads: map[holderKey]*suspectRead{}, auditRecords: map[*peerState]*auditRecord{}, slowPeers: map[*peerState]*slowness{},
 	}
 	m.repairs = &repairScheduler{shardAccess: access, placer: p.placer, copier: p.copier, writer: p.writer, runner: runner, index: index, transfers: transfers, candidates: map[*volumeState]struct{}{}}
+	m.readBacks = &readBackScheduler{shardAccess: access, reconciler: p.reconciler, runner: runner, index: index}
 	m.cleanups = &cleanupScheduler{access, p.slots, p.remover, p.trimmer, runner, index}
 	m.releaser = &releaseScheduler{access, p.copier, p.guard, p.remover, p.writer, runner, index, transfers, m.applyChanges}
 	return m

@@ -24,9 +24,11 @@ type peerState struct {
 	volumes []*volumeState
 	// inventory is nil unless one is running or has failed, and trustProbe before the first.
 	inventory, trustProbe *taskSlot
+	// readBack is nil unless the last inventory had copies to read back.
+	readBack *peerReadBack
 	// These are values of getUptime. The audit budget permits a random audit from nextAudit on.
 	nextInventory, nextAudit, connectionTime time.Duration
-	// isInventoried reports that the catalog reflects the peer's disk as of its current connection.
+	// isInventoried reports that the catalog has the peer's losses as of its current connection.
 	isInventoried bool
 	// wasOnline reports that the peer's last state other than unknown was online.
 	wasOnline bool

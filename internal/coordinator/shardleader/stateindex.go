@@ -130,6 +130,9 @@ func (x *stateIndex) putPeer(peer *peertable.Peer) {
 		if slot := state.inventory; slot != nil {
 			slot.retryTime, slot.failureCount = time.Time{}, 0
 		}
+		if state.readBack != nil {
+			state.readBack.task.resetBackoff()
+		}
 		if isRoutine {
 			x.deferInventory(state)
 		} else {

@@ -33,16 +33,20 @@ const (
 	taskRelease
 	taskReleasePoll
 	taskReconstruction
+	// These two read whole volumes over one uplink.
+	taskReadBack
+	taskSuspectRead
 	taskKindCount
 )
 
 var (
 	taskLimits = [taskKindCount]int{
 		taskPeerRequest: 512, taskCleanup: 128, taskTrim: 128, taskCompletion: 64, taskRepair: 1 << 16, taskInventory: 64, taskAudit: 4,
-		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64, taskReconstruction: 16,
+		taskFollowUpAudit: 16, taskAbort: 1, taskRelease: 16, taskReleasePoll: 64, taskReconstruction: 16, taskReadBack: 64, taskSuspectRead: 16,
 	}
 	taskNames = [taskKindCount]string{
 		"request", "cleanup", "trim", "completion", "repair", "inventory", "audit", "follow-up audit", "abort", "release", "release poll", "reconstruction",
+		"read-back", "read-back of a suspect",
 	}
 )
 
