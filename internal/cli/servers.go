@@ -60,11 +60,7 @@ func newCoordinatorCommand() *cobra.Command {
 			}
 			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger = logger
-				err := coordinator.Run(ctx, config)
-				if link.GetCode(err) == link.CodeConflict {
-					return cliutil.WithExitCode(cliutil.ExitConflict, err)
-				}
-				return err
+				return markConflict(coordinator.Run(ctx, config))
 			})
 		},
 	}
@@ -106,7 +102,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Logger, config.OpenSession = logger, openOperatorSession
-				return gatewayd.Run(ctx, config)
+				return markConflict(gatewayd.Run(ctx, config))
 			})
 		},
 	}
@@ -133,4 +129,12 @@ func newGatewayCommand() *cobra.Command {
 	cobra.CheckErr(flags.MarkHidden("size-scale"))
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
 	return command
+}
+
+// markConflict gives a server's refusal of its data directory the exit code of a conflict.
+func markConflict(err error) error {
+	if link.GetCode(err) == link.CodeConflict {
+		return cliutil.WithExitCode(cliutil.ExitConflict, err)
+	}
+	return err
 }

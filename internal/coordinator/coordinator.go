@@ -114,6 +114,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, unlock()) }()
+	if err := claimDataDirectory(config); err != nil {
+		return err
+	}
 
 	authority := identity.NewAuthority(config.Cluster.Key)
 	c := &coordinator{
@@ -142,7 +145,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.registerUpgradeMethods(mux)
 	wire.ForwardToLeader.HandleWithPayload(mux, c.forwardToLeader)
 	c.host, err = consensus.Open(consensus.Config{
-		Directory: filepath.Join(config.DataDirectory, "groups"), Address: config.AdvertiseAddress, Pool: c.pool,
+		Directory: filepath.Join(config.DataDirectory, groupsDirectoryName), Address: config.AdvertiseAddress, Pool: c.pool,
 		Logger: config.Logger, CacheBytes: config.CacheBytes, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
 		ListPossibleStores: c.listPossibleStores,
 		ListFilledStores:   c.listFilledStores,

@@ -100,8 +100,8 @@ func (c *coordinator) bootstrap(_ context.Context, request *wire.BootstrapReques
 			return nil, link.Errorf(link.CodeConflict, "coordinator %s already has the data of an initialized cluster", address)
 		}
 	}
-	if request.DryRun {
-		return &wire.Empty{}, nil
+	if err := c.checkRemoval(directory); err != nil || request.DryRun {
+		return &wire.Empty{}, err
 	}
 	// The root group comes first: its directory is how an interrupted init finds the epoch again.
 	for index, members := range directory.Groups {

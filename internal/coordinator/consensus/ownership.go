@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -52,6 +54,25 @@ func (h *Host) claimDirectory(databases map[uint32]*database) error {
 		line += inferredAddressSuffix
 	}
 	return h.writeFileAtomically(path, path+temporarySuffix, []byte(line+"\n"))
+}
+
+// InspectDirectory reports what a Config.Directory, which need not exist, has of any group.
+func InspectDirectory(directory string) (hasDatabases, hasTombstones bool, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, false, nil
+	}
+	for _, entry := range entries {
+		if name, suffix := entry.Name(), filepath.Ext(entry.Name()); strings.HasPrefix(name, groupPrefix) {
+			hasDatabases, hasTombstones = hasDatabases || suffix == databaseSuffix || suffix == preparedSuffix, hasTombstones || suffix == tombstoneSuffix
+		}
+	}
+	return hasDatabases, hasTombstones, err
+}
+
+// ListRemovingVoters returns the voters of the membership that has removed this host from a group, or nil.
+func (h *Host) ListRemovingVoters(groupID uint32) []string {
+	return h.getTombstone(groupID).GetVoters()
 }
 
 // checkManifestMarker refuses a database that has tables or write-ahead logs but no manifest marker. Pebble would

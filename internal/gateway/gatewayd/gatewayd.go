@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,7 @@ const (
 	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
 
 	spoolDirectoryName = "spool"
+	directoryFileName  = "directory"
 	// Names are cached in a further one part in nameCacheShare of Config.CacheBytes.
 	nameCacheShare = 16
 )
@@ -140,6 +142,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() { _ = unlock() }() // The lock also ends with the process.
+	// Another cluster's directory would look like a later history to the coordinators.
+	_, statErr := os.Stat(filepath.Join(config.DataDirectory, directoryFileName))
+	if err := config.Cluster.ClaimDirectory(config.DataDirectory, statErr == nil); err != nil {
+		return err
+	}
 	if err := preventDowngrade(filepath.Join(config.DataDirectory, spoolDirectoryName)); err != nil {
 		return err
 	}
@@ -188,7 +195,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	})
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,
-		CachePath: filepath.Join(config.DataDirectory, "directory"), Logger: config.Logger,
+		CachePath: filepath.Join(config.DataDirectory, directoryFileName), Logger: config.Logger,
 		OnDirectory: d.applyDirectory, AsksGateways: true,
 	})
 	defer d.cluster.Close()

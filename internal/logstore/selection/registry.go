@@ -35,6 +35,8 @@ type record struct {
 	// The store was available from availableSince to availableAt. Without that, availableAt is the record's creation.
 	availableSince, availableAt time.Time
 	isRetired                   bool
+	// isFormerAddress is true if no store has announced this address since another called it a former one.
+	isFormerAddress bool
 	// failures has, by group, the time for which this coordinator as leader could not replicate to the store.
 	failures map[uint32]interval
 }
@@ -65,7 +67,7 @@ func (r *record) getHealth(groupID uint32, now time.Time) Health {
 		failureDuration = failure.end.Sub(failure.start)
 	}
 	switch {
-	case r.isRetired:
+	case r.isRetired, r.isFormerAddress:
 		return Retired
 	case max(now.Sub(r.availableAt), failureDuration) >= ReplacementTimeout:
 		return Lost
@@ -77,7 +79,7 @@ func (r *record) getHealth(groupID uint32, now time.Time) Health {
 	return Settled
 }
 
-// RecordAnnouncement records that a store is running.
+// RecordAnnouncement records that a store is running, and retires its former addresses, so that its disk never counts as two stores.
 func (r *Registry) RecordAnnouncement(announcement *logstorepb.Announcement, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -85,7 +87,12 @@ func (r *Registry) RecordAnnouncement(announcement *logstorepb.Announcement, now
 	if !store.isAvailable(now) {
 		store.availableSince = now
 	}
-	store.isRetired = store.isRetired && announcement.InstanceId == store.announcement.GetInstanceId()
+	if store.isFormerAddress = false; announcement.InstanceId != store.announcement.GetInstanceId() {
+		store.isRetired = false
+		for _, address := range announcement.FormerAddresses {
+			r.getRecord(address, now).isFormerAddress = true
+		}
+	}
 	if store.announcement, store.announcedAt = announcement, now; store.isAvailable(now) {
 		store.availableAt = now
 	}

@@ -148,3 +148,45 @@ func TestUnusableStoreIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestFormerAddressIsRetiredUntilAnotherStoreAnnouncesIt(t *testing.T) {
+	const former, renamed = "standalone-a:1", "standalone-b:1"
+	s := newSimulation(4, 2)
+	s.startStore(former)
+	s.advanceTime(time.Minute)
+	delete(s.running, former)
+	s.startStore(renamed)
+	s.running[renamed].FormerAddresses = []string{former}
+	s.advanceTime(logstore.AnnouncementInterval)
+	for _, group := range s.groups {
+		if expected := []string{"gateway-0:1", "gateway-1:1", renamed}; !slices.Equal(group.Stores, expected) {
+			t.Errorf("group %d has %v; expected %v", group.ID, group.Stores, expected)
+		}
+	}
+	s.startStore(former)
+	s.advanceTime(time.Minute)
+	for _, group := range s.groups {
+		if !slices.Contains(group.Stores, former) || !slices.Contains(group.Stores, renamed) {
+			t.Errorf("group %d has %v; expected both standalone stores", group.ID, group.Stores)
+		}
+	}
+}
+
+func TestCompareStandalone(t *testing.T) {
+	const address = "standalone:1"
+	s := newSimulation(0, 1)
+	requireChange := func(recorded []string, expectedAdded, expectedRemoved string) {
+		t.Helper()
+		if added, removed := s.registry.CompareStandalone(recorded, s.now); added != expectedAdded || removed != expectedRemoved {
+			t.Errorf("for %v, added is %q and removed is %q; expected %q and %q", recorded, added, removed, expectedAdded, expectedRemoved)
+		}
+	}
+	s.startStore(address)
+	s.advanceTime(time.Minute)
+	requireChange([]string{"gateway-0:1"}, address, "gateway-0:1")
+	delete(s.running, address)
+	s.advanceTime(time.Minute)
+	requireChange([]string{address}, "", "")
+	s.advanceTime(ReplacementTimeout)
+	requireChange([]string{address}, "", address)
+}

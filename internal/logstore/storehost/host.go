@@ -45,6 +45,8 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	announcers sync.WaitGroup
+	// formerAddresses may still lead to this store, which must not count once for each.
+	formerAddresses []string
 
 	mutex                sync.Mutex
 	coordinatorAddresses []string
@@ -64,6 +66,9 @@ func Start(config Config, pool *link.Pool, mux *link.Mux) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{Store: opened, config: config, pool: pool, instanceID: rand.Uint64() | 1}
+	if h.formerAddresses, err = recordAddress(GetDirectory(config.DataDirectory, config.Cluster), config.AdvertiseAddress); err != nil {
+		config.Logger.Warn("the log store's address was not recorded", "error", err)
+	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.AddCoordinators(config.Cluster.CoordinatorAddresses)
 	return h, nil
@@ -94,6 +99,7 @@ func (h *Host) announceRepeatedly(coordinatorAddress string) {
 	for h.ctx.Err() == nil {
 		announcement := &logstorepb.Announcement{
 			Address: h.config.AdvertiseAddress, InstanceId: h.instanceID, IsStandalone: h.config.isStandalone, GroupIds: h.ListFilledGroups(),
+			FormerAddresses: h.formerAddresses,
 		}
 		if fault := h.GetFault(); fault != nil {
 			announcement.Fault = fault.Error()
