@@ -58,17 +58,19 @@ type RecoveryReport struct {
 	AwaitedPeers int64 `json:"awaited_peers"`
 	// IsFinished reports that the recovery has ended, in this run or an earlier one.
 	IsFinished bool `json:"finished"`
-	// The copies of the next three counts are not recorded, and are kept.
+	// The copies of the next four counts are not recorded, and are kept.
 	UnconfirmedFiles int64 `json:"unconfirmed_files"`
 	UnverifiedFiles  int64 `json:"unverified_files"`
 	DuplicateFiles   int64 `json:"duplicate_files"`
+	// BlockedFiles are refused by a takedown from before the loss, which may have been lifted in the lost time.
+	BlockedFiles int64 `json:"blocked_files"`
 	NameReport
 	FirstRecoveredFiles []RecoveredFile `json:"first_recovered_files,omitempty"`
 }
 
 // IsComplete reports whether everything that the online peers have is recorded.
 func (r *RecoveryReport) IsComplete() bool {
-	return r.PeersFailed+r.UnconfirmedFiles+r.UnverifiedFiles+r.DuplicateFiles == 0
+	return r.PeersFailed+r.UnconfirmedFiles+r.UnverifiedFiles+r.DuplicateFiles+r.BlockedFiles == 0
 }
 
 // peerOutcome is what a run achieved for a peer. A higher value replaces a lower one.

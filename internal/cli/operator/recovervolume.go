@@ -70,6 +70,10 @@ func (r *recovery) resolveVolume(ctx context.Context, volumeID uint64) error {
 	for _, file := range slices.Concat(listed[wire.CopyClass_COPY_CLASS_DELETED], refused[wire.CopyClass_COPY_CLASS_DELETED]) {
 		r.removeCopies(ctx, volumeID, file)
 	}
+	for _, file := range slices.Concat(r.selectVerifiedFiles(ctx, volumeID, listed[wire.CopyClass_COPY_CLASS_BLOCKED]), refused[wire.CopyClass_COPY_CLASS_BLOCKED]) {
+		r.logger.Warn("the copies of a blocked file are kept; lift or repeat its takedown", "sha256", hex.EncodeToString(file.Sha256))
+		r.countKeptFile(file, &r.report.BlockedFiles)
+	}
 	for _, file := range refused[wire.CopyClass_COPY_CLASS_ADOPTABLE] {
 		r.countKeptFile(file, &r.report.DuplicateFiles)
 	}

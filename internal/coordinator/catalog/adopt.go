@@ -45,6 +45,9 @@ func (c *copyClassifier) classifyCopy(entry *wire.FileEntry) (wire.CopyClass, er
 	if isDeleted, err := isFoundCopyDeleted(c.reader, c.meta, entry.FileId, entry.Generation); isDeleted || err != nil {
 		return wire.CopyClass_COPY_CLASS_DELETED, err
 	}
+	if record, err := ReadTakedown(c.reader, entry.FileId); record.GetTakedown().IsBlocking() || err != nil {
+		return wire.CopyClass_COPY_CLASS_BLOCKED, err
+	}
 	file, err := ReadFile(c.reader, entry.FileId)
 	if err == nil && HasGeneration(file) {
 		if isAdopted, err := readRecord(c.reader, makeIDKey(prefixRecovered, entry.FileId), &wire.Empty{}); isAdopted || err != nil {

@@ -91,11 +91,8 @@ func (t *shardTransaction) recordAbsentDelete(command *catalogpb.RemoveReference
 }
 
 // isFoundCopyDeleted reports whether a delete by hash followed the upload of an unrecorded copy. One since the last loss covers
-// every generation, because a peer can list any. So does a takedown until it is lifted.
+// every generation, because a peer can list any. A takedown counts as such a delete.
 func isFoundCopyDeleted(reader pebble.Reader, meta *catalogpb.ShardMeta, fileID []byte, generation uint64) (bool, error) {
-	if record, err := ReadTakedown(reader, fileID); record.GetTakedown().IsBlocking() || err != nil {
-		return err == nil, err
-	}
 	if isDeleted, err := IsDeletedSinceRollback(reader, meta, fileID); isDeleted || err != nil {
 		return isDeleted, err
 	}
@@ -109,5 +106,5 @@ func (t *shardTransaction) isUploadOfDeletedCopy(command *catalogpb.CommitUpload
 	}
 	isDeleted, err := isFoundCopyDeleted(t.batch, t.meta, command.FileId, command.FoundGeneration)
 	t.fail(err)
-	return isDeleted
+	return isDeleted || t.readTakedown(command.FileId).GetTakedown().IsBlocking()
 }

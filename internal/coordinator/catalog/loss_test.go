@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -276,5 +279,20 @@ func TestUnfinishedRecoveryOfVersion3BecomesAcceptedLoss(t *testing.T) {
 	}
 	if !s.recoverFile(lostVolumeID, 1, 1, 3) {
 		t.Error("the unconfirmed copy was not adopted")
+	}
+}
+
+func TestUpgradeRecordsRestoreOfFirstReleaseAsLoss(t *testing.T) {
+	for _, restoreTimeMs := range []int64{0, testRestoreTime.UnixMilli()} {
+		s := openTestShard(t)
+		meta := proto.CloneOf(s.GetMeta())
+		meta.RestoreTimeMs = restoreTimeMs
+		encoded, err := proto.Marshal(meta)
+		requireSuccess(t, errors.Join(err, s.db.Set(makeKey(prefixMeta), encoded, nil), s.Load(s.db)))
+		s.raiseVersion(wire.CatalogVersion5)
+		if history := s.GetMeta().History; history.GetRollbackTimeMs() != restoreTimeMs || history.GetMayLackFiles() {
+			t.Errorf("the history is {%v}; expected a rollback time of %d, without a running recovery", history, restoreTimeMs)
+		}
+		s.close()
 	}
 }

@@ -90,6 +90,9 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 			t.deleteBlockedFile(record)
 		}
 	}
+	if command.IsRepeated && isFileShard && t.hasCatalogVersion5() {
+		t.recordAbsentDelete(&catalogpb.RemoveReference{FileId: next.FileId}, t.readFile(next.FileId))
+	}
 	record.NeedsGateway = record.NeedsGateway && !command.IsReplicated
 	t.writeTakedown(record)
 	return nil

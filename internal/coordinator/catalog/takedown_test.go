@@ -134,14 +134,24 @@ func TestTakedownRemembersForgottenHolder(t *testing.T) {
 	}
 }
 
-func TestUnrecordedCopyOfBlockedFileCountsAsDeleted(t *testing.T) {
+func TestUnrecordedCopyOfBlockedFileCountsAsDeletedOnceTakedownIsRepeated(t *testing.T) {
 	shard := openTestShard(t)
 	defer shard.close()
-	shard.setTakedown(1, wire.Takedown_STAGE_STARTED)
-	// The loss follows the takedown, so no delete by hash covers the copy.
-	requireSuccess(t, shard.execute(&catalogpb.AcceptLoss{Ballot: 1, TimeMs: time.Now().UnixMilli()}).Err)
-	classes, err := shard.ClassifyCopies(shard.db, 1, []*wire.FileEntry{{FileId: makeFileID(1), Generation: 1}, {FileId: makeFileID(2), Generation: 2}})
-	if requireSuccess(t, err); !slices.Equal(classes, []wire.CopyClass{wire.CopyClass_COPY_CLASS_DELETED, wire.CopyClass_COPY_CLASS_ADOPTABLE}) {
-		t.Errorf("the classes are %v; expected a deleted and an adoptable copy", classes)
+	shard.raiseVersion(wire.CatalogVersion5)
+	requireClass := func(expected wire.CopyClass) {
+		t.Helper()
+		classes, err := shard.ClassifyCopies(shard.db, 1, []*wire.FileEntry{{FileId: makeFileID(1), Generation: 1}, {FileId: makeFileID(2), Generation: 2}})
+		if requireSuccess(t, err); !slices.Equal(classes, []wire.CopyClass{expected, wire.CopyClass_COPY_CLASS_ADOPTABLE}) {
+			t.Errorf("the classes are %v; expected %v and an adoptable copy", classes, expected)
+		}
 	}
+	shard.setTakedown(1, wire.Takedown_STAGE_STARTED)
+	// The loss follows the takedown, so the copy may be of an upload after a lost lift.
+	requireSuccess(t, shard.execute(&catalogpb.AcceptLoss{Ballot: 1, TimeMs: time.Now().UnixMilli()}).Err)
+	requireClass(wire.CopyClass_COPY_CLASS_BLOCKED)
+	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
+	requireClass(wire.CopyClass_COPY_CLASS_BLOCKED)
+	repeated := &wire.SetTakedown{Takedown: shard.readTakedown().Takedown, IsRepeated: true}
+	requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: repeated}}).Err)
+	requireClass(wire.CopyClass_COPY_CLASS_DELETED)
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
@@ -31,7 +33,19 @@ func (t *shardTransaction) raiseCatalogVersion(version uint32) {
 		history := t.meta.History
 		t.meta.UpgradePosition = &wire.HistoryPosition{TermId: history.GetTermId(), ChangeCount: history.GetChangeCount(), GenerationBase: t.meta.GenerationBase}
 	}
+	if version >= wire.CatalogVersion5 && !t.hasCatalogVersion5() {
+		t.convertFirstReleaseRestore()
+	}
 	t.meta.CatalogVersion = max(t.meta.CatalogVersion, version)
+}
+
+// convertFirstReleaseRestore records a restore of release 1 as an accepted loss, whose recovery has ended. Late peers may
+// still bring its files.
+func (t *shardTransaction) convertFirstReleaseRestore() {
+	if t.meta.RestoreTimeMs != 0 && t.meta.History.GetRollbackTimeMs() == 0 {
+		t.meta.History = cmp.Or(t.meta.History, &wire.ShardHistory{})
+		t.meta.History.RollbackTimeMs = t.meta.RestoreTimeMs
+	}
 }
 
 // convertUnfinishedRecovery makes the recovery of an earlier release that of an accepted loss. Its unconfirmed copies are

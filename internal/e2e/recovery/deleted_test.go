@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
@@ -54,4 +56,33 @@ func TestDeletesAroundLossAreNotUndoneByOutage(t *testing.T) {
 	c.beginOutage(holders[0], kept)
 	c.requireUnavailable(getFilePath(deletedBefore))
 	c.requireUnavailable(getFilePath(deletedAfter))
+}
+
+func TestRecoverKeepsBlockedFileUntilTakedownIsLiftedOrRepeated(t *testing.T) {
+	c := startCluster(t, nil)
+	lifted, _ := c.uploadNewFile()
+	repeated, _ := c.uploadNewFile()
+	takeDown := func(file clustertest.File) {
+		c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+	}
+	lift := func(file clustertest.File) { c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--lift") }
+	takeDown(lifted)
+	takeDown(repeated)
+	backupPath := c.TakeBackup()
+	for _, file := range []clustertest.File{lifted, repeated} {
+		c.WaitForDiskCopies(file, 0)
+		lift(file)
+		c.uploadToAll(file.Content)
+	}
+	c.loseServers(backupPath)
+
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 2 || report.RemovedCopies != 0 {
+		t.Fatalf("recover reported %+v; expected 2 blocked files and no removal", report)
+	}
+	lift(lifted)
+	takeDown(repeated)
+	c.requireRecovery(1, "--finish")
+	c.requireFiles(lifted)
+	c.WaitForDiskCopies(repeated, 0)
 }

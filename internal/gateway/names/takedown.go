@@ -178,7 +178,7 @@ func (r *takedownRun) isRepetition(ctx context.Context, request, latest *wire.Ta
 
 // recordRequest commits the key of a request that finds its state in current, so that no later attempt changes that.
 func (r *takedownRun) recordRequest(ctx context.Context, current *wire.Takedown, request *wire.TakedownRequest) error {
-	return r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: current, RequestKey: request.RequestKey}, nil)
+	return r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: current, RequestKey: request.RequestKey, IsRepeated: current.IsBlocking()}, nil)
 }
 
 // TakeDown deletes a file with all its names and retained versions, and refuses it until LiftTakedown. A file that is blocked

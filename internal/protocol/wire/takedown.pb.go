@@ -366,7 +366,9 @@ type SetTakedown struct {
 	// Every shard has takedown, whose stage is complete or lifted.
 	IsReplicated bool `protobuf:"varint,2,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
 	// As in ChangeName. It is recorded even if takedown is no later state. It needs catalog version 5.
-	RequestKey    []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	RequestKey []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// A client has asked for takedown again, which so also deletes the copies that an accepted loss left unrecorded. It needs catalog version 5.
+	IsRepeated    bool `protobuf:"varint,460,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *SetTakedown) GetRequestKey() []byte {
 		return x.RequestKey
 	}
 	return nil
+}
+
+func (x *SetTakedown) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
 }
 
 // RemoveBlockedNames removes a bounded number of a blocked file's retained versions and parts, and those of objects that
@@ -521,12 +530,14 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\"\x88\x01\n" +
+	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\"\xaa\x01\n" +
 	"\vSetTakedown\x123\n" +
 	"\btakedown\x18\x01 \x01(\v2\x17.holdfast.wire.TakedownR\btakedown\x12#\n" +
 	"\ris_replicated\x18\x02 \x01(\bR\fisReplicated\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
-	"requestKey\"|\n" +
+	"requestKey\x12 \n" +
+	"\vis_repeated\x18\xcc\x03 \x01(\bR\n" +
+	"isRepeated\"|\n" +
 	"\x12RemoveBlockedNames\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x124\n" +
 	"\aobjects\x18\x02 \x03(\v2\x1a.holdfast.wire.VersionNameR\aobjects\x12\x17\n" +
