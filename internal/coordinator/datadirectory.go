@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/datadirectory"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
-	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -20,11 +20,11 @@ func claimDataDirectory(config Config) error {
 	if err != nil {
 		return err
 	}
-	if hasTombstones && !hasDatabases && !identity.IsDirectoryClaimed(config.DataDirectory) {
+	if hasTombstones && !hasDatabases && !datadirectory.IsDirectoryClaimed(config.DataDirectory) {
 		return link.Errorf(link.CodeConflict, "data directory %s is that of a removed coordinator of an earlier release, and does not show its cluster; "+
 			"it has no replica, so start on an empty one", config.DataDirectory)
 	}
-	return config.Cluster.ClaimDirectory(config.DataDirectory, hasDatabases || hasTombstones)
+	return datadirectory.ClaimDirectory(config.DataDirectory, config.Cluster.Key, hasDatabases || hasTombstones)
 }
 
 // checkRemoval refuses a coordinator that other coordinators than those of directory have removed. They may have the same key,

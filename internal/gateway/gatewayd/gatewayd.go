@@ -28,6 +28,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/hugepages"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
+	"github.com/selwyn-commons/holdfast/internal/cluster/datadirectory"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpapi"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
@@ -144,7 +145,7 @@ func Run(ctx context.Context, config Config) error {
 	defer func() { _ = unlock() }() // The lock also ends with the process.
 	// Another cluster's directory would look like a later history to the coordinators.
 	_, statErr := os.Stat(filepath.Join(config.DataDirectory, directoryFileName))
-	if err := config.Cluster.ClaimDirectory(config.DataDirectory, statErr == nil); err != nil {
+	if err := datadirectory.ClaimDirectory(config.DataDirectory, config.Cluster.Key, statErr == nil); err != nil {
 		return err
 	}
 	if err := preventDowngrade(filepath.Join(config.DataDirectory, spoolDirectoryName)); err != nil {

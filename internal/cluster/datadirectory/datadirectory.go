@@ -1,4 +1,5 @@
-package identity
+// Package datadirectory binds a server's data directory to its cluster.
+package datadirectory
 
 import (
 	"errors"
@@ -9,16 +10,17 @@ import (
 	"strings"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 // clusterIDFileName is the file in a server's data directory that has a fingerprint of the cluster key.
 const clusterIDFileName = "cluster-id"
 
-// ClaimDirectory binds a server's locked data directory to the cluster. It returns CodeConflict if the directory belongs to
+// ClaimDirectory binds a server's locked data directory to the cluster of key. It returns CodeConflict if the directory belongs to
 // another one and hasState is true. Earlier releases bound no directory, so theirs are taken for this cluster's.
-func (f *ClusterFile) ClaimDirectory(directory string, hasState bool) error {
-	fingerprint := f.Key.Derive("data directory v1", nil)
+func ClaimDirectory(directory string, key crypt.Key, hasState bool) error {
+	fingerprint := key.Derive("data directory v1", nil)
 	path, expected := filepath.Join(directory, clusterIDFileName), fmt.Sprintf("%x", fingerprint[:16])
 	content, err := os.ReadFile(path)
 	switch actual := strings.TrimSpace(string(content)); {
