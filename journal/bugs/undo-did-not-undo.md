@@ -9,6 +9,7 @@
 | Above half of its quota, a bucket's `rm -r` could not be undone. | The version stayed charged beside the restored object. | Under a quota, the undelete replaces that version by a history record. To restore a history record, it follows the successors to the version that has the content. |
 | `undelete -r` skipped a deleted key whose latest version had ended. | The key's row among the deleted keys ended with that version. | The row passes to the earlier version with the delete marker. |
 | `--as-of` replaced a key that was deleted at that time, and later restored through S3. | The uncovered version kept its first start. | It starts again, and a history record has its earlier period. |
+| Read from the code: the periods of two concurrent versions could overlap by milliseconds. | The leader stamped them in another order than it proposed them. | The shard orders the stamps (`TestPeriodsOfConcurrentChangesDoNotOverlap`). |
 | The rerun of `mv -r` gave two Unicode spellings one key. | They stayed apart only while the source had both. | The move first copies one key of each spelling. |
 
 **Rejected.** Consuming the version in every bucket would let a purge of the restored object destroy the only version, and S3 clients expect a restored version to stay. A version with a longer retention than its

@@ -160,6 +160,7 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 	}
 	log := t.openChangeLog(change.FenceSequence != nil)
 	log.numberChange(result)
+	t.orderProposal(change)
 	switch first := log.findRequest(change.RequestKey); {
 	case first != nil:
 		result = first
@@ -307,6 +308,9 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
 	}
 	isRetained := t.updateVersions(change, current, result)
+	if t.hasCatalogVersion5() {
+		result.CurrentSinceMs = next.GetCurrentSinceMs()
+	}
 	if next == nil && result.VersionId != 0 && log != nil {
 		log.recordMarker(key, t.computeMarkerDate(current, change.ProposedMs))
 		if !isRetained {

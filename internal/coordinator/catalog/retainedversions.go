@@ -103,6 +103,17 @@ func (t *shardTransaction) chooseVersionID(change *wire.ChangeName, current *wir
 	return suggestedID
 }
 
+// maxProposalSkewMs bounds the correction of orderProposal, so that a clock that was far ahead dates no later change. It is an apply rule.
+const maxProposalSkewMs = 1000
+
+// orderProposal dates a change no earlier than the one before it. A leader can stamp concurrent changes in another order than it proposes
+// them, and the periods of a key's versions would then overlap.
+func (t *shardTransaction) orderProposal(change *wire.ChangeName) {
+	if lastMs := int64(t.meta.Versions.GetLastVersionId() >> 16); t.hasCatalogVersion5() && lastMs-change.ProposedMs <= maxProposalSkewMs {
+		change.ProposedMs = max(change.ProposedMs, lastMs)
+	}
+}
+
 // issueVersionID puts the time in an ID, so that it is not issued again after the restore of a backup.
 func (t *shardTransaction) issueVersionID(timeMs int64) uint64 {
 	state := t.raiseRetentionClock(0)

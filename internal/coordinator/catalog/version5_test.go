@@ -136,7 +136,7 @@ func TestObjectsAndDeleteMarkersAreDatedInOrder(t *testing.T) {
 		change.Kind, change.UploadId, change.Upload = wire.ChangeName_KIND_CREATE_UPLOAD, "upload", &wire.MultipartRecord{CreatedMs: 1}
 	}
 	shard.changeAt(9000, 0, createUpload)
-	shard.changeAt(8000, 0, nil)
+	shard.changeAt(7000, 0, nil)
 	if marker := shard.listMarkers()[0]; marker.CreatedMs <= 9000 {
 		t.Errorf("the marker is dated %d; expected a date after its object's 9000", marker.CreatedMs)
 	}
@@ -182,4 +182,12 @@ func TestWriteAddsAtMostItsAdmittedBytes(t *testing.T) {
 	})
 	expectStatus(wire.NameResult_STATUS_QUOTA_EXCEEDED, 8, "upload")
 	expectStatus(wire.NameResult_STATUS_OK, 7, "upload")
+}
+
+func TestPeriodsOfConcurrentChangesDoNotOverlap(t *testing.T) {
+	shard := openVersion5Shard(t)
+	shard.changeAt(5011, 1, nil)
+	if sinceMs := shard.changeAt(5010, 2, nil).CurrentSinceMs; sinceMs != 5011 {
+		t.Errorf("the later version is current since %d; expected 5011", sinceMs)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
 // waitForNextSecond separates two events for HTTP dates, which have whole seconds.
@@ -42,4 +44,15 @@ func TestDateDuringOverwritePrecedesNewVersion(t *testing.T) {
 			c.RequireStatus(http.StatusNotModified, http.MethodGet, path, nil, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
 		})
 	}
+}
+
+func TestMultipartObjectIsStoredAtItsCompletion(t *testing.T) {
+	c := startCluster(t)
+	upload := c.prepareUpload(c.NewS3Client(0), "video", makeContent())
+	c.waitForNextSecond()
+	since := time.Now().Format(time.RFC3339)
+	c.Require(upload.sendCompletion())
+	c.RequireCommand(cliutil.ExitSuccess, "find", bucket, "--stored-since", since)
+	c.RequireCommand(cliutil.ExitSuccess, "find", bucket+"/video", "--stored-since", since)
+	c.RequireCommand(cliutil.ExitNotFound, "find", bucket, "--stored-before", since)
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,20 +207,21 @@ func (m *changeModel) describeRecords() (records string) {
 
 // listFeedStates returns the state at the time of each change, which includes those between concurrent changes.
 func (m *changeModel) listFeedStates() (states []bucketState) {
-	hashes := map[string]string{}
+	var changes []client.Change
 	for page := (client.ChangePage{HasMore: true}); page.HasMore; {
 		var err error
 		page, err = m.API.ListChanges(m.T.Context(), client.Name{Bucket: m.bucket}, page.Cursor)
 		m.Require(err)
-		for _, change := range page.Changes {
-			if delete(hashes, change.Key); change.New != nil {
-				hashes[change.Key] = change.New.SHA256
-			}
-			if len(states) > 0 && !change.Time.After(states[len(states)-1].time) {
-				states[len(states)-1].hashes = maps.Clone(hashes)
-			} else {
-				states = append(states, bucketState{change.Time, maps.Clone(hashes)})
-			}
+		changes = append(changes, slices.DeleteFunc(page.Changes, func(change client.Change) bool { return change.Kind == client.ChangeUpdated })...)
+	}
+	slices.SortStableFunc(changes, func(first, second client.Change) int { return first.Time.Compare(second.Time) })
+	hashes := map[string]string{}
+	for index, change := range changes {
+		if delete(hashes, change.Key); change.New != nil {
+			hashes[change.Key] = change.New.SHA256
+		}
+		if index == len(changes)-1 || changes[index+1].Time.After(change.Time) {
+			states = append(states, bucketState{change.Time, maps.Clone(hashes)})
 		}
 	}
 	return states

@@ -71,6 +71,7 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	case wire.NameResult_STATUS_OK:
 		if object != nil {
 			object.ModifiedMs, object.VersionId = cmp.Or(result.ModifiedMs, object.ModifiedMs), result.VersionId
+			object.CurrentSinceMs = result.CurrentSinceMs
 		}
 		return result, nil
 	case wire.NameResult_STATUS_NO_OBJECT:

@@ -2449,9 +2449,11 @@ type NameResult struct {
 	GrowthBytes int64         `protobuf:"varint,501,opt,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
 	Cutoffs     *SweepCutoffs `protobuf:"bytes,502,opt,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// With is_repeated: the earlier attempt found its object there already.
-	WasUnchanged  bool `protobuf:"varint,503,opt,name=was_unchanged,json=wasUnchanged,proto3" json:"was_unchanged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasUnchanged bool `protobuf:"varint,503,opt,name=was_unchanged,json=wasUnchanged,proto3" json:"was_unchanged,omitempty"`
+	// That of the object that a put has committed.
+	CurrentSinceMs int64 `protobuf:"varint,504,opt,name=current_since_ms,json=currentSinceMs,proto3" json:"current_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
@@ -2608,6 +2610,13 @@ func (x *NameResult) GetWasUnchanged() bool {
 		return x.WasUnchanged
 	}
 	return false
+}
+
+func (x *NameResult) GetCurrentSinceMs() int64 {
+	if x != nil {
+		return x.CurrentSinceMs
+	}
+	return 0
 }
 
 // FindRequestRequest reads, linearizably, the recorded result of a client's request. It has is_repeated only if there is one.
@@ -3326,7 +3335,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xab\t\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xd6\t\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3352,7 +3361,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\tupload_id\x18\xf4\x03 \x01(\tR\buploadId\x12\"\n" +
 	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
 	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\x12$\n" +
-	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\"\xf9\x02\n" +
+	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
+	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\"\xf9\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
