@@ -157,7 +157,7 @@ func (p *Planner) SelectAdditionalHolder(holders []PeerIndex, volumeBytes int64,
 	return s.best, isFound
 }
 
-// HasCapacity reports whether a search for a new holder of volumeBytes at risk would find capacity on a peer.
+// HasCapacity reports whether a search for a new holder of a last copy of volumeBytes would find capacity on a peer.
 func (p *Planner) HasCapacity(index PeerIndex, volumeBytes int64) bool {
 	p.loads = extendSlice(p.loads, p.population.countPeers())
 	return (&pricing{volumeBytes: volumeBytes}).hasCapacity(&p.population.profiles[index], p.loads[index]) &&

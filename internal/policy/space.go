@@ -1,14 +1,15 @@
 package policy
 
 // RepairReserveDivisor equals wire.RepairReserveDivisor, which this package cannot import. Uploads leave one part in this
-// many of each peer's space to repair. Routine repairs leave half of that to the files at risk.
+// many of each peer's space to repair.
 const RepairReserveDivisor = 10
 
-// The shares of a peer's repair reserve that a new copy must leave free.
-const (
-	uploadReserveShare  = 1
-	routineReserveShare = 0.5
-)
+// uploadReserveShare is the share of a peer's repair reserve that an upload must leave free.
+const uploadReserveShare = 1
+
+// repairReserveShares has the same for repairs, by urgency. The shards' less urgent repairs would otherwise fill the peers
+// while a last copy waits for its source, or before its other holders have left.
+var repairReserveShares = [urgencyCount]float64{UrgencyRoutine: 0.75, UrgencyAtRisk: 0.5, UrgencyLastCopy: 0}
 
 // peerSpace is what a peer has reported about its disk. The zero value is a peer without a report, which has room.
 type peerSpace struct {

@@ -129,9 +129,7 @@ func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIn
 	gap := forecastWait(&returnRates)
 	s.gap = &gap
 	s.costScale *= math.Pow(slotCostGrowth, float64(min(max(population.countSlots(volume)+1-population.settings.Target, 0), maxPricedSpares+1)))
-	if repair.urgency == UrgencyRoutine {
-		s.reserveShare = routineReserveShare
-	} else {
+	if s.reserveShare = repairReserveShares[repair.urgency]; repair.urgency != UrgencyRoutine {
 		s.liftRelativeLimits()
 	}
 	s.required.group = p.set.findMissingDiversity(population).group

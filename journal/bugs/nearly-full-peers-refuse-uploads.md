@@ -4,7 +4,8 @@
 
 **Cause.** Placement subtracted one shard's load from a peer's whole quota, and knew nothing of its disk. Uploads could take every byte.
 
-**Fix.** Peers report their free bytes. Uploads leave 10% of each peer's space, and routine repairs 5%. After the loss of 70% of the peers, a fifth of the files has one copy, and a second one takes 8% of the remaining peers' stored bytes.
+**Fix.** Peers report their free bytes. Uploads leave 10% of each peer's space, routine repairs 7.5%, and those of files with two copies 5%.
+Without that last step, those files took all of the reserve: when 15 of 24 full peers left, up to 22 of 560 files stayed at one copy.
 
 **Tests.** `TestUploadsAvoidPeersThatOtherShardsHaveFilled` and `TestFreeSpaceGoesToUploadsThenRoutineRepairsThenFilesAtRisk`. The tester's case refuses no upload.
 
