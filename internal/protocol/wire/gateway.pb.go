@@ -404,8 +404,10 @@ type CopyFilesRequest struct {
 	IsDeferrable bool `protobuf:"varint,46,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// Limits the mean rate of the request's reads. Zero means no limit.
 	MaxBytesPerSecond int64 `protobuf:"varint,47,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in AppendRequest.
+	KeptFreeShare float64 `protobuf:"fixed64,48,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -532,6 +534,13 @@ func (x *CopyFilesRequest) GetIsDeferrable() bool {
 func (x *CopyFilesRequest) GetMaxBytesPerSecond() int64 {
 	if x != nil {
 		return x.MaxBytesPerSecond
+	}
+	return 0
+}
+
+func (x *CopyFilesRequest) GetKeptFreeShare() float64 {
+	if x != nil {
+		return x.KeptFreeShare
 	}
 	return 0
 }
@@ -1185,7 +1194,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xb9\x04\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xe1\x04\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -1201,7 +1210,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\fis_last_copy\x18- \x01(\bR\n" +
 	"isLastCopy\x12#\n" +
 	"\ris_deferrable\x18. \x01(\bR\fisDeferrable\x12/\n" +
-	"\x14max_bytes_per_second\x18/ \x01(\x03R\x11maxBytesPerSecond\"\xb6\x04\n" +
+	"\x14max_bytes_per_second\x18/ \x01(\x03R\x11maxBytesPerSecond\x12&\n" +
+	"\x0fkept_free_share\x180 \x01(\x01R\rkeptFreeShare\"\xb6\x04\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +

@@ -888,6 +888,8 @@ type AppendRequest struct {
 	PayloadCrc32C uint32 `protobuf:"fixed32,6,opt,name=payload_crc32c,json=payloadCrc32c,proto3" json:"payload_crc32c,omitempty"`
 	// A staged file is no copy: it is not served or listed before ActivateRequest.
 	Staged bool `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
+	// The peer refuses the file as full if less than this share of its space would stay free. The first four releases ignore it.
+	KeptFreeShare float64 `protobuf:"fixed64,8,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
 	// If set, the response that completes the file has its proof.
 	Challenge     *Challenge `protobuf:"bytes,400,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -971,6 +973,13 @@ func (x *AppendRequest) GetStaged() bool {
 		return x.Staged
 	}
 	return false
+}
+
+func (x *AppendRequest) GetKeptFreeShare() float64 {
+	if x != nil {
+		return x.KeptFreeShare
+	}
+	return 0
 }
 
 func (x *AppendRequest) GetChallenge() *Challenge {
@@ -1975,7 +1984,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\ttarget_ms\x18\xc2\x03 \x01(\x11R\btargetMs\"X\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
-	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xa5\x02\n" +
+	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xcd\x02\n" +
 	"\rAppendRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12,\n" +
@@ -1983,7 +1992,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\twriter_id\x18\x04 \x01(\x06R\bwriterId\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x03R\x06offset\x12%\n" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
-	"\x06staged\x18\a \x01(\bR\x06staged\x127\n" +
+	"\x06staged\x18\a \x01(\bR\x06staged\x12&\n" +
+	"\x0fkept_free_share\x18\b \x01(\x01R\rkeptFreeShare\x127\n" +
 	"\tchallenge\x18\x90\x03 \x01(\v2\x18.holdfast.wire.ChallengeR\tchallenge\"Q\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
