@@ -22,12 +22,12 @@ var fixityColumns = []string{"name", "sha256", "size", "checked_at", "outcome", 
 const nameColumn, timeColumn, problemsColumn = 0, 3, 8
 
 // writeFixityReport verifies objects, and replaces the file at path only with a complete report. Until then the rows are in a
-// partial file, after whose last one the next run with the same options continues.
-func writeFixityReport(ctx context.Context, check checkFunction, options client.CheckOptions, path string, log io.Writer) (*operator.CheckReport, error) {
+// partial file, after whose last one the next run with the same options and archiveID continues.
+func writeFixityReport(ctx context.Context, check checkFunction, options client.CheckOptions, path, archiveID string, log io.Writer) (*operator.CheckReport, error) {
 	if err := checkReportPath(path); err != nil {
 		return nil, err
 	}
-	partial, err := openPartialReport(path, options)
+	partial, err := openPartialReport(path, archiveID, options)
 	if err != nil {
 		return nil, err
 	}

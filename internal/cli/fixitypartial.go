@@ -21,8 +21,9 @@ import (
 type fixityTotals struct {
 	rowCount      int64
 	problemCounts map[string]int64
-	// startedAt is the time of the first row, and lastName the name of the last.
+	// startedAt is the time of the first row. lastName and lastTime are those of the last.
 	startedAt, lastName string
+	lastTime            time.Time
 	// byteCount is the offset after the last row.
 	byteCount int64
 }
@@ -55,7 +56,8 @@ func readFixityRows(rows io.ReaderAt) (totals fixityTotals, err error) {
 		if _, err := rows.ReadAt(lastByte, reader.InputOffset()-1); err != nil {
 			return totals, err
 		}
-		if _, err := time.Parse(time.RFC3339, row[timeColumn]); err != nil || lastByte[0] != '\n' || !strings.Contains(row[nameColumn], "/") ||
+		checkedAt, err := time.Parse(time.RFC3339, row[timeColumn])
+		if err != nil || lastByte[0] != '\n' || !strings.Contains(row[nameColumn], "/") ||
 			strings.Contains(strings.Join(row, ""), "\x00") {
 			return totals, nil //nolint:nilerr // The damaged row is checked again.
 		}
@@ -68,10 +70,13 @@ func readFixityRows(rows io.ReaderAt) (totals fixityTotals, err error) {
 		if totals.rowCount == 0 {
 			totals.startedAt = row[timeColumn]
 		}
-		totals.rowCount += int64(len(uncounted))
+		totals.rowCount, totals.lastTime = totals.rowCount+int64(len(uncounted)), checkedAt
 		totals.lastName, totals.byteCount, uncounted = row[nameColumn], reader.InputOffset(), uncounted[:0]
 	}
 }
+
+// maxReportPause is the longest interruption after which a report continues. Older rows no longer describe the archive.
+const maxReportPause = 24 * time.Hour
 
 // partialReport is a locked file with the rows of an unfinished report, and without its header.
 type partialReport struct {
@@ -79,13 +84,14 @@ type partialReport struct {
 	fixityTotals
 }
 
-// openPartialReport positions the file after its last intact row. Its name depends on the objects that options select.
-func openPartialReport(reportPath string, options client.CheckOptions) (*partialReport, error) {
+// openPartialReport positions the file after its last intact row, or empties it after maxReportPause. Its name depends on
+// archiveID, which identifies the cluster, and on the objects that options select.
+func openPartialReport(reportPath, archiveID string, options client.CheckOptions) (*partialReport, error) {
 	target, err := fsutil.ResolvePath(reportPath)
 	if err != nil {
 		return nil, fmt.Errorf("--report: %w", err)
 	}
-	selection := sha256.Sum256(fmt.Appendf(nil, "%q %v", options.Prefix, options.SampleFraction))
+	selection := sha256.Sum256(fmt.Appendf(nil, "%q %q %v", archiveID, options.Prefix, options.SampleFraction))
 	file, err := os.OpenFile(fmt.Sprintf("%s.%x.partial", target, selection[:4]), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("--report: %w", err)
@@ -94,6 +100,9 @@ func openPartialReport(reportPath string, options client.CheckOptions) (*partial
 	if !fsutil.TryLockFile(file) {
 		err = cliutil.WithExitCode(cliutil.ExitConflict, fmt.Errorf("another fsck writes %s", file.Name()))
 	} else if partial.fixityTotals, err = readFixityRows(file); err == nil {
+		if time.Since(partial.lastTime).Abs() > maxReportPause {
+			partial.fixityTotals = fixityTotals{}
+		}
 		_, err = file.Seek(partial.byteCount, io.SeekStart)
 		err = errors.Join(err, file.Truncate(partial.byteCount))
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
@@ -41,7 +43,7 @@ func makeFixityCheck(checkedCount *int, finalErr error) checkFunction {
 
 func TestFixityReportContinuesAfterACutAtAnyByte(t *testing.T) {
 	path, checkedCount := filepath.Join(t.TempDir(), "report.csv"), 0
-	if _, err := writeFixityReport(t.Context(), makeFixityCheck(&checkedCount, client.ErrUnavailable), client.CheckOptions{}, path, io.Discard); err == nil {
+	if _, err := writeFixityReport(t.Context(), makeFixityCheck(&checkedCount, client.ErrUnavailable), client.CheckOptions{}, path, "first", io.Discard); err == nil {
 		t.Fatal("the interrupted report has succeeded")
 	}
 	partialPaths, _ := filepath.Glob(path + "*")
@@ -50,7 +52,7 @@ func TestFixityReportContinuesAfterACutAtAnyByte(t *testing.T) {
 	var checkedCounts []int
 	for size := range len(rows) + 1 {
 		testutil.RequireNoError(t, os.WriteFile(partialPaths[0], rows[:size], 0o600))
-		partial, err := openPartialReport(path, client.CheckOptions{})
+		partial, err := openPartialReport(path, "first", client.CheckOptions{})
 		testutil.RequireNoError(t, err)
 		partial.close()
 		// The other sizes are truncated to these.
@@ -58,7 +60,7 @@ func TestFixityReportContinuesAfterACutAtAnyByte(t *testing.T) {
 			continue
 		}
 		checkedCount = 0
-		report, err := writeFixityReport(t.Context(), makeFixityCheck(&checkedCount, nil), client.CheckOptions{}, path, io.Discard)
+		report, err := writeFixityReport(t.Context(), makeFixityCheck(&checkedCount, nil), client.CheckOptions{}, path, "first", io.Discard)
 		testutil.RequireNoError(t, err)
 		text, _ := os.ReadFile(path)
 		written, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
@@ -83,4 +85,23 @@ func FuzzReadFixityRows(f *testing.F) {
 			t.Errorf("the rows have the totals %+v, and their intact part %+v", totals, again)
 		}
 	})
+}
+
+func TestFixityReportContinuesOnlyRecentRowsOfItsCluster(t *testing.T) {
+	for _, test := range []struct {
+		archiveID     string
+		pause         time.Duration
+		expectedCount int
+	}{{"first", maxReportPause - time.Minute, 0}, {"first", maxReportPause + time.Minute, len(fixityNames)}, {"second", 0, len(fixityNames)}} {
+		synctest.Test(t, func(t *testing.T) {
+			path, checkedCount := filepath.Join(t.TempDir(), "report.csv"), 0
+			_, _ = writeFixityReport(t.Context(), makeFixityCheck(&checkedCount, client.ErrUnavailable), client.CheckOptions{}, path, "first", io.Discard)
+			time.Sleep(test.pause)
+			checkedCount = 0
+			report, err := writeFixityReport(t.Context(), makeFixityCheck(&checkedCount, nil), client.CheckOptions{}, path, test.archiveID, io.Discard)
+			if testutil.RequireNoError(t, err); checkedCount != test.expectedCount || report.FileCount != int64(len(fixityNames)) {
+				t.Errorf("%+v: the run checked %d objects, and reports %d", test, checkedCount, report.FileCount)
+			}
+		})
+	}
 }

@@ -52,10 +52,10 @@ Exit codes: 0 no problem, 8 every file is readable but some have a problem, 9 a 
   holdfast fsck --cluster-file cluster-file.json --prefix photos/1970/ --report fixity.csv
   holdfast fsck --cluster-file cluster-file.json --job start --wait-for-holders 168h`,
 	}, func(ctx context.Context, run *operatorRun) error {
-		return f.runCheck(ctx, run.command, run.RunCheck)
+		return f.runCheck(ctx, run.command, string(run.Authority.GetPublicKey()), run.RunCheck)
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, _ []string) error {
 		f.OnProgress = func(line string) { command.PrintErrln(cliutil.EscapeText(line)) }
-		return f.runCheck(ctx, command, archive.RunCheck)
+		return f.runCheck(ctx, command, archive.GetAccessKey(), archive.RunCheck)
 	})
 	flags := command.Flags()
 	flags.IntVar(&f.Limit, "limit", client.DefaultFindingLimit, "most files to list")
@@ -86,14 +86,14 @@ func (f *fsckFlags) validateFlags(command *cobra.Command) error {
 	return nil
 }
 
-func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, check checkFunction) (err error) {
+func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, archiveID string, check checkFunction) (err error) {
 	f.ReportsObjects, f.Verify, f.WaitSeconds = f.reportPath != "", f.Verify || f.Job != "", int64(f.waitTime.Seconds())
 	if err := f.validateFlags(command); err != nil {
 		return err
 	}
 	var report *client.CheckReport
 	if f.ReportsObjects {
-		report, err = writeFixityReport(ctx, check, f.CheckOptions, f.reportPath, command.ErrOrStderr())
+		report, err = writeFixityReport(ctx, check, f.CheckOptions, f.reportPath, archiveID, command.ErrOrStderr())
 	} else {
 		report, err = check(ctx, f.CheckOptions)
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -60,6 +61,11 @@ type verification struct {
 	// prefix has the manifest's files, without pathPrefix.
 	prefix     client.Name
 	pathPrefix string
+	// isBag makes an extra payload file an error, and extraPayloadCount counts those.
+	isBag             bool
+	extraPayloadCount int
+	// assumedHash is that of an entry which differs, and whose algorithm only its length has selected.
+	assumedHash crypto.Hash
 }
 
 func verifyCollection(ctx context.Context, run *batchRun) error {
@@ -69,7 +75,7 @@ func verifyCollection(ctx context.Context, run *batchRun) error {
 	}
 	var manifest checksums.Manifest
 	if run.arguments[0] == standardStreamPath {
-		manifest, err = checksums.Parse(run.command.InOrStdin(), false)
+		manifest, err = checksums.Parse(run.command.InOrStdin())
 	} else {
 		manifest, err = checksums.ReadFile(run.arguments[0])
 	}
@@ -77,7 +83,7 @@ func verifyCollection(ctx context.Context, run *batchRun) error {
 		return err
 	}
 	v := &verification{batchRun: run}
-	if err := v.findPrefix(ctx, makePrefix(name), manifest.IsBag); err != nil {
+	if err := v.findPrefix(ctx, makePrefix(name), manifest); err != nil {
 		return err
 	}
 	downloads, err := v.compareCatalog(ctx, manifest)
@@ -88,28 +94,37 @@ func verifyCollection(ctx context.Context, run *batchRun) error {
 	summary := &v.summary
 	switch {
 	case summary.DifferentCount > 0:
-		err = cliutil.WithExitCode(cliutil.ExitCorrupt, fmt.Errorf("%d of %d checksums differ", summary.DifferentCount, len(manifest.Entries)))
+		if err = fmt.Errorf("%d of %d checksums differ", summary.DifferentCount, len(manifest.Entries)); summary.MatchingCount == 0 && v.assumedHash != 0 {
+			err = fmt.Errorf("%w; the list names no algorithm, so its checksums were taken for %v by their length, and BLAKE2 and SHA-3 are not supported", err, v.assumedHash)
+		}
+		err = cliutil.WithExitCode(cliutil.ExitCorrupt, err)
 	case summary.MissingCount > 0:
 		err = cliutil.WithExitCode(cliutil.ExitNotFound, fmt.Errorf("%d of %d paths have no key under %v", summary.MissingCount, len(manifest.Entries), v.prefix))
-	case err == nil && summary.ExtraCount > 0 && manifest.IsBag:
-		err = cliutil.WithExitCode(cliutil.ExitConflict, fmt.Errorf("the bag's manifest lacks %d of the keys under %v", summary.ExtraCount, v.prefix))
+	case err == nil && v.extraPayloadCount > 0:
+		err = cliutil.WithExitCode(cliutil.ExitConflict, fmt.Errorf("the bag's manifest lacks %d of the keys under %v", v.extraPayloadCount, v.prefix))
 	}
 	summary.Code = cliutil.GetExitCode(err).String()
 	return errors.Join(err, cliutil.PrintResult(run.command, summary, fmt.Sprintf("%s: %d matching, %d different, %d missing, %d extra, %d unchecked\n",
 		cliutil.EscapeText(v.prefix.String()), summary.MatchingCount, summary.DifferentCount, summary.MissingCount, summary.ExtraCount, summary.UncheckedCount)))
 }
 
-// findPrefix takes a prefix for a whole bag if it has bagit.txt, and otherwise for the bag's payload.
-func (v *verification) findPrefix(ctx context.Context, prefix client.Name, isBag bool) (err error) {
-	if v.prefix, err = transfer.FindSpelling(ctx, v.archive, prefix); err != nil || !isBag {
+// findPrefix takes a prefix with a bag's declaration for a whole bag, wherever the manifest came from. For a bag's manifest, it
+// takes any other prefix for the payload, unless the manifest also lists tag files.
+func (v *verification) findPrefix(ctx context.Context, prefix client.Name, manifest checksums.Manifest) (err error) {
+	if v.prefix, err = transfer.FindSpelling(ctx, v.archive, prefix); err != nil || !slices.ContainsFunc(manifest.Entries, checksums.Entry.HasPayloadPath) {
 		return err
 	}
-	v.pathPrefix = checksums.PayloadDirectory
-	if _, err = findListedObject(ctx, v.archive, client.Name{Bucket: prefix.Bucket, Key: v.prefix.Key + "bagit.txt"}); errors.Is(err, client.ErrNotFound) {
-		return nil
+	_, err = findListedObject(ctx, v.archive, client.Name{Bucket: prefix.Bucket, Key: v.prefix.Key + checksums.DeclarationName})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
 	}
-	v.prefix.Key += checksums.PayloadDirectory
-	return err
+	isWholeBag := err == nil
+	if v.isBag = manifest.IsBag || isWholeBag; v.isBag && !slices.ContainsFunc(manifest.Entries, func(entry checksums.Entry) bool { return !entry.HasPayloadPath() }) {
+		if v.pathPrefix = checksums.PayloadDirectory; isWholeBag {
+			v.prefix.Key += checksums.PayloadDirectory
+		}
+	}
+	return nil
 }
 
 // compareCatalog returns the pairs that the catalog cannot decide.
@@ -125,7 +140,9 @@ func (v *verification) compareCatalog(ctx context.Context, manifest checksums.Ma
 		case entry == nil && isPrefix(object.Name) && object.Size == 0:
 			// A directory's marker is no file.
 		case entry == nil:
-			v.summary.ExtraCount++
+			if v.summary.ExtraCount++; v.isBag && strings.HasPrefix(getPath(*object), checksums.PayloadDirectory) {
+				v.extraPayloadCount++
+			}
 			err = v.printFinding(verifyFinding{Status: "extra", Name: object.Name})
 		case entry.Hash == crypto.SHA256:
 			err = v.compareDigest(pair, object.SHA256)
@@ -177,7 +194,9 @@ func (v *verification) compareDigest(pair checksums.Pair, actual string) error {
 		v.summary.MatchingCount++
 		return nil
 	}
-	v.summary.DifferentCount++
+	if v.summary.DifferentCount++; pair.Entry.IsHashAssumed {
+		v.assumedHash = pair.Entry.Hash
+	}
 	return v.printFinding(verifyFinding{"different", pair.Object.Name, expected, actual})
 }
 

@@ -4,6 +4,7 @@ package checksums
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto"
 	_ "crypto/md5"  //nolint:gosec // Donors' manifests use it.
 	_ "crypto/sha1" //nolint:gosec // Donors' manifests use it.
@@ -14,14 +15,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 )
 
 const (
@@ -33,7 +32,7 @@ const (
 	PayloadDirectory = "data/"
 )
 
-// algorithms has the cheapest to check first. Their digests differ in size.
+// The digests of algorithms differ in size.
 var algorithms = []struct {
 	name string
 	hash crypto.Hash
@@ -46,7 +45,6 @@ var (
 	taggedLine = regexp.MustCompile(`^(\\?)([[:alnum:]-]+) ?\((.+)\) ?= ([[:xdigit:]]+)[ \t]*$`)
 
 	gnuEscapes = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
-	bagEscapes = strings.NewReplacer("%25", "%", "%0A", "\n", "%0a", "\n", "%0D", "\r", "%0d", "\r")
 )
 
 // Entry is a line of a manifest.
@@ -54,40 +52,53 @@ type Entry struct {
 	Path   string
 	Hash   crypto.Hash
 	Digest []byte
+	// IsHashAssumed means that only the length of Digest has selected Hash.
+	IsHashAssumed bool
 }
 
-// Manifest has one entry for each path.
+// Manifest has one entry for each path and algorithm.
 type Manifest struct {
 	Entries []Entry
-	// IsBag means that it is a payload manifest of a BagIt bag (RFC 8493).
+	// IsBag means that it has the file name of a payload manifest of a BagIt bag (RFC 8493), and lists a payload file.
 	IsBag bool
 }
 
-// ReadFile reads a manifest. For a bag's directory, it reads the manifest that is cheapest to check.
+// HasPayloadPath reports whether the entry's path is in a bag's payload.
+func (e Entry) HasPayloadPath() bool {
+	return strings.HasPrefix(normalizePath(e.Path), PayloadDirectory)
+}
+
+// ReadFile reads a manifest. For a bag's directory, it joins all payload manifests.
 func ReadFile(path string) (Manifest, error) {
+	paths := []string{path}
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		for _, algorithm := range algorithms {
-			candidate := fsutil.JoinPath(path, "manifest-"+algorithm.name+".txt")
-			if info, err := os.Stat(candidate); err == nil && !info.IsDir() {
-				return ReadFile(candidate)
-			}
+		if paths, err = listPayloadManifests(path); err != nil {
+			return Manifest{}, err
 		}
-		return Manifest{}, fmt.Errorf("%s is a directory without a BagIt manifest such as manifest-sha256.txt; expected a bag or a checksum file", path)
+	}
+	var parser parser
+	for _, path := range paths {
+		if err := parser.readFile(path); err != nil {
+			return Manifest{}, err
+		}
+	}
+	return parser.manifest, nil
+}
+
+func (p *parser) readFile(path string) error {
+	format, err := readFormat(path)
+	if err != nil {
+		return err
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return Manifest{}, err
+		return err
 	}
 	defer file.Close()
-	isBag := false
-	for _, algorithm := range algorithms {
-		isBag = isBag || strings.EqualFold(filepath.Base(path), "manifest-"+algorithm.name+".txt")
+	if err := p.parse(file, format); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	manifest, err := Parse(file, isBag)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return manifest, err
+	return nil
 }
 
 // splitLines is a bufio.SplitFunc for the line endings LF, CRLF and CR.
@@ -103,56 +114,83 @@ func splitLines(data []byte, isAtEnd bool) (advance int, line []byte, err error)
 	return 0, nil, nil
 }
 
-// Parse reads UTF-8, or UTF-16 with a byte order mark. It refuses a manifest with any invalid line, or without an entry.
-func Parse(reader io.Reader, isBag bool) (manifest Manifest, err error) {
-	scanner := bufio.NewScanner(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)))
+// Parse reads a list that is not in a bag, in UTF-8, or UTF-16 with a byte order mark. It refuses one with any invalid line, or without an entry.
+func Parse(reader io.Reader) (Manifest, error) {
+	var parser parser
+	if err := parser.parse(reader, listFormat{}); err != nil {
+		return Manifest{}, err
+	}
+	return parser.manifest, nil
+}
+
+type pathAndHash struct {
+	path string
+	hash crypto.Hash
+}
+
+// parser collects the entries of several files within one limit. The zero value is ready.
+type parser struct {
+	manifest  Manifest
+	indexes   map[pathAndHash]int
+	pathBytes int
+}
+
+func (p *parser) parse(reader io.Reader, format listFormat) error {
+	scanner := bufio.NewScanner(transform.NewReader(reader, unicode.BOMOverride(cmp.Or[transform.Transformer](format.decoder, transform.Nop))))
 	scanner.Split(splitLines)
 	scanner.Buffer(nil, maxLineBytes)
-	type pathAndHash struct {
-		path string
-		hash crypto.Hash
-	}
-	indexes, lineNumber, pathBytes := map[pathAndHash]int{}, 1, 0
+	lineNumber, hasEntry := 1, false
 	for ; scanner.Scan(); lineNumber++ {
 		line := strings.TrimLeft(scanner.Text(), " \t\ufeff")
 		if line == "" || line[0] == '#' || line[0] == ';' {
 			continue
 		}
-		entry, err := parseLine(line, isBag)
-		index, isRepeated := indexes[pathAndHash{entry.Path, entry.Hash}]
-		switch pathBytes += len(entry.Path); {
-		case err != nil:
-			return Manifest{}, fmt.Errorf("line %d: %w", lineNumber, err)
-		case len(manifest.Entries) == maxEntries || pathBytes > maxPathBytes:
-			return Manifest{}, fmt.Errorf("it has more than %d entries or %d bytes of paths; split it", maxEntries, maxPathBytes)
-		case !isRepeated:
-			indexes[pathAndHash{entry.Path, entry.Hash}], manifest.Entries = len(manifest.Entries), append(manifest.Entries, entry)
-		case !bytes.Equal(manifest.Entries[index].Digest, entry.Digest):
-			return Manifest{}, fmt.Errorf("line %d: %.200q has another checksum in an earlier line", lineNumber, entry.Path)
+		entry, err := parseLine(line, format.bagEscapes)
+		if err == nil {
+			err = p.addEntry(entry)
 		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		// Other lists can have the name of a bag's manifest.
+		hasEntry, p.manifest.IsBag = true, p.manifest.IsBag || format.bagEscapes != nil && entry.HasPayloadPath()
 	}
 	switch err := scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return Manifest{}, fmt.Errorf("line %d has more than %d bytes; expected a checksum and a path", lineNumber, maxLineBytes)
-	case err != nil:
-		return Manifest{}, err
-	case len(manifest.Entries) == 0:
-		return Manifest{}, errors.New("it has no checksums")
+		return fmt.Errorf("line %d has more than %d bytes; expected a checksum and a path", lineNumber, maxLineBytes)
+	case err == nil && !hasEntry:
+		return errors.New("it has no checksums")
+	default:
+		return err
 	}
-	// Other lists can have the name of a bag's manifest.
-	manifest.IsBag = isBag
-	for _, entry := range manifest.Entries {
-		manifest.IsBag = manifest.IsBag && strings.HasPrefix(normalizePath(entry.Path), PayloadDirectory)
-	}
-	return manifest, nil
 }
 
-func parseLine(line string, isBag bool) (entry Entry, err error) {
+func (p *parser) addEntry(entry Entry) error {
+	key := pathAndHash{entry.Path, entry.Hash}
+	index, isRepeated := p.indexes[key]
+	switch p.pathBytes += len(entry.Path); {
+	case !utf8.ValidString(entry.Path):
+		return fmt.Errorf("the path %.200q is not UTF-8; convert the file to that encoding, or declare its encoding in a bag's bagit.txt", entry.Path)
+	case len(p.manifest.Entries) == maxEntries || p.pathBytes > maxPathBytes:
+		return fmt.Errorf("there are more than %d entries or %d bytes of paths; split the list, or pass one manifest of a bag at a time", maxEntries, maxPathBytes)
+	case !isRepeated:
+		if p.indexes == nil {
+			p.indexes = map[pathAndHash]int{}
+		}
+		p.indexes[key], p.manifest.Entries = len(p.manifest.Entries), append(p.manifest.Entries, entry)
+	case !bytes.Equal(p.manifest.Entries[index].Digest, entry.Digest):
+		return fmt.Errorf("%.200q has another checksum in an earlier line", entry.Path)
+	}
+	return nil
+}
+
+// parseLine takes nil bagEscapes for a list that is not in a bag.
+func parseLine(line string, bagEscapes *strings.Replacer) (entry Entry, err error) {
 	var escapeMarker, tag, digest string
 	if fields := plainLine.FindStringSubmatch(line); fields != nil {
 		escapeMarker, digest, entry.Path = fields[1], fields[2], fields[3][1:]
 		// After the first separator, sha256sum writes a space or an asterisk for its mode. A further space is a part of the path.
-		if isBag {
+		if bagEscapes != nil {
 			entry.Path = bagEscapes.Replace(strings.TrimPrefix(strings.TrimLeft(entry.Path, " \t"), "*"))
 		} else if entry.Path[0] == ' ' || entry.Path[0] == '*' {
 			entry.Path = entry.Path[1:]
@@ -171,7 +209,7 @@ func parseLine(line string, isBag bool) (entry Entry, err error) {
 	name := strings.NewReplacer("sha2-", "sha", "-", "").Replace(strings.ToLower(tag))
 	for _, algorithm := range algorithms {
 		if algorithm.hash.Size() == len(entry.Digest) && (name == "" || name == algorithm.name) {
-			entry.Hash = algorithm.hash
+			entry.Hash, entry.IsHashAssumed = algorithm.hash, name == "" && bagEscapes == nil
 			return entry, nil
 		}
 	}

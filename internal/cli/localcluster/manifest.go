@@ -3,7 +3,6 @@ package localcluster
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -52,7 +51,8 @@ type Node struct {
 
 // LoadManifest reads a cluster.json.
 func LoadManifest(path string) (Manifest, error) {
-	data, err := os.ReadFile(path)
+	const maxManifestBytes = 256 << 20
+	data, err := fsutil.ReadLimitedTextFile(path, maxManifestBytes)
 	if err != nil {
 		return Manifest{}, fmt.Errorf("read cluster manifest: %w", err)
 	}

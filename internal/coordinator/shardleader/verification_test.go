@@ -4,10 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/verifyjob"
+	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -19,6 +22,8 @@ type jobSimulation struct {
 	*simulation
 	controller     *verifyjob.Controller
 	stopController func()
+	// isUnobserved makes the controller see every peer as the gateways' outage does.
+	isUnobserved atomic.Bool
 }
 
 func runJobSimulation(t *testing.T, run func(*jobSimulation)) {
@@ -30,12 +35,20 @@ func runJobSimulation(t *testing.T, run func(*jobSimulation)) {
 	})
 }
 
+func (j *jobSimulation) getPeer(peerID uint64) peertable.Peer {
+	peer := j.peerTable.GetPeer(peerID)
+	if j.isUnobserved.Load() {
+		peer.State = policy.StateUnknown
+	}
+	return peer
+}
+
 func (j *jobSimulation) startController() {
 	leader, mux := j.leader.Load(), link.NewMux()
 	wire.GetVerificationProgress.Handle(mux, leader.GetVerificationProgress)
 	wire.VerifyPeerCopies.Handle(mux, leader.VerifyPeerCopies)
 	controller := verifyjob.NewController(verifyjob.Config{
-		Store: leader, ConnectShards: func() ([]link.Caller, func()) { return []link.Caller{mux}, func() {} }, GetPeer: j.peerTable.GetPeer,
+		Store: leader, ConnectShards: func() ([]link.Caller, func()) { return []link.Caller{mux}, func() {} }, GetPeer: j.getPeer,
 		CountGateways: func() int { return 1 }, HeartbeatInterval: j.settings.GetHeartbeatInterval(), Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(j.t.Context())
@@ -167,5 +180,19 @@ func TestCancelledJobReportsUnverifiedFiles(t *testing.T) {
 		if _, err := j.leader.Load().CheckShard(t.Context(), &wire.CheckShardRequest{JobId: first.Id}); link.GetCode(err) != link.CodeAborted {
 			t.Errorf("the report of a replaced job returned %v; expected CodeAborted", err)
 		}
+	})
+}
+
+func TestJobOutlastsOutageOfGateways(t *testing.T) {
+	runJobSimulation(t, func(j *jobSimulation) {
+		j.uploadFiles(10, smallFileSize)
+		j.isUnobserved.Store(true)
+		j.startJob(0)
+		time.Sleep(5 * time.Minute)
+		if response := j.getJob(); !response.Job.IsRunning() {
+			t.Fatalf("the job is {%v}; expected it to wait until the peers can be observed", response)
+		}
+		j.isUnobserved.Store(false)
+		j.waitForJob(30, 0, 0, 0, nil)
 	})
 }

@@ -62,7 +62,7 @@ type jobRun struct {
 	gatewayPacer pacer
 	// The remaining fields belong to runToEnd.
 	peerPacers map[uint64]*pacer
-	// activeAt is when a peer was last read, and interruptedAt when a leader or a peer last failed.
+	// activeAt is when a peer was last read or could not be observed, and interruptedAt when a leader or a peer last failed.
 	activeAt, interruptedAt time.Time
 }
 
@@ -135,6 +135,10 @@ func (r *jobRun) runPass(ctx context.Context, waiting map[uint64]*peerWork) (has
 				break
 			}
 			peer := r.config.GetPeer(peerID)
+			// Time in which the gateways cannot observe a peer is not its absence.
+			if peer.State == policy.StateUnknown {
+				r.activeAt, r.interruptedAt = time.Now(), time.Now()
+			}
 			if isAnyExpected = isAnyExpected || peer.State != policy.StateExpired; peer.IsOnline() {
 				delete(waiting, peerID)
 				runningCount++

@@ -7,6 +7,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -44,6 +45,13 @@ func testVerify(c testCluster) {
 	c.RequireCommand(cliutil.ExitSuccess, "cp", "family/bag/bagit.txt", "family/bag/data/")
 	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/bag/data/bagit.txt", "family/bag/data/stray")
 	c.requireText(cliutil.ExitConflict, []string{"verify", bag, "family/bag", "--json"}, `{"status":"extra","bucket":"family","key":"bag/data/stray"}`, `"code":"conflict"`)
+	payload := computeHash("first") + "  data/a b.jpg\n" + computeHash("second") + "  data/sub/caf\u00e9\n"
+	for _, list := range []string{payload, payload + computeHash("BagIt-Version: 1.0\n") + "  bagit.txt\n"} {
+		c.requireText(cliutil.ExitConflict, []string{"verify", filepath.Join(c.writeFiles("renamed", list), "renamed"), "family/bag"}, "extra: family/bag/data/stray")
+	}
+	twoManifests := c.writeFiles("manifest-sha256.txt", payload, "manifest-md5.txt", fmt.Sprintf("%x  data/absent\n", md5.Sum(nil)))
+	c.requireText(cliutil.ExitNotFound, []string{"verify", twoManifests, "family/bag"}, "missing: family/bag/data/absent")
+	verifyList(cliutil.ExitCorrupt, strings.Repeat("ab", 64)+"  a b.jpg\n", "taken for SHA-512")
 }
 
 func testExclude(c testCluster) {

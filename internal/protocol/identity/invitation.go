@@ -26,6 +26,8 @@ const (
 	invitationFixedSize    = 8 + 8 + ed25519.PublicKeySize
 	invitationMACSize      = 16
 	maxInvitationTextBytes = 64 << 10
+	// maxInvitationWords bounds the search for the end of an invitation that other text follows.
+	maxInvitationWords = 64
 )
 
 // The errors that ParseInvitation and VerifyInvitation wrap.
@@ -125,7 +127,20 @@ func decodeInvitation(text string) (body, mac []byte, err error) {
 	if len(text) > maxInvitationTextBytes {
 		return nil, nil, fmt.Errorf("%w: it has %d bytes; the limit is %d", ErrMalformedInvitation, len(text), maxInvitationTextBytes)
 	}
-	text = strings.Join(strings.FieldsFunc(text, isIgnoredRune), "")
+	// Editors and mail programs wrap an invitation, so its words are joined.
+	words := strings.FieldsFunc(text, isIgnoredRune)
+	if body, mac, err = decodeWords(words); err != nil {
+		for count := 1; count < min(len(words), maxInvitationWords); count++ {
+			if _, _, startErr := decodeWords(words[:count]); startErr == nil {
+				return nil, nil, fmt.Errorf("%w: it is followed by other text or further invitations; keep only one invitation", ErrMalformedInvitation)
+			}
+		}
+	}
+	return body, mac, err
+}
+
+func decodeWords(words []string) (body, mac []byte, err error) {
+	text := strings.Join(words, "")
 	encoded, hasPrefix := strings.CutPrefix(text, invitationPrefix)
 	if !hasPrefix {
 		if version, ok := strings.CutPrefix(text, invitationFamily); ok && len(version) > 1 && version[1] == '_' {

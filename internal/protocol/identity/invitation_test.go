@@ -2,7 +2,9 @@ package identity
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +49,11 @@ func TestInvalidInvitations(t *testing.T) {
 	for index := range len(text) {
 		checkError(authority, text[:index], ErrMalformedInvitation)
 		checkError(authority, text[:index]+string(text[index]^1)+text[index+1:], ErrMalformedInvitation)
+	}
+	for _, suffix := range []string{"\n" + text, "\r\n\r\nThank you, Anna"} {
+		if _, err := ParseInvitation(text[:70] + "\n" + text[70:] + suffix); !strings.Contains(fmt.Sprint(err), "followed by other text") {
+			t.Errorf("an invitation before %q returned %v; expected an error that names the other text", suffix, err)
+		}
 	}
 	checkError(newTestAuthority(2, 0), text, ErrForeignInvitation)
 	checkError(newTestAuthority(1, 2*day), text, ErrExpiredInvitation)
