@@ -154,6 +154,12 @@ func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 	if err := a.describeLatestLoss(ctx); err != nil && len(a.OnlySources) == 0 {
 		return err
 	}
+	unlisted := maps.Clone(a.stateQuery.coordinators)
+	maps.DeleteFunc(unlisted, func(address string, _ *wire.CoordinatorStatus) bool { return slices.Contains(a.Coordinators, address) })
+	if unlisted.isServing() {
+		return link.Errorf(link.CodeConflict, "the catalog still serves on the coordinators %v, so there is no loss to accept; use their cluster file, or stop them",
+			slices.Sorted(maps.Keys(unlisted)))
+	}
 	if a.stateQuery.coordinators.isServing() && !a.latestLoss.isRepeated {
 		return link.Errorf(link.CodeConflict, "every group has a leader, so there is no loss to accept")
 	}

@@ -21,7 +21,7 @@ type RestoreOptions struct {
 	Coordinators []string
 	// LogStores are addresses of gateways or log stores, beside those that the cluster file and the servers know.
 	LogStores []string
-	// BackupFile may be nil. A restore without a loss takes only its gateways' addresses.
+	// BackupFile may be nil. A restore without a loss takes only its servers' addresses.
 	BackupFile *Backup
 	// EditSettings applies the operator's flags.
 	EditSettings func(*wire.Settings) error
@@ -45,11 +45,12 @@ type RestoreReport struct {
 }
 
 func (s *Session) queryServers(ctx context.Context, options RestoreOptions) *stateQuery {
-	stores := slices.Concat(options.LogStores, s.ClusterFile.LogStoreAddresses)
-	if options.BackupFile != nil {
-		stores = slices.Concat(stores, options.BackupFile.Directory.GatewayAddresses, options.BackupFile.Directory.LogStoreAddresses)
+	coordinators, stores := slices.Concat(options.Coordinators, s.ClusterFile.CoordinatorAddresses), slices.Concat(options.LogStores, s.ClusterFile.LogStoreAddresses)
+	if backup := options.BackupFile; backup != nil {
+		coordinators = append(coordinators, backup.Directory.CoordinatorAddresses...)
+		stores = slices.Concat(stores, backup.Directory.GatewayAddresses, backup.Directory.LogStoreAddresses)
 	}
-	return s.takeStateQuery(ctx, slices.Concat(options.Coordinators, s.ClusterFile.CoordinatorAddresses), stores)
+	return s.takeStateQuery(ctx, coordinators, stores)
 }
 
 // Restore starts every group on the given coordinators, from its log stores alone. It loses nothing, changes nothing

@@ -48,6 +48,7 @@ func (s *Session) takeStateQuery(ctx context.Context, coordinatorAddresses, stor
 				mutex.Lock()
 				defer mutex.Unlock()
 				found.coordinators[address], storeAddresses = status, append(storeAddresses, status.StoreAddresses...)
+				coordinatorAddresses = append(coordinatorAddresses, logStatus.GetCoordinatorAddresses()...)
 				for _, announcement := range logStatus.GetAnnouncements() {
 					storeAddresses = append(storeAddresses, announcement.Address)
 				}
@@ -71,6 +72,7 @@ func (s *Session) takeStateQuery(ctx context.Context, coordinatorAddresses, stor
 				}
 				if directoryErr == nil {
 					found.gatewayDirectories = append(found.gatewayDirectories, directory)
+					coordinatorAddresses = append(coordinatorAddresses, directory.CoordinatorAddresses...)
 					storeAddresses = slices.Concat(storeAddresses, directory.GatewayAddresses, directory.LogStoreAddresses)
 				}
 			})

@@ -211,6 +211,9 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 			}
 		}
 	}
+	if created && replaced == nil && t.hasCatalogVersion5() {
+		t.recordRecoveredHash(&wire.FileEntry{FileId: command.FileId, SealedSize: file.SealedSize}, command.FoundSha256)
+	}
 	file.DeleteBegunMs = 0
 	t.markAcknowledged(file)
 	t.writeReference(command.FileId, file, command.Reference)

@@ -133,7 +133,7 @@ func (u *uploadService) prepareCommit(request *wire.CommitUploadRequest) (prepar
 	var factors []policy.Factors
 	commit := &catalogpb.CommitUpload{
 		FileId: request.FileId, VolumeId: request.VolumeId, Generation: request.Generation, Reference: request.Reference, RequestKey: request.RequestKey,
-		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration, IncludesUnwritableHolders: true,
+		SilentSinceMs: request.SilentSinceMs, FoundGeneration: request.FoundGeneration, FoundSha256: request.FoundSha256, IncludesUnwritableHolders: true,
 	}
 	var onlinePlacements, offlinePlacements, unreservedPlacements, unwritablePlacements []uint32
 	u.placer.plan(func(table *peertable.Table) {

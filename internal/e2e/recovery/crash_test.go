@@ -6,7 +6,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -138,5 +142,101 @@ func TestCrashAtEachStepOfRestoreLosesNoName(t *testing.T) {
 				c.putObjects(contents, 3)
 			}
 		})
+	}
+}
+
+// crashWithCommand returns a function that, at its first call, ends a command's context, and kills and restarts the nodes.
+func (c testCluster) crashWithCommand(nodes []string) (ctx context.Context, crash func()) {
+	ctx, cancel := context.WithCancel(c.T.Context())
+	return ctx, sync.OnceFunc(func() {
+		cancel()
+		c.ApplyToNodes(c.KillNode, nodes...)
+		c.ApplyToNodes(c.StartNode, nodes...)
+	})
+}
+
+// openCrashingSession calls crash at each log line with step.
+func (c testCluster) openCrashingSession(step string, crash func()) *operator.Session {
+	return c.OpenSession(func(line string) {
+		if strings.Contains(line, step) {
+			crash()
+		}
+	})
+}
+
+func (c testCluster) requireCrash(ctx context.Context, commandErr error) {
+	c.T.Helper()
+	if ctx.Err() == nil {
+		c.T.Fatalf("the command returned %v without reaching the step of the crash", commandErr)
+	}
+}
+
+func TestCrashAtEachStepOfOtherRepairsLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"command", "first coordinator", "every server"} {
+		t.Run("recover/"+name, func(t *testing.T) {
+			c := startCluster(t, nil)
+			contents, backupPath := c.putObjects(namedContents{}, 2), c.TakeBackup()
+			first, _ := c.uploadNewFile()
+			second, _ := c.uploadNewFile()
+			c.loseServers(backupPath)
+			for _, step := range []string{"peers listed", "no line, but the first recovered file"} {
+				ctx, crash := c.crashWithCommand(crashTargets[name](c))
+				_, err := c.openCrashingSession(step, crash).Recover(ctx, operator.RecoveryOptions{MinCopies: 1, OnFile: func(operator.RecoveredFile) error {
+					crash()
+					return nil
+				}})
+				c.requireCrash(ctx, err)
+				c.startPeers()
+			}
+			listPath := filepath.Join(t.TempDir(), "recovered.txt")
+			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--finish", "--file-list", listPath)
+			c.requireListed(listPath, first, second)
+			c.requireFiles(first, second)
+			c.requireObjects(contents)
+		})
+		t.Run("refill/"+name, func(t *testing.T) {
+			c := startCluster(t, useThreeOfEachServer)
+			contents := c.putObjects(namedContents{}, 6)
+			c.loseLogStores()
+			ctx, crash := c.crashWithCommand(crashTargets[name](c))
+			c.requireCrash(ctx, c.openCrashingSession("waiting", crash).RefillLogStores(ctx, clustertest.WaitTimeout))
+			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "log-stores", "refill", "--confirm-current")
+			c.startPeers()
+			c.requireObjects(c.putObjects(contents, 1))
+		})
+		t.Run("coordinators replace/"+name, func(t *testing.T) {
+			c := startCluster(t, useThreeOfEachServer)
+			contents, removed := c.putObjects(namedContents{}, 6), c.getAddresses(c.coordinators...)[0]
+			added, _ := c.startServer("coordinator")
+			for _, step := range []string{"waiting", "no line, but the write of the cluster file"} {
+				ctx, crash := c.crashWithCommand(crashTargets[name](c))
+				session := c.openCrashingSession(step, crash)
+				// The command is refused until enough coordinators answer.
+				c.WaitUntil(func() error {
+					_, err := session.ChangeCoordinators(ctx, added, removed, clustertest.WaitTimeout, func([]string) error {
+						crash()
+						return ctx.Err()
+					})
+					if ctx.Err() == nil {
+						return fmt.Errorf("the command returned %w before the crash", err)
+					}
+					return nil
+				})
+			}
+			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", removed, added)
+			c.ApplyToNodes(c.KillNode, c.coordinators[0])
+			c.startPeers()
+			c.requireObjects(c.putObjects(contents, 1))
+		})
+	}
+}
+
+// requireListed ends the test unless the --file-list at path has files.
+func (c testCluster) requireListed(path string, files ...clustertest.File) {
+	c.T.Helper()
+	list, err := os.ReadFile(path)
+	if c.Require(err); slices.ContainsFunc(files, func(file clustertest.File) bool { return !strings.Contains(string(list), file.Hash) }) {
+		c.T.Fatalf("the file list is %q; expected all %d recovered files", list, len(files))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -148,5 +149,28 @@ func TestRestoreFindsStandaloneStoreThroughGateway(t *testing.T) {
 	})
 	c.requireSources(c.AcceptLoss(c.startCoordinators(1), "--log-stores", gateway), operator.SourceLogStore)
 	c.startPeers()
+	c.requireObjects(contents)
+}
+
+func TestOutdatedClusterFileDoesNotReplaceServingCatalog(t *testing.T) {
+	c := startCluster(t, nil)
+	contents, backupPath := c.putObjects(namedContents{}, 1), c.TakeBackup()
+	c.putObjects(contents, 1)
+	// No log names the coordinator, as if standalone stores had all groups and did not answer.
+	c.ApplyToNodes(c.KillNode, c.gateways...)
+	outdated, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	spare, _ := c.startServer("coordinator")
+	outdatedPath := filepath.Join(t.TempDir(), "cluster-file.json")
+	outdated.CoordinatorAddresses = []string{spare}
+	c.Require(outdated.Save(outdatedPath))
+	var result clustertest.RestoreResult
+	c.Require(clustertest.RunOperatorCommand(t.Context(), outdatedPath, cliutil.ExitSuccess, &result, "restore", "--accept-loss", "--dry-run", "--timeout=1s", backupPath))
+	if source := result.Groups[wire.GetShardGroup(0)]; source.Source != operator.SourceCoordinator {
+		t.Fatalf("the shard is from %+v; expected the coordinator that the backup names", source)
+	}
+	c.startPeers(c.gateways...)
+	c.requireObjects(contents)
+	c.Require(clustertest.RunOperatorCommand(t.Context(), outdatedPath, cliutil.ExitConflict, nil, "restore", "--accept-loss", backupPath))
 	c.requireObjects(contents)
 }

@@ -175,6 +175,9 @@ func TestFileInVolumeOfAnotherShardIsMoved(t *testing.T) {
 	}
 	c.requireFiles(file)
 	c.WaitForDiskCopies(file, 6)
+	listPath := filepath.Join(t.TempDir(), "recovered.txt")
+	c.requireRecovery(0, "--file-list", listPath)
+	c.requireListed(listPath, file)
 }
 
 func TestLateHoldersBringForgottenButNoDeletedFile(t *testing.T) {

@@ -205,6 +205,9 @@ func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (c
 		target.isRecorded = true
 	}
 	request.RequestKey, request.FoundGeneration, request.IsPart = s.requestKey, s.sealer.upload.FoundGeneration, s.isPart
+	if request.FoundGeneration != 0 {
+		request.FoundSha256 = s.sealer.upload.SHA256[:]
+	}
 	result, err := s.submitUnlessSilent(ctx, func() (*wire.ShardWriteResult, error) { return s.submitCommit(ctx, request) })
 	if result.GetCommitUpload().GetIsRepeated() {
 		return false, ErrStoredByEarlierAttempt

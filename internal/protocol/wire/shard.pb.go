@@ -707,6 +707,8 @@ type CommitUploadRequest struct {
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	// If not zero, the content is from an unrecorded copy of this generation. The commit fails if a delete by hash covers that.
 	FoundGeneration uint64 `protobuf:"varint,130,opt,name=found_generation,json=foundGeneration,proto3" json:"found_generation,omitempty"`
+	// With found_generation, the hash under which a file that the commit creates is listed as recovered.
+	FoundSha256 []byte `protobuf:"bytes,460,opt,name=found_sha256,json=foundSha256,proto3" json:"found_sha256,omitempty"`
 	// The content is a part of a multipart upload, so the gateway writes only the copies that the acknowledgement needs.
 	IsPart        bool `protobuf:"varint,400,opt,name=is_part,json=isPart,proto3" json:"is_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -804,6 +806,13 @@ func (x *CommitUploadRequest) GetFoundGeneration() uint64 {
 		return x.FoundGeneration
 	}
 	return 0
+}
+
+func (x *CommitUploadRequest) GetFoundSha256() []byte {
+	if x != nil {
+		return x.FoundSha256
+	}
+	return nil
 }
 
 func (x *CommitUploadRequest) GetIsPart() bool {
@@ -1720,7 +1729,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\x05R\x05group\x12\x19\n" +
 	"\bhas_copy\x18\x06 \x01(\bR\ahasCopy\x12\x1f\n" +
 	"\vverify_only\x18\a \x01(\bR\n" +
-	"verifyOnlyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xce\x02\n" +
+	"verifyOnlyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf2\x02\n" +
 	"\x13CommitUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -1735,7 +1744,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12&\n" +
 	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12*\n" +
-	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\x12\x18\n" +
+	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\x12\"\n" +
+	"\ffound_sha256\x18\xcc\x03 \x01(\fR\vfoundSha256\x12\x18\n" +
 	"\ais_part\x18\x90\x03 \x01(\bR\x06isPart\"\x84\x01\n" +
 	"\x14CommitUploadResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x1f\n" +

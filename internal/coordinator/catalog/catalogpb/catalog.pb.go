@@ -1588,6 +1588,8 @@ type CommitUpload struct {
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	// As in holdfast.wire.CommitUploadRequest.
 	FoundGeneration uint64 `protobuf:"varint,130,opt,name=found_generation,json=foundGeneration,proto3" json:"found_generation,omitempty"`
+	// As in holdfast.wire.CommitUploadRequest. It needs catalog version 5.
+	FoundSha256 []byte `protobuf:"bytes,460,opt,name=found_sha256,json=foundSha256,proto3" json:"found_sha256,omitempty"`
 	// undelivered_placements applies to holders that are staged or being dropped too.
 	IncludesUnwritableHolders bool `protobuf:"varint,210,opt,name=includes_unwritable_holders,json=includesUnwritableHolders,proto3" json:"includes_unwritable_holders,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -1692,6 +1694,13 @@ func (x *CommitUpload) GetFoundGeneration() uint64 {
 		return x.FoundGeneration
 	}
 	return 0
+}
+
+func (x *CommitUpload) GetFoundSha256() []byte {
+	if x != nil {
+		return x.FoundSha256
+	}
+	return nil
 }
 
 func (x *CommitUpload) GetIncludesUnwritableHolders() bool {
@@ -2815,7 +2824,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\bpeer_ids\x18\x04 \x03(\x06R\apeerIds\x12(\n" +
 	"\x10offline_peer_ids\x18\x05 \x03(\x06R\x0eofflinePeerIds\x12!\n" +
 	"\ftarget_count\x18\x06 \x01(\rR\vtargetCount\x124\n" +
-	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xc1\x03\n" +
+	"\arefused\x18\x14 \x01(\v2\x1a.holdfast.wire.FileVersionR\arefused\"\xe5\x03\n" +
 	"\fCommitUpload\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -2829,7 +2838,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\vrequest_key\x18\x14 \x01(\fR\n" +
 	"requestKey\x12&\n" +
 	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12*\n" +
-	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\x12?\n" +
+	"\x10found_generation\x18\x82\x01 \x01(\x04R\x0ffoundGeneration\x12\"\n" +
+	"\ffound_sha256\x18\xcc\x03 \x01(\fR\vfoundSha256\x12?\n" +
 	"\x1bincludes_unwritable_holders\x18\xd2\x01 \x01(\bR\x19includesUnwritableHolders\"J\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
