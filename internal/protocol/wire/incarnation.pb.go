@@ -29,7 +29,11 @@ type GatewayIncarnation struct {
 	// Random, never zero, and kept only in the gateway's memory.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The gateway has given its last answer.
-	IsStopped     bool `protobuf:"varint,2,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	IsStopped bool `protobuf:"varint,2,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// This field and the next need catalog version 5.
+	Resources *GatewayResources `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"`
+	// Of the earlier processes at the address that recorded no stop, and may still be running.
+	Replaced      []*GatewayResources `protobuf:"bytes,4,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,20 +82,90 @@ func (x *GatewayIncarnation) GetIsStopped() bool {
 	return false
 }
 
+func (x *GatewayIncarnation) GetResources() *GatewayResources {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *GatewayIncarnation) GetReplaced() []*GatewayResources {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+// GatewayResources identifies what only one process can hold at a time. Zero is unknown.
+type GatewayResources struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The locked data directory.
+	DirectoryId uint64 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// The listen address, in its kernel and network namespace.
+	ListenerId    uint64 `protobuf:"fixed64,2,opt,name=listener_id,json=listenerId,proto3" json:"listener_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayResources) Reset() {
+	*x = GatewayResources{}
+	mi := &file_wire_incarnation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayResources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayResources) ProtoMessage() {}
+
+func (x *GatewayResources) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_incarnation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayResources.ProtoReflect.Descriptor instead.
+func (*GatewayResources) Descriptor() ([]byte, []int) {
+	return file_wire_incarnation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GatewayResources) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *GatewayResources) GetListenerId() uint64 {
+	if x != nil {
+		return x.ListenerId
+	}
+	return 0
+}
+
 // IncarnationChange registers an incarnation, or records its stop.
 type IncarnationChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Id      uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// A registration fails with CodeAborted unless the address has this incarnation, or zero and none.
-	PreviousId    uint64 `protobuf:"fixed64,3,opt,name=previous_id,json=previousId,proto3" json:"previous_id,omitempty"`
+	PreviousId    uint64            `protobuf:"fixed64,3,opt,name=previous_id,json=previousId,proto3" json:"previous_id,omitempty"`
+	Resources     *GatewayResources `protobuf:"bytes,4,opt,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncarnationChange) Reset() {
 	*x = IncarnationChange{}
-	mi := &file_wire_incarnation_proto_msgTypes[1]
+	mi := &file_wire_incarnation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +177,7 @@ func (x *IncarnationChange) String() string {
 func (*IncarnationChange) ProtoMessage() {}
 
 func (x *IncarnationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_incarnation_proto_msgTypes[1]
+	mi := &file_wire_incarnation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +190,7 @@ func (x *IncarnationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationChange.ProtoReflect.Descriptor instead.
 func (*IncarnationChange) Descriptor() ([]byte, []int) {
-	return file_wire_incarnation_proto_rawDescGZIP(), []int{1}
+	return file_wire_incarnation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IncarnationChange) GetAddress() string {
@@ -140,6 +214,13 @@ func (x *IncarnationChange) GetPreviousId() uint64 {
 	return 0
 }
 
+func (x *IncarnationChange) GetResources() *GatewayResources {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 // AnnounceCoordinatorsRequest makes a gateway watch these coordinators too, until the next request or its stop.
 type AnnounceCoordinatorsRequest struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -150,7 +231,7 @@ type AnnounceCoordinatorsRequest struct {
 
 func (x *AnnounceCoordinatorsRequest) Reset() {
 	*x = AnnounceCoordinatorsRequest{}
-	mi := &file_wire_incarnation_proto_msgTypes[2]
+	mi := &file_wire_incarnation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +243,7 @@ func (x *AnnounceCoordinatorsRequest) String() string {
 func (*AnnounceCoordinatorsRequest) ProtoMessage() {}
 
 func (x *AnnounceCoordinatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_incarnation_proto_msgTypes[2]
+	mi := &file_wire_incarnation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +256,7 @@ func (x *AnnounceCoordinatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceCoordinatorsRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceCoordinatorsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_incarnation_proto_rawDescGZIP(), []int{2}
+	return file_wire_incarnation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AnnounceCoordinatorsRequest) GetCoordinatorAddresses() []string {
@@ -189,16 +270,23 @@ var File_wire_incarnation_proto protoreflect.FileDescriptor
 
 const file_wire_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x16wire/incarnation.proto\x12\rholdfast.wire\"C\n" +
+	"\x16wire/incarnation.proto\x12\rholdfast.wire\"\xbf\x01\n" +
 	"\x12GatewayIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x02 \x01(\bR\tisStopped\"^\n" +
+	"is_stopped\x18\x02 \x01(\bR\tisStopped\x12=\n" +
+	"\tresources\x18\x03 \x01(\v2\x1f.holdfast.wire.GatewayResourcesR\tresources\x12;\n" +
+	"\breplaced\x18\x04 \x03(\v2\x1f.holdfast.wire.GatewayResourcesR\breplaced\"V\n" +
+	"\x10GatewayResources\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1f\n" +
+	"\vlistener_id\x18\x02 \x01(\x06R\n" +
+	"listenerId\"\x9d\x01\n" +
 	"\x11IncarnationChange\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vprevious_id\x18\x03 \x01(\x06R\n" +
-	"previousId\"R\n" +
+	"previousId\x12=\n" +
+	"\tresources\x18\x04 \x01(\v2\x1f.holdfast.wire.GatewayResourcesR\tresources\"R\n" +
 	"\x1bAnnounceCoordinatorsRequest\x123\n" +
 	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddressesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
@@ -214,18 +302,22 @@ func file_wire_incarnation_proto_rawDescGZIP() []byte {
 	return file_wire_incarnation_proto_rawDescData
 }
 
-var file_wire_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wire_incarnation_proto_goTypes = []any{
 	(*GatewayIncarnation)(nil),          // 0: holdfast.wire.GatewayIncarnation
-	(*IncarnationChange)(nil),           // 1: holdfast.wire.IncarnationChange
-	(*AnnounceCoordinatorsRequest)(nil), // 2: holdfast.wire.AnnounceCoordinatorsRequest
+	(*GatewayResources)(nil),            // 1: holdfast.wire.GatewayResources
+	(*IncarnationChange)(nil),           // 2: holdfast.wire.IncarnationChange
+	(*AnnounceCoordinatorsRequest)(nil), // 3: holdfast.wire.AnnounceCoordinatorsRequest
 }
 var file_wire_incarnation_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: holdfast.wire.GatewayIncarnation.resources:type_name -> holdfast.wire.GatewayResources
+	1, // 1: holdfast.wire.GatewayIncarnation.replaced:type_name -> holdfast.wire.GatewayResources
+	1, // 2: holdfast.wire.IncarnationChange.resources:type_name -> holdfast.wire.GatewayResources
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wire_incarnation_proto_init() }
@@ -239,7 +331,7 @@ func file_wire_incarnation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_incarnation_proto_rawDesc), len(file_wire_incarnation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -743,9 +743,11 @@ type ReadRequest struct {
 	// The peer's uplink sends the responses that are nearly due first, and late ones last.
 	DeadlineMs int32 `protobuf:"zigzag32,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Milliseconds until the response should have arrived, which orders the others. Unless positive, it is deadline_ms.
-	TargetMs      int32 `protobuf:"zigzag32,450,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetMs int32 `protobuf:"zigzag32,450,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
+	// The response counts as evidence of the copy, so the peer first checks that its pack file was not deleted or replaced.
+	IsVerification bool `protobuf:"varint,620,opt,name=is_verification,json=isVerification,proto3" json:"is_verification,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -818,6 +820,13 @@ func (x *ReadRequest) GetTargetMs() int32 {
 		return x.TargetMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIsVerification() bool {
+	if x != nil {
+		return x.IsVerification
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -1386,9 +1395,11 @@ type InventoryResponse struct {
 	// The shard's volumes that have damaged copies. Their generations are those copies.
 	DamagedVolumes []*VolumeInventory `protobuf:"bytes,2,rep,name=damaged_volumes,json=damagedVolumes,proto3" json:"damaged_volumes,omitempty"`
 	// True if a pack of the shard is unavailable or repeats a failed read, and may have further copies.
-	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The shard's placements that have staged files.
+	StagedPlacements []*PlacementRequest `protobuf:"bytes,620,rep,name=staged_placements,json=stagedPlacements,proto3" json:"staged_placements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InventoryResponse) Reset() {
@@ -1440,6 +1451,13 @@ func (x *InventoryResponse) GetIsIncomplete() bool {
 		return x.IsIncomplete
 	}
 	return false
+}
+
+func (x *InventoryResponse) GetStagedPlacements() []*PlacementRequest {
+	if x != nil {
+		return x.StagedPlacements
+	}
+	return nil
 }
 
 type VolumeInventory struct {
@@ -1973,7 +1991,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vsealed_size\x18\x03 \x01(\x03R\n" +
 	"sealedSize\x12(\n" +
-	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"\xb2\x01\n" +
+	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\"\xdc\x01\n" +
 	"\vReadRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x16\n" +
@@ -1981,7 +1999,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x11R\n" +
 	"deadlineMs\x12\x1c\n" +
-	"\ttarget_ms\x18\xc2\x03 \x01(\x11R\btargetMs\"X\n" +
+	"\ttarget_ms\x18\xc2\x03 \x01(\x11R\btargetMs\x12(\n" +
+	"\x0fis_verification\x18\xec\x04 \x01(\bR\x0eisVerification\"X\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
 	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xcd\x02\n" +
@@ -2020,11 +2039,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\x12#\n" +
 	"\rfencing_token\x18\x04 \x01(\x10R\ffencingToken\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbb\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x8a\x02\n" +
 	"\x11InventoryResponse\x128\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\avolumes\x12G\n" +
 	"\x0fdamaged_volumes\x18\x02 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\x0edamagedVolumes\x12#\n" +
-	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"n\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12M\n" +
+	"\x11staged_placements\x18\xec\x04 \x03(\v2\x1f.holdfast.wire.PlacementRequestR\x10stagedPlacements\"n\n" +
 	"\x0fVolumeInventory\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
@@ -2109,15 +2129,16 @@ var file_wire_peer_proto_depIdxs = []int32{
 	8,  // 5: holdfast.wire.RemoveRequest.fenced_files:type_name -> holdfast.wire.FileEntry
 	19, // 6: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
 	19, // 7: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
-	8,  // 8: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
-	8,  // 9: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
-	24, // 10: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
-	8,  // 11: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 8: holdfast.wire.InventoryResponse.staged_placements:type_name -> holdfast.wire.PlacementRequest
+	8,  // 9: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
+	8,  // 10: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
+	24, // 11: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
+	8,  // 12: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
