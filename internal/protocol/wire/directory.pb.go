@@ -967,6 +967,8 @@ type UpdateDirectoryRequest struct {
 	ExpectedVersion uint64 `protobuf:"varint,10,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// A removed coordinator whose replicas have moved. It leaves the root group.
 	ReleaseCoordinator string `protobuf:"bytes,40,opt,name=release_coordinator,json=releaseCoordinator,proto3" json:"release_coordinator,omitempty"`
+	// The address of a gateway whose replaced processes have ended. It needs catalog version 5.
+	ForgetReplacedGateways string `protobuf:"bytes,620,opt,name=forget_replaced_gateways,json=forgetReplacedGateways,proto3" json:"forget_replaced_gateways,omitempty"`
 	// Before catalog version 2 the following fields have no effect, as on a replica of release 1.
 	CloseInvitationId uint64 `protobuf:"fixed64,11,opt,name=close_invitation_id,json=closeInvitationId,proto3" json:"close_invitation_id,omitempty"`
 	ReadmitPeerId     uint64 `protobuf:"fixed64,12,opt,name=readmit_peer_id,json=readmitPeerId,proto3" json:"readmit_peer_id,omitempty"`
@@ -1103,6 +1105,13 @@ func (x *UpdateDirectoryRequest) GetExpectedVersion() uint64 {
 func (x *UpdateDirectoryRequest) GetReleaseCoordinator() string {
 	if x != nil {
 		return x.ReleaseCoordinator
+	}
+	return ""
+}
+
+func (x *UpdateDirectoryRequest) GetForgetReplacedGateways() string {
+	if x != nil {
+		return x.ForgetReplacedGateways
 	}
 	return ""
 }
@@ -1875,7 +1884,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x83\v\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbe\v\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1889,7 +1898,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05clock\x18\t \x01(\v2\x14.holdfast.wire.ClockR\x05clock\x12)\n" +
 	"\x10expected_version\x18\n" +
 	" \x01(\x04R\x0fexpectedVersion\x12/\n" +
-	"\x13release_coordinator\x18( \x01(\tR\x12releaseCoordinator\x12.\n" +
+	"\x13release_coordinator\x18( \x01(\tR\x12releaseCoordinator\x129\n" +
+	"\x18forget_replaced_gateways\x18\xec\x04 \x01(\tR\x16forgetReplacedGateways\x12.\n" +
 	"\x13close_invitation_id\x18\v \x01(\x06R\x11closeInvitationId\x12&\n" +
 	"\x0freadmit_peer_id\x18\f \x01(\x06R\rreadmitPeerId\x122\n" +
 	"\x15readmit_invitation_id\x18\r \x01(\x06R\x13readmitInvitationId\x12D\n" +

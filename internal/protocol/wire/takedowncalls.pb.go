@@ -102,8 +102,10 @@ type SyncTakedownResponse struct {
 	// This field and the next are set by the shard of a blocked file. The holders that have not confirmed the removal of their copies.
 	PendingCopies []*Copy      `protobuf:"bytes,2,rep,name=pending_copies,json=pendingCopies,proto3" json:"pending_copies,omitempty"`
 	Tombstones    []*Tombstone `protobuf:"bytes,3,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shard has had an accepted loss, so peers may have copies that are on no record.
+	MayHaveUnrecordedHolders bool `protobuf:"varint,620,opt,name=may_have_unrecorded_holders,json=mayHaveUnrecordedHolders,proto3" json:"may_have_unrecorded_holders,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *SyncTakedownResponse) Reset() {
@@ -155,6 +157,13 @@ func (x *SyncTakedownResponse) GetTombstones() []*Tombstone {
 		return x.Tombstones
 	}
 	return nil
+}
+
+func (x *SyncTakedownResponse) GetMayHaveUnrecordedHolders() bool {
+	if x != nil {
+		return x.MayHaveUnrecordedHolders
+	}
+	return false
 }
 
 // AdvanceTakedownRequest has a gateway take the next steps of an unfinished takedown.
@@ -211,13 +220,14 @@ const file_wire_takedowncalls_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fblocked_file_id\x18\x02 \x01(\fR\rblockedFileId\x124\n" +
 	"\acommand\x18\x03 \x01(\v2\x1a.holdfast.wire.SetTakedownR\acommand\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc3\x01\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x83\x02\n" +
 	"\x14SyncTakedownResponse\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.holdfast.wire.TakedownRecordR\x06record\x12:\n" +
 	"\x0epending_copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\rpendingCopies\x128\n" +
 	"\n" +
 	"tombstones\x18\x03 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
-	"tombstones\"1\n" +
+	"tombstones\x12>\n" +
+	"\x1bmay_have_unrecorded_holders\x18\xec\x04 \x01(\bR\x18mayHaveUnrecordedHolders\"1\n" +
 	"\x16AdvanceTakedownRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileIdB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
