@@ -8,6 +8,9 @@
 | Ten short absences of one holder sent a volume at `floor` 3.4 to 4.4 times, and made no copy. | Each absence started the repair, and each return cancelled it without a trace. | A cancellation delays the next routine repair, from 10 minutes to 12 hours, and keeps the destination that has the parts. | `TestShortAbsencesDoNotRestartRepairEachTime` |
 | Four peers that started empty each night drew 160% of the store on the first day, and 30% on the sixth. | They ranked as stable and empty. | A peer that lost its copies twice is the last choice for 30 days. | `TestRepairAvoidsPeersThatKeepLosingTheirDisks`, `TestVolatilePeerIsLastChoice` |
 
+One long absence sometimes cost 2.1 to 3.4 times the volume too. That was no repair: an inventory had listed an upload's copies before their gateway reported them, and the leader read each back in full.
+Such a read-back now ends when its copies are on record (`TestReadBackEndsWhenGatewayReportsTheCopy`).
+
 **Rejected.** Tenure alone: volunteers who stay for eight days and leave would start the same storm. A delay before the first repair: the volume has really lost copies, and a small one is done before its holder returns.
 The peers' reported used bytes as the sign of a wipe: gateways publish them in steps of at least 1 MiB.
 

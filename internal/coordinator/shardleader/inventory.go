@@ -131,7 +131,7 @@ func (r *reconciler) recordClaims(ctx context.Context, claims []*catalogpb.CopyU
 			continue
 		}
 		job := &copyJob{volumeID: claim.VolumeId, files: seqset.Set(claim.Listed), sourcePeerIDs: []uint64{claim.PeerId}}
-		readErr := r.copier.runCopyJob(ctx, job)
+		readErr := r.readClaim(ctx, claim, job)
 		if claim.Listed = []byte(job.copied); len(claim.Listed) > 0 {
 			if err := r.slots.forgetFormerHolder(ctx, claim.VolumeId, claim.PeerId); err != nil {
 				return err

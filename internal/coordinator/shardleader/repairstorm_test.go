@@ -58,3 +58,31 @@ func TestRepairAvoidsPeersThatKeepLosingTheirDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestReadBackEndsWhenGatewayReportsTheCopy(t *testing.T) {
+	runSimulation(t, layout{12, 12, 8, 4}, func(s *simulation) {
+		file, err := s.storeFile(nil, largeFileSize, 8)
+		s.require(err)
+		placement := file.placements[7]
+		file.placements = file.placements[:7]
+		s.require(s.commitFile(file))
+		peerID := s.leader.Load().Shard.GetVolume(file.volumeID).FindPlacement(placement).PeerID
+		s.editPeers(func(peer *mockPeer) {
+			peer.uplink = largeFileSize / int64(largeTransferTime.Seconds())
+			peer.inventoryVersion++
+		}, peerID)
+		requireReadBacks := func(expected int) {
+			time.Sleep(2 * claimCheckInterval)
+			runner := s.leader.Load().maintenance.runner
+			s.require(runner.inspectState(s.t.Context(), func() {
+				if actual := runner.taskCounts[taskReadBack]; actual != expected {
+					s.t.Errorf("%d read-backs are running; expected %d", actual, expected)
+				}
+			}))
+		}
+		requireReadBacks(1)
+		s.reportCopies([]*wire.CopyReport{{Kind: wire.CopyReport_KIND_STORED, VolumeId: file.volumeID, Generation: file.generation, PeerId: peerID, Placement: placement}})
+		requireReadBacks(0)
+		s.requireAccurateCatalog(file)
+	})
+}
