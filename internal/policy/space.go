@@ -7,9 +7,16 @@ const RepairReserveDivisor = 10
 // uploadReserveShare is the share of a peer's repair reserve that an upload must leave free.
 const uploadReserveShare = 1
 
+// The upload that fills a peer may take one part in uploadOverlapDivisor of its reserve. Peers would otherwise stop just
+// short of it, and count as accepting although no file fits.
+const uploadOverlapDivisor = 8
+
 // repairReserveShares has the same for repairs, by urgency. The shards' less urgent repairs would otherwise fill the peers
 // while a last copy waits for its source, or before its other holders have left.
 var repairReserveShares = [urgencyCount]float64{UrgencyRoutine: 0.75, UrgencyAtRisk: 0.5, UrgencyLastCopy: 0}
+
+// GetKeptFreeShare returns the share of its destination's space that a repair must leave free.
+func (u Urgency) GetKeptFreeShare() float64 { return repairReserveShares[u] / RepairReserveDivisor }
 
 // peerSpace is what a peer has reported about its disk. The zero value is a peer without a report, which has room.
 type peerSpace struct {
@@ -18,6 +25,9 @@ type peerSpace struct {
 }
 
 func (s peerSpace) hasRoom(bytes int64, reserveShare float64) bool {
+	if reserveShare == uploadReserveShare {
+		bytes = max(bytes-s.reserveBytes/uploadOverlapDivisor, 1)
+	}
 	return !s.isReported || bytes <= s.freeBytes-int64(reserveShare*float64(s.reserveBytes))
 }
 

@@ -7,7 +7,7 @@ func TestFreeSpaceGoesToUploadsThenRoutineRepairsThenFilesAtRisk(t *testing.T) {
 	for _, test := range []struct {
 		freeBytes                                    int64
 		expectsUpload, expectsRoutine, expectsAtRisk bool
-	}{{110, true, true, true}, {109, false, true, true}, {85, false, true, true}, {84, false, false, true}, {60, false, false, true}, {59, false, false, false}, {9, false, false, false}} {
+	}{{101, true, true, true}, {100, false, true, true}, {85, false, true, true}, {84, false, false, true}, {60, false, false, true}, {59, false, false, false}, {9, false, false, false}} {
 		population := newOnlinePopulation(highFloorSettings, 20)
 		for index := range PeerIndex(20) {
 			population.SetSpace(index, capacityBytes-test.freeBytes, test.freeBytes)

@@ -204,6 +204,7 @@ func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, requi
 	for _, holder := range holders {
 		profile := &population.profiles[holder]
 		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
+			!population.peers[holder].space.hasRoom(1, repairReserveShares[urgency]) ||
 			!p.set.addsDiversity(profile.factors, required) || slices.Contains(volume.UnwritableHolders, holder) {
 			continue
 		}

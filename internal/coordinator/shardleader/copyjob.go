@@ -42,8 +42,9 @@ type copyJob struct {
 	// maxBytesPerSecond limits the rate of each batch, unless it is 0.
 	maxBytesPerSecond int64
 	urgency           jobUrgency
-	// mayEndEarly lets the job succeed without some of files, which a further job then copies.
-	mayEndEarly bool
+	// isPlannedRepair lets the job succeed without some of files, which a further job then copies. It also keeps the
+	// destination's reserve for more urgent repairs.
+	isPlannedRepair bool
 	// abandonsSlowDestination makes a gateway report a slow destination as full.
 	abandonsSlowDestination bool
 	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.
@@ -99,7 +100,7 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 				return cmp.Or(firstFailure, c.newLimitError(volume.ID))
 			}
 		}
-		if job.mayEndEarly && job.delaysMoreUrgentFiles(remaining) {
+		if job.isPlannedRepair && job.delaysMoreUrgentFiles(remaining) {
 			return firstFailure
 		}
 		batchContext, remaining := job.urgency.beginBatch(ctx, remaining)
@@ -120,7 +121,7 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 		case job.isDestinationFull:
 			return err
 		case errors.Is(err, errBatchDeferred):
-			if job.mayEndEarly && !job.copied.IsEmpty() {
+			if job.isPlannedRepair && !job.copied.IsEmpty() {
 				return firstFailure
 			}
 			c.rotateSources(job, volume, remaining)
@@ -170,7 +171,8 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.urgency.batchUrgency != policy.UrgencyRoutine, IsLastCopy: job.urgency.batchUrgency == policy.UrgencyLastCopy,
-		IsDeferrable: job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
+		KeptFreeShare: job.getKeptFreeShare(),
+		IsDeferrable:  job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
 		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(),
 	})
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()

@@ -203,7 +203,7 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 	work.reconstruction.update(reconstructible, sourcePeerIDs)
 	work.belowFloor, work.atRisk, work.waitUntil = belowFloor, belowFloor.Intersect(expected.listBelow(m.Settings.GetUrgentFloor())), 0
 	work.obstructions.retainFiles(belowFloor)
-	m.transfers.updateUrgency(state)
+	m.transfers.updateUrgency(population, state)
 	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
 	if work.repair != nil {
 		wasNeeded := !work.repair.listNeededFiles().IsEmpty()

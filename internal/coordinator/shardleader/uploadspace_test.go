@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func TestUploadsAvoidPeersThatOtherShardsHaveFilled(t *testing.T) {
@@ -41,5 +43,22 @@ func TestUploadsDoNotNeedLonePeerOfSecondZone(t *testing.T) {
 				s.t.Fatalf("peers %v have a file in volume %x; expected volume %x, without peer 1", holderIDs, file.volumeID, files[0].volumeID)
 			}
 		}
+	})
+}
+
+func TestOnlyLastCopyMayUseWholeReserveOfDestination(t *testing.T) {
+	runSimulation(t, layout{12, 12, 4, 4}, func(s *simulation) {
+		var shares []float64
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) { shares = append(shares, request.KeptFreeShare) }
+		})
+		s.setOnline(false, s.listDiskCopies(file)[1:]...)
+		s.waitForCondition("the file has three copies", policyDay, func() bool { return len(s.listReadableCopies(file)) == 3 })
+		s.withLock(func() {
+			if expected := []float64{0, 0.05}; !slices.Equal(shares, expected) {
+				s.t.Errorf("kept_free_share of the second and third copy is %v; expected %v", shares, expected)
+			}
+		})
 	})
 }

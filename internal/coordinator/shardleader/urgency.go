@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -101,6 +102,14 @@ func (j *copyJob) delaysMoreUrgentFiles(remaining seqset.Set) bool {
 	return !moreUrgent.Intersect(j.copied).IsEmpty() || !moreUrgent.Subtract(j.files).Subtract(u.initial.listMoreUrgent(urgency)).IsEmpty()
 }
 
+// getKeptFreeShare returns the kept_free_share of the running batch.
+func (j *copyJob) getKeptFreeShare() float64 {
+	if !j.isPlannedRepair {
+		return 0
+	}
+	return j.urgency.batchUrgency.GetKeptFreeShare()
+}
+
 // rotateSources follows a deferred batch. It puts the next source first, if that serves all of files.
 func (c *copier) rotateSources(job *copyJob, volume *catalog.Volume, files seqset.Set) {
 	for index, peerID := range job.sourcePeerIDs {
@@ -113,12 +122,15 @@ func (c *copier) rotateSources(job *copyJob, volume *catalog.Volume, files seqse
 }
 
 // updateUrgency follows each assessment of a volume that has work. The planner must be locked.
-func (t *transferScheduler) updateUrgency(state *volumeState) {
+func (t *transferScheduler) updateUrgency(population *policy.Population, state *volumeState) {
 	work, files := state.work, t.index.listUrgentFiles(state)
 	_, urgency := files.selectMostUrgent(work.belowFloor)
 	if urgency == policy.UrgencyLastCopy && work.urgency != urgency {
-		// The backoff may stem from timeouts behind other transfers.
+		// The backoff may stem from timeouts behind other transfers, and a refusal from the reserve that a last copy may use.
 		work.transfer.resetBackoff()
+		maps.DeleteFunc(state.failedDestinations, func(peerID uint64, _ destinationFailure) bool {
+			return !population.HasUploadRoom(t.index.peers[peerID].Index, 1)
+		})
 	}
 	work.urgency = urgency
 	if work.repair != nil {

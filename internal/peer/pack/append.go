@@ -71,7 +71,7 @@ func (s *Store) Append(request *wire.AppendRequest, payload []byte) (isComplete 
 	if err != nil {
 		return false, err
 	}
-	return p.appendPart(target, request.WriterId, request.Offset, payload)
+	return p.appendPart(target, request.WriterId, request.Offset, payload, request.KeptFreeShare)
 }
 
 // selectWrittenPack returns the volume's pack, or the staged pack of target's placement.
@@ -157,7 +157,7 @@ func (p *pack) newDroppedError(placement uint32) error {
 	return link.Errorf(link.CodeFenced, "placement is %d; volume %016x was dropped up to placement %d", placement, p.volumeID, p.droppedPlacement)
 }
 
-func (p *pack) appendPart(target record, writerID uint64, offset int64, payload []byte) (isComplete bool, err error) {
+func (p *pack) appendPart(target record, writerID uint64, offset int64, payload []byte, keptFreeShare float64) (isComplete bool, err error) {
 	p.writeMu.RLock()
 	defer p.writeMu.RUnlock()
 	w, isDuplicate, err := p.beginPart(target, writerID, offset)
@@ -166,7 +166,7 @@ func (p *pack) appendPart(target record, writerID uint64, offset int64, payload 
 	}
 	isWritten := false
 	if !isDuplicate && !p.matchesStoredCopy(target, offset, payload) {
-		isWritten, err = true, p.writePart(w, offset, payload)
+		isWritten, err = true, p.writePart(w, offset, payload, keptFreeShare)
 	}
 
 	p.mu.Lock()
@@ -306,9 +306,9 @@ func (p *pack) matchesStoredCopy(target record, offset int64, payload []byte) bo
 	return p.withFile(func(file File) error { return stored.readChunks(file, buffer, offset) }) == nil && bytes.Equal(buffer, payload)
 }
 
-func (p *pack) writePart(w *write, offset int64, payload []byte) error {
+func (p *pack) writePart(w *write, offset int64, payload []byte, keptFreeShare float64) error {
 	if p.getTarget(w).offset == 0 {
-		if err := p.allocateExtents(w); err != nil {
+		if err := p.allocateExtents(keptFreeShare, w); err != nil {
 			return err
 		}
 	}
@@ -323,7 +323,7 @@ func (p *pack) getTarget(w *write) record {
 }
 
 // allocateExtents reserves adjacent extents for writes that have none, or does nothing for one write that has.
-func (p *pack) allocateExtents(writes ...*write) error {
+func (p *pack) allocateExtents(keptFreeShare float64, writes ...*write) error {
 	// Concurrent parts of one file must not each reserve its space.
 	p.allocateMu.Lock()
 	defer p.allocateMu.Unlock()
@@ -334,7 +334,7 @@ func (p *pack) allocateExtents(writes ...*write) error {
 	for _, w := range writes {
 		size += w.target.getExtentSize() // The size never changes, so it needs no lock.
 	}
-	if err := p.store.reserveBytes(size); err != nil {
+	if err := p.store.reserveBytes(size, keptFreeShare); err != nil {
 		return err
 	}
 	defer p.store.releaseBytes(size) // The pack's size and the writes then include the extents.

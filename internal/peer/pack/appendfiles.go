@@ -34,7 +34,7 @@ func (s *Store) AppendFiles(request *wire.AppendFilesRequest, payload []byte) (f
 	for index, file := range files {
 		if file.write == nil && file.err == nil {
 			p.reloadBeforeRewrite(file.target)
-			_, file.err = p.appendPart(file.target, rand.Uint64(), 0, file.data)
+			_, file.err = p.appendPart(file.target, rand.Uint64(), 0, file.data, 0)
 		}
 		fileErrors[index] = s.classifyError(file.err)
 	}
@@ -106,7 +106,7 @@ func (p *pack) writeAdjacentExtents(files []*wholeFile) error {
 	for index, file := range files {
 		writes[index] = file.write
 	}
-	if err := p.allocateExtents(writes...); err != nil {
+	if err := p.allocateExtents(0, writes...); err != nil {
 		return err
 	}
 	// No other request has these writes' random keys, so their offsets change only with writeMu held exclusively.

@@ -77,8 +77,8 @@ func (s *Store) isNearQuota() bool {
 	return quotaBytes > 0 && quotaBytes-s.usedBytes.Load() < min(quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
 }
 
-// reserveBytes adds size to usedBytes and unwrittenBytes, or fails with CodeFull.
-func (s *Store) reserveBytes(size int64) error {
+// reserveBytes adds size to usedBytes and unwrittenBytes, or fails with CodeFull. keptFreeShare is as in wire.AppendRequest.
+func (s *Store) reserveBytes(size int64, keptFreeShare float64) error {
 	if s.isLoading() {
 		return errIndexNotLoaded
 	}
@@ -89,6 +89,9 @@ func (s *Store) reserveBytes(size int64) error {
 	}
 	if usedBytes, quotaBytes := s.usedBytes.Load(), s.quotaBytes.Load(); quotaBytes > 0 && usedBytes+size > quotaBytes {
 		return link.Errorf(link.CodeFull, "file needs %d bytes; %d of the quota of %d are used", size, usedBytes, quotaBytes)
+	}
+	if freeBytes := s.estimateFreeBytes(); keptFreeShare > 0 && float64(freeBytes-size) < keptFreeShare*float64(s.usedBytes.Load()+freeBytes) {
+		return link.Errorf(link.CodeFull, "file needs %d bytes; %d are free, and %.1f%% of the space is kept for more urgent repairs", size, freeBytes, 100*keptFreeShare)
 	}
 	s.usedBytes.Add(size)
 	s.unwrittenBytes.Add(size)

@@ -214,7 +214,7 @@ func (p *pack) copyStagedFiles(staged *pack, placement uint32) error {
 		var err error
 		for offset := int64(0); offset < target.size && err == nil; offset += wire.PartSize {
 			if part, err = staged.readRange(target.fileID, offset, wire.PartSize, part); err == nil {
-				_, err = p.appendPart(target, writerID, offset, part)
+				_, err = p.appendPart(target, writerID, offset, part, 0)
 			}
 		}
 		if code := link.GetCode(err); err != nil && code != link.CodeFenced && code != link.CodeCorrupt && code != link.CodeNotFound {

@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -172,6 +173,18 @@ func TestQuotaRefusesAppendsButNotRemovals(t *testing.T) {
 	f.runBackgroundWork()
 	f.expectTrue(f.GetHealth().Accepting, "store does not accept after a removal")
 	f.storeFiles(second)
+}
+
+func TestAppendLeavesKeptShareFree(t *testing.T) {
+	f, file := newFixture(t), makeFile(1, 1, 90_000)
+	f.quota = 100_000
+	f.restart()
+	request := &wire.AppendRequest{VolumeId: f.volumeID, Placement: f.placement, File: file.getEntry(), PayloadCrc32C: crc32.Checksum(file.data, castagnoli), KeptFreeShare: 0.11}
+	_, err := f.Append(request, file.data)
+	f.expectCode(err, link.CodeFull)
+	request.WriterId, request.KeptFreeShare = 1, 0.05
+	_, err = f.Append(request, file.data)
+	f.expectCode(err, link.CodeOK)
 }
 
 func TestFullDiskServesRestartsAndRemoves(t *testing.T) {
