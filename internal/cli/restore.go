@@ -46,7 +46,7 @@ Otherwise only --replicas can change, and --target, --spare and --floor can rise
 	flags.StringSliceVar(&f.LogStores, "log-stores", nil, "link address of a gateway or log store; restore finds the others through it")
 	flags.BoolVar(&f.acceptsLoss, "accept-loss", false, "continue from an incomplete history, or from none")
 	flags.StringSliceVar(&f.OnlySources, "only-from", nil,
-		"with --accept-loss, take each group from the first `SOURCE` that has it, and discard its other histories: \"backup\", \"servers\", or a server's address")
+		"with --accept-loss, discard the histories that do not continue that of each `SOURCE`, in order: \"backup\", \"servers\", or a server's address")
 	flags.BoolVar(&f.AllowsUnconfirmedShards, "unconfirmed-shards", false, "with no history left, accept a --shards that the online peers have too few files to confirm")
 	flags.BoolVar(&f.IsDryRun, "dry-run", false, "print each group's source, and change nothing; with FILE and without --accept-loss, only verify FILE")
 	flags.DurationVar(&f.WaitTimeout, "wait", 30*time.Minute, "how long to wait for the coordinators")

@@ -20,7 +20,7 @@ import (
 type LossOptions struct {
 	RestoreOptions
 	// OnlySources are the operator's choices, in order of preference: SourceBackup, AnyServer, or one of LogStores, which may be a
-	// coordinator. A group continues from the first that has a history of it.
+	// coordinator. Each discards the histories that do not continue its own.
 	OnlySources []string
 	// Settings are those of the lost cluster, or nil. They are required if nothing remains of a group.
 	Settings *wire.Settings

@@ -108,7 +108,11 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 	for _, choice := range choices {
 		switch index := slices.IndexFunc(servers, func(server history) bool { return server.Address == choice }); {
 		case index >= 0:
-			return servers[index], nil
+			var err error
+			if servers, err = a.listContinuations(ctx, servers, servers[index]); err != nil {
+				return history{}, err
+			}
+			saved = nil
 		case choice == SourceBackup && saved != nil:
 			return *saved, nil
 		case choice == AnyServer && len(servers) > 0:
@@ -130,15 +134,38 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 	return a.findCompleteHistory(ctx, sortHistories(append(servers, *saved)))
 }
 
-// findCompleteHistory returns the first of sorted, if it contains every other that no accepted loss has replaced.
-func (a *lossAcceptance) findCompleteHistory(ctx context.Context, sorted []history) (first history, err error) {
-	first = sorted[0]
-	ancestry := first.ancestry
-	if first.Source == SourceLogStore {
-		ancestry, err = consensus.ReadStoreAncestry(ctx, a.getServer(first.Address), first.GroupID, a.stateQuery.stores[first.Address][first.GroupID])
+// readAncestry includes the BallotStarts of a store's history.
+func (a *lossAcceptance) readAncestry(ctx context.Context, found history) (*logstorepb.Ancestry, error) {
+	if found.Source != SourceLogStore {
+		return found.ancestry, nil
+	}
+	ancestry, err := consensus.ReadStoreAncestry(ctx, a.getServer(found.Address), found.GroupID, a.stateQuery.stores[found.Address][found.GroupID])
+	if err != nil {
+		return nil, fmt.Errorf("read group %d from %s: %w", found.GroupID, found.Address, err)
+	}
+	return ancestry, nil
+}
+
+// listContinuations returns those of histories that contain chosen, so that the choice of a lagging server loses nothing more.
+func (a *lossAcceptance) listContinuations(ctx context.Context, histories []history, chosen history) (continuations []history, err error) {
+	for _, other := range histories {
+		ancestry, err := a.readAncestry(ctx, other)
 		if err != nil {
-			return history{}, fmt.Errorf("read group %d from %s: %w", first.GroupID, first.Address, err)
+			return nil, err
 		}
+		if other.Address == chosen.Address || consensus.ContainsHistory(ancestry, chosen.ancestry) {
+			continuations = append(continuations, other)
+		}
+	}
+	return continuations, nil
+}
+
+// findCompleteHistory returns the first of sorted, if it contains every other that no accepted loss has replaced.
+func (a *lossAcceptance) findCompleteHistory(ctx context.Context, sorted []history) (history, error) {
+	first := sorted[0]
+	ancestry, err := a.readAncestry(ctx, first)
+	if err != nil {
+		return history{}, err
 	}
 	for _, other := range sorted[1:] {
 		if other.ancestry.LossBallot == ancestry.LossBallot && !consensus.ContainsHistory(ancestry, other.ancestry) {
@@ -149,7 +176,7 @@ func (a *lossAcceptance) findCompleteHistory(ctx context.Context, sorted []histo
 }
 
 func newHistoryConflict(a, b history, cause string) error {
-	advice := fmt.Sprintf("add %s or %s to --only-from, which takes the groups that this server lacks from the other sources", a.Address, b.Address)
+	advice := fmt.Sprintf("add %s or %s to --only-from, which discards only the histories that conflict with that server's", a.Address, b.Address)
 	if a.Source == SourceBackup || b.Source == SourceBackup {
 		advice = backupChoices
 	}

@@ -110,7 +110,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(statuses, func(status *wire.RecoveryStatus) bool { return status.History.GetRollbackTimeMs() != 0 }) {
+	if !slices.ContainsFunc(statuses, mayHaveLostHistory) {
 		s.logger.Info("the catalog has its whole history, so there is nothing to recover")
 		return &RecoveryReport{IsFinished: true}, nil
 	}
@@ -133,6 +133,12 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		err = r.recordProgress(ctx, statuses, peerIDs)
 	}
 	return &r.report, err
+}
+
+// mayHaveLostHistory also counts a loss that nobody has accepted, once as many peers show it as an upload needs. Without a
+// recorded loss the shard keeps no record of deletes, so fewer peers must not bring back deleted content.
+func mayHaveLostHistory(status *wire.RecoveryStatus) bool {
+	return status.History.GetRollbackTimeMs() != 0 || len(status.UnrecordedCopyCounts) >= wire.AcknowledgementGroups
 }
 
 // listRecoveryStatuses returns each shard's status, by index.

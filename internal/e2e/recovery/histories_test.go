@@ -174,3 +174,37 @@ func TestOutdatedClusterFileDoesNotReplaceServingCatalog(t *testing.T) {
 	c.Require(clustertest.RunOperatorCommand(t.Context(), outdatedPath, cliutil.ExitConflict, nil, "restore", "--accept-loss", backupPath))
 	c.requireObjects(contents)
 }
+
+func TestChosenServerYieldsToItsContinuation(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount = 3 })
+	contents := c.putObjects(namedContents{}, 1)
+	c.ApplyToNodes(c.KillNode, c.coordinators[2])
+	c.putObjects(contents, 2)
+	c.loseLogStores()
+	c.AcceptLoss("--only-from", c.getAddresses(c.coordinators...)[2])
+	c.startPeers()
+	c.requireObjects(contents)
+}
+
+func TestRecoverFindsFilesOfUnacceptedLoss(t *testing.T) {
+	c := startCluster(t, nil)
+	c.ApplyToNodes(c.KillNode, c.ListServers()...)
+	restoreDisks := c.CopyDisks(c.ListServers()...)
+	c.startPeers(c.ListServers()...)
+	forgotten, _ := c.uploadNewFile()
+	c.ApplyToNodes(c.KillNode, c.peers...)
+	// Peers of the first two releases keep no positions, so nothing halts the catalog.
+	for _, name := range c.peers {
+		c.Require(os.RemoveAll(filepath.Join(c.GetNode(name).DataDirectory, "holdfast-positions")))
+	}
+	restoreDisks()
+	c.startPeers(slices.Concat(c.ListServers(), c.peers)...)
+	c.WaitUntil(func() error {
+		var report operator.RecoveryReport
+		if c.RequireOperatorCommand(cliutil.ExitSuccess, &report, "recover"); report.RecoveredFiles == 0 {
+			return fmt.Errorf("recover reported %+v; expected a recovered file once the peers are inventoried", report)
+		}
+		return nil
+	})
+	c.requireFiles(forgotten)
+}
