@@ -16,7 +16,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
-const feedPollInterval = time.Second
+const (
+	feedPollInterval = time.Second
+	// expiredCursorPrefix marks a saved position whose expiry a run has reported, so that --from-now hides no gap.
+	expiredCursorPrefix = "expired "
+)
 
 type changesFlags struct {
 	cursorPath             string
@@ -36,7 +40,7 @@ With --cursor-file, each run continues where the last one ended. An interrupted 
 		Args:    cobra.MaximumNArgs(1),
 	}, f.listChanges, completeName)
 	command.Flags().StringVar(&f.cursorPath, "cursor-file", "", "continue at the position in this `FILE`, if it exists, and save the new one there")
-	command.Flags().BoolVar(&f.isFromNow, "from-now", false, "without a saved position, skip the earlier changes")
+	command.Flags().BoolVar(&f.isFromNow, "from-now", false, "without a saved position, or after its expiry was reported, skip the earlier changes")
 	command.Flags().BoolVarP(&f.isFollowing, "follow", "f", false, "wait for more changes, also through outages, until interrupted")
 	return command
 }
@@ -44,7 +48,8 @@ With --cursor-file, each run continues where the last one ended. An interrupted 
 func (f *changesFlags) readCursor() (string, error) {
 	if f.cursorPath != "" {
 		text, err := fsutil.ReadTextFile(f.cursorPath)
-		if cursor := strings.TrimSpace(string(text)); cursor != "" || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		cursor, isExpired := strings.CutPrefix(strings.TrimSpace(string(text)), expiredCursorPrefix)
+		if cursor != "" && (!isExpired || !f.isFromNow) || err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return cursor, err
 		}
 	}
@@ -71,7 +76,8 @@ func (f *changesFlags) listChanges(ctx context.Context, command *cobra.Command, 
 				command.PrintErrln("retrying:", cliutil.EscapeError(err))
 			}
 		case errors.Is(err, client.ErrCursorExpired):
-			return fmt.Errorf("%w; save a new position with --from-now in a new --cursor-file, and then compare a full listing", err)
+			err = fmt.Errorf("%w; save a new position with --from-now, and then compare a full listing", err)
+			return errors.Join(err, f.saveCursor(expiredCursorPrefix+cursor))
 		case err != nil:
 			return err
 		default:
@@ -102,8 +108,12 @@ func (f *changesFlags) printPage(command *cobra.Command, page client.ChangePage)
 			return err
 		}
 	}
+	return f.saveCursor(page.Cursor)
+}
+
+func (f *changesFlags) saveCursor(text string) error {
 	if f.cursorPath == "" {
 		return nil
 	}
-	return fsutil.WriteFileAtomic(f.cursorPath, []byte(page.Cursor+"\n"), 0o600)
+	return fsutil.WriteFileAtomic(f.cursorPath, []byte(text+"\n"), 0o600)
 }

@@ -88,6 +88,7 @@ func (f *fsckFlags) validateFlags(command *cobra.Command) error {
 
 func (f *fsckFlags) runCheck(ctx context.Context, command *cobra.Command, archiveID string, check checkFunction) (err error) {
 	f.ReportsObjects, f.Verify, f.WaitSeconds = f.reportPath != "", f.Verify || f.Job != "", int64(f.waitTime.Seconds())
+	f.Prefix = strings.TrimPrefix(f.Prefix, "s3://")
 	if err := f.validateFlags(command); err != nil {
 		return err
 	}

@@ -119,7 +119,11 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string) ExitC
 		fmt.Fprintf(root.ErrOrStderr(), "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	if (IsJSON(command) || hasJSONArgument(arguments)) && command.Annotations[printedAnnotation] == "" {
-		_ = PrintJSON(command, client.Error{Code: code.String(), Message: err.Error()})
+		result := client.Error{Code: code.String(), Message: err.Error()}
+		if errors.Is(err, client.ErrCursorExpired) {
+			result.Code = "cursor_expired"
+		}
+		_ = PrintJSON(command, result)
 	}
 	return code
 }
