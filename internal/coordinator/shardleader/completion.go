@@ -93,3 +93,12 @@ func (r *repairScheduler) listDeferredFiles(state *volumeState) seqset.Set {
 	}
 	return deferred.Subtract(state.reachable.listBelow(r.Settings.GetUrgentFloor()))
 }
+
+// canDeliver reports whether an online holder's undelivered copy is on its way, to it or to another peer. It is not while the holder
+// keeps refusing writes, or has yet to remove an earlier generation.
+func (s *volumeState) canDeliver(holder *catalog.Holder, generation uint64) bool {
+	failure := s.failedDestinations[holder.PeerID]
+	// The slot of a refused file is evicted so that the copy can go to another peer.
+	isBlocked := holder.Unremoved.Contains(generation) && !failure.refusedFiles.Contains(generation)
+	return holder.IsWritable() && !isBlocked && failure.failureCount <= maxDestinationFailures
+}

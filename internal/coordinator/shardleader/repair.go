@@ -159,10 +159,8 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 		} else {
 			result.OtherHolders = append(result.OtherHolders, peer.Index)
 		}
-		// A file is at risk only if the online holders' undelivered copies do not suffice. One that its holder keeps
-		// refusing is no copy.
-		if holder.Undelivered.Contains(generation) &&
-			(!class.includes(classPresumed) || !state.work.atRisk.Contains(generation) && state.failedDestinations[holder.PeerID].failureCount <= maxDestinationFailures) {
+		// A file is at risk only if the online holders' undelivered copies do not suffice.
+		if holder.Undelivered.Contains(generation) && (!class.includes(classPresumed) || !state.work.atRisk.Contains(generation) && state.canDeliver(&holder, generation)) {
 			result.UndeliveredHolders = append(result.UndeliveredHolders, peer.Index)
 		}
 		// The holders of overdue undelivered copies may all be on slow links, so they are the last choice.

@@ -42,3 +42,21 @@ func TestRefusedInitialCopyPostponesNoRepair(t *testing.T) {
 		s.waitForCondition("the file is at floor", 30*time.Minute, func() bool { return len(s.listDiskCopies(file)) >= int(s.settings.Floor) })
 	})
 }
+
+// Three holders are offline during the second upload, and afterwards do not remove their copies of the first.
+func TestInitialCopyBehindUnconfirmedRemovalPostponesNoRepair(t *testing.T) {
+	runSimulation(t, layout{10, 10, 8, 4}, func(s *simulation) {
+		deleted := s.uploadFiles(1, volumeFileSize)[0]
+		absentIDs, otherIDs := s.listDiskCopies(deleted)[:3], s.listPeers(func(peer *mockPeer) bool { return !peer.hasFile(deleted) })
+		s.setOnline(false, slices.Concat(absentIDs, otherIDs)...)
+		time.Sleep(time.Second)
+		s.require(s.deleteFile(deleted))
+		time.Sleep(time.Second)
+		file, err := s.storeFile(deleted.id, volumeFileSize, 8)
+		s.require(err)
+		s.require(s.commitFile(file))
+		s.editPeers(func(peer *mockPeer) { peer.blockedMethods = []uint16{wire.Remove.ID} }, absentIDs...)
+		s.setOnline(true, slices.Concat(absentIDs, otherIDs)...)
+		s.waitForCondition("the file is at floor", time.Minute, func() bool { return len(s.listDiskCopies(file)) >= int(s.settings.Floor) })
+	})
+}

@@ -29,6 +29,8 @@ type compaction struct {
 	unsyncedBytes int64
 	newOffsets    map[int64]int64 // by old extent offset
 	buffer        []byte
+	// tombstones take effect with the new file.
+	tombstones []record
 }
 
 // computeUnfinishedBytes estimates the received bytes of unfinished files. It requires mu.
@@ -39,7 +41,10 @@ func (p *pack) computeUnfinishedBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (p *pack) compact(ctx context.Context) error {
+// compact rewrites the pack. It commits tombstones by that, for a pack whose index cannot be read or written in place.
+func (p *pack) compact(ctx context.Context, tombstones ...record) error {
+	p.compactMu.Lock()
+	defer p.compactMu.Unlock()
 	path, fileSystem := p.path+temporarySuffix, p.store.fileSystem
 	if err := errors.Join(p.store.checkDirectory(), removeIfExists(fileSystem, path)); err != nil {
 		return err
@@ -48,7 +53,7 @@ func (p *pack) compact(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c := &compaction{pack: p, output: output, newOffsets: map[int64]int64{}, buffer: make([]byte, scanSize)}
+	c := &compaction{pack: p, output: output, newOffsets: map[int64]int64{}, buffer: make([]byte, scanSize), tombstones: tombstones}
 	p.mu.Lock()
 	c.fileEpoch = p.fileEpoch
 	p.mu.Unlock()
@@ -76,7 +81,7 @@ func (c *compaction) run(ctx context.Context, path string) (err error) {
 	}
 	p.writeMu.Lock()
 	defer p.writeMu.Unlock()
-	if err := p.checkReplaceable(); err != nil {
+	if err := c.checkReplaceable(); err != nil {
 		return err
 	}
 	if err := c.copyEntries(ctx); err != nil {
@@ -94,6 +99,25 @@ func (c *compaction) run(ctx context.Context, path string) (err error) {
 	return p.syncDirectory()
 }
 
+// checkReplaceable does without the watermark if the compaction replaces an unreadable index.
+func (c *compaction) checkReplaceable() error {
+	p := c.pack
+	err := p.checkReplaceable()
+	if _, failure := p.checkFile(); len(c.tombstones) > 0 && failure == nil && isMediaError(err) {
+		return p.withFile(func(file File) error { return errors.Join(file.CheckLinked(), p.checkFileSize(file)) })
+	}
+	return err
+}
+
+// listEntries returns the entries of the output. It requires mu.
+func (c *compaction) listEntries() []record {
+	result := index{entries: slices.Clone(c.pack.entries)}
+	for _, tombstone := range c.tombstones {
+		result.applyRecord(tombstone)
+	}
+	return result.entries
+}
+
 func (c *compaction) allocate(size int64) int64 {
 	c.size += size
 	return c.size - size
@@ -103,7 +127,7 @@ func (c *compaction) allocate(size int64) int64 {
 func (c *compaction) copyEntries(ctx context.Context) error {
 	p := c.pack
 	p.mu.Lock()
-	entries, fileEpoch := slices.Clone(p.entries), p.fileEpoch
+	entries, fileEpoch := c.listEntries(), p.fileEpoch
 	p.mu.Unlock()
 	if fileEpoch != c.fileEpoch {
 		return errFileReplaced
@@ -174,7 +198,7 @@ func (c *compaction) writeIndex() error {
 	p := c.pack
 	p.mu.Lock()
 	records := []record{p.makeFenceRecord()}
-	for _, entry := range p.entries {
+	for _, entry := range c.listEntries() {
 		entry.offset = c.newOffsets[entry.offset]
 		if entry.kind == kindDamaged {
 			stored := entry
@@ -198,6 +222,7 @@ func (c *compaction) writeIndex() error {
 
 func (c *compaction) updatePack() {
 	p := c.pack
+	_ = p.applyRecords(c.tombstones) // Only copies can be obsolete.
 	for i := range p.entries {
 		p.entries[i].offset = c.newOffsets[p.entries[i].offset]
 	}

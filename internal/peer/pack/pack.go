@@ -23,6 +23,8 @@ type pack struct {
 
 	// activateMu serializes the activation, suspension and inheritance of the volume's staged packs.
 	activateMu sync.Mutex
+	// compactMu serializes compactions, and is locked before writeMu.
+	compactMu sync.Mutex
 	// writeMu is shared by writers. Holding it exclusively freezes the pack's content.
 	writeMu sync.RWMutex
 	// allocateMu serializes the allocation of extents.

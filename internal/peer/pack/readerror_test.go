@@ -48,3 +48,17 @@ func TestSuccessfulReadEndsMarkAfterLongReadError(t *testing.T) {
 		f.expectInventory(1, 2)
 	})
 }
+
+func TestRemovalRewritesPackWithUnreadableHeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, evicted, kept := newRunningFixture(t), makeFile(1, 1, 9000), makeFile(2, 2, 9000)
+		f.storeFiles(evicted, kept)
+		f.setBadSector(watermarkOffset)
+		f.expectCode(f.removeSurplusCopy(evicted), link.CodeOK)
+		f.expectInventory(2)
+		f.losePower(1)
+		f.expectInventory(2)
+		f.expectFiles(kept)
+		f.expectCode(f.appendFile(evicted), link.CodeFenced)
+	})
+}

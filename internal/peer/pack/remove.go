@@ -2,6 +2,10 @@ package pack
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -42,8 +46,36 @@ func (s *Store) Remove(request *wire.RemoveRequest) (err error) {
 	defer s.endRequest(&err)
 	p := s.getOrCreatePack(volumeID)
 	p.writeMu.RLock()
-	defer p.writeMu.RUnlock()
-	return p.commitTombstones(tombstones)
+	err = p.commitTombstones(slices.Clone(tombstones))
+	p.writeMu.RUnlock()
+	if isMediaError(err) {
+		return p.removeByCompaction(tombstones, err)
+	}
+	return err
+}
+
+// removeByCompaction follows a commit of tombstones that failed with commitErr. A bad sector in the index would otherwise keep
+// the copies, and their slots, for good.
+func (p *pack) removeByCompaction(tombstones []record, commitErr error) error {
+	p.mu.Lock()
+	canCompact := p.size > 0 && p.failure == nil && !p.pendingWork.compaction.isWaiting()
+	p.mu.Unlock()
+	if !canCompact {
+		return commitErr
+	}
+	if err := p.compact(context.Background(), tombstones...); err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.pendingWork.compaction.recordFailure()
+		return fmt.Errorf("%w; a compaction failed too: %v", commitErr, err)
+	}
+	_ = p.saveIndexCopy() // The tombstones are durable without it.
+	return nil
+}
+
+// isMediaError reports whether err is an I/O error that another file on the same disk may not meet.
+func isMediaError(err error) bool {
+	return isFileSystemError(err) && !IsDiskFull(err) && !IsReadOnly(err) && !errors.Is(err, fs.ErrNotExist)
 }
 
 // commitTombstones omits those that change nothing. It requires writeMu.
