@@ -67,10 +67,10 @@ func (c *copier) observeCopies(ctx context.Context, job *copyJob) (observation, 
 
 // proveParts passes a request for each part of entries to prove, and returns the files of which all parts passed, and the time
 // of the last request. A pass ends at a gap of evidenceLifetime, so it lasts only as long as the peers' disks need.
-func proveParts(ctx context.Context, volumeID uint64, entries []*wire.FileEntry, prove func(context.Context, *wire.ProveRequest) error) (seqset.Set, time.Time) {
+func (c *peerClient) proveParts(ctx context.Context, volumeID uint64, entries []*wire.FileEntry, prove func(context.Context, *wire.ProveRequest) error) (seqset.Set, time.Time) {
 	var parts errgroup.Group
 	parts.SetLimit(probeWindow)
-	nonce, provenBytes, lastTime := wire.NewProofNonce(), make([]atomic.Int64, len(entries)), time.Now()
+	nonce, provenBytes, lastTime := c.drawProofNonce(), make([]atomic.Int64, len(entries)), time.Now()
 	for index, file := range entries {
 		for offset := int64(0); offset < file.SealedSize && ctx.Err() == nil && time.Since(lastTime) <= evidenceLifetime; offset += wire.PartSize {
 			request := &wire.ProveRequest{VolumeId: volumeID, File: file, Offset: offset, Length: min(wire.PartSize, file.SealedSize-offset), Nonce: nonce}
@@ -111,7 +111,7 @@ func (c *peerClient) renewObservations(ctx context.Context, volumeID uint64, ear
 	var mutex sync.Mutex
 	// failures is keyed by peer ID. A peer that fails without a verdict gets no further request.
 	failures := map[uint64]error{}
-	proven, lastTime := proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
+	proven, lastTime := c.proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
 		result := &renewed[slices.IndexFunc(earlier, func(result observation) bool { return result.intact.Contains(request.File.Generation) })]
 		mutex.Lock()
 		err := failures[result.peerID]

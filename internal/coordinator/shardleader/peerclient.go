@@ -118,7 +118,7 @@ func (c *peerClient) observeIdenticalCopies(ctx context.Context, volumeID uint64
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	result := c.beginObservation(key.remainingPeerID)
-	result.intact, result.time = proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
+	result.intact, result.time = c.proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
 		err := c.compareProofs(ctx, key, request)
 		if err != nil {
 			cancel(err)
@@ -220,7 +220,7 @@ func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations
 	for {
 		files, generation, err := c.readManifest(job.volumeID, generations.Intersect(c.getVolume(job.volumeID).Live), 1, unlimitedBytes)
 		if err == nil && len(files) > 0 {
-			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: wire.NewProofNonce()}
+			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: c.drawProofNonce()}
 			_, err = wire.Prove.Call(ctx, c.Network.Route(job.sourcePeerIDs[0]), request)
 		}
 		switch {

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 )
@@ -20,4 +21,9 @@ func (s *lockedSource) Uint64() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.source.Uint64()
+}
+
+// drawProofNonce returns a value for wire.ProveRequest.Nonce. It is from Config.Seed, so that a simulation's seed determines it.
+func (a *shardAccess) drawProofNonce() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.random.Uint64()), a.random.Uint64())
 }
