@@ -96,10 +96,17 @@ func (t *transferScheduler) finishTransfer(kind taskKind, state *volumeState, sl
 	}
 	if failure.isPersistent() {
 		state.forgetInterruption(peerID)
-		// The delay outlasts an attempt at each of the other failing peers, so that a further peer gets its turn.
+		// The delay outlasts the attempts at the other failing peers, and at the holders that the policy prefers to a further peer.
+		attemptCount := max(1, len(state.failedDestinations))
+		for _, holder := range state.volume.Holders {
+			if holder.PeerID != peerID && !state.failedDestinations[holder.PeerID].isPersistent() && t.index.peers[holder.PeerID].IsOnline() &&
+				!holder.SelectReserved(holder.Missing).Intersect(job.files).IsEmpty() {
+				attemptCount += maxDestinationFailures
+			}
+		}
 		attemptTime := duration + max(0, time.Until(slot.retryTime))
 		doubleCount := min(max(0, failure.refusalCount-transientRefusalCount), maxDestinationRetryDoubles)
-		failure.retryTime = time.Now().Add(time.Duration(max(1, len(state.failedDestinations)))*attemptTime + destinationRetryDelay<<doubleCount)
+		failure.retryTime = time.Now().Add(time.Duration(attemptCount)*attemptTime + destinationRetryDelay<<doubleCount)
 	}
 	state.failedDestinations[peerID] = failure
 }

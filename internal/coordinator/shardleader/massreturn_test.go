@@ -2,11 +2,14 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -76,5 +79,32 @@ func TestExcessAfterMassReturnEndsInFewSerialSteps(t *testing.T) {
 			t.Errorf("the excess lasted for %d commits and calls; expected at most %d", stepCount, maxStepCount)
 		}
 		delay.Store(0)
+	})
+}
+
+// A coordinator that is short of CPU time needs 0.7 s for each call and commit.
+func TestExcessEndsWithinFiveSecondsOnStarvedCoordinator(t *testing.T) {
+	runSimulation(t, layout{4, 4, 3, 0}, func(s *simulation) {
+		const stepTime, timeout = 700 * time.Millisecond, 5 * time.Second
+		files := s.uploadFiles(2, smallFileSize)
+		returningID := s.listDiskCopies(files[0])[0]
+		s.setOnline(false, returningID)
+		time.Sleep(4 * policyDay)
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Group = interceptingGroup{config.Group, func(*catalogpb.ShardCommand) { time.Sleep(stepTime) }}
+			config.Network = interceptingNetwork{config.Network, func(uint64, link.Request) error { time.Sleep(stepTime); return nil }}
+		}
+		s.stopLeader()
+		s.startLeader()
+		time.Sleep(time.Minute)
+		s.requireDiskCopies(files[0], 1, 2, 3, 4)
+		start := time.Now()
+		s.setOnline(true, returningID)
+		s.waitForCondition("the excess ends", time.Minute, func() bool { return len(s.listDiskCopies(files[0])) == 3 })
+		var symptom error
+		if duration := time.Since(start); duration > timeout {
+			symptom = fmt.Errorf("the excess lasted %v; expected at most %v", duration, timeout)
+		}
+		testutil.ExpectFailure(s.t, "an excess outlasts 5 s on a coordinator that is short of CPU time", symptom)
 	})
 }

@@ -19,8 +19,9 @@ const (
 )
 
 func TestRandomFaultsKeepPromisesAndConvergeWithRestartsAndFailingHolders(t *testing.T) {
-	// In seed 322, the only destination of a repair is distrusted and has no copy.
-	runProgressSeeds(t, *faultSeedCount/4, true, 322)
+	// In seed 322, the only destination of a repair is distrusted and has no copy. In seed 200018, eight holders refuse the
+	// copy of a slow source.
+	runProgressSeeds(t, *faultSeedCount/4, true, 322, 200018)
 }
 
 func (r *progressRun) listFurtherFaults() []func(*rand.Rand) {

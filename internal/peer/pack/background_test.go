@@ -67,12 +67,29 @@ func TestConcurrentAppendsShareSyncAndStallIsReported(t *testing.T) {
 		}
 		time.Sleep(stallTimeout)
 		f.expectTrue(!f.GetHealth().Serving, "a stalled store is serving")
-		time.Sleep(maxWriteStall)
-		f.expectTrue(f.GetHealth().Serving && !f.GetHealth().Accepting, "health is %v; expected a disk whose syncs hang to serve, and not to accept", f.GetHealth())
 		close(resume)
 		appends.Wait()
 		f.expectTrue(syncCount.Load() <= 5, "20 appends and a probe took %d syncs; expected at most two commits of two each", syncCount.Load())
 		f.expectTrue(f.probeServing(), "store is not serving after the stall")
+	})
+}
+
+func TestDiskWhoseSyncsHangKeepsServing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, resume := newRunningFixture(t), make(chan struct{})
+		f.storeFiles(makeFile(0, 1, 100))
+		f.disk.setIntercept(func(operation string) error {
+			if operation == "sync" {
+				<-resume
+			}
+			return nil
+		})
+		var appends sync.WaitGroup
+		appends.Go(func() { f.storeFiles(makeFile(1, 2, 100)) })
+		time.Sleep(stallTimeout + maxWriteStall)
+		f.expectTrue(f.GetHealth().Serving && !f.GetHealth().Accepting, "health is %v; expected a disk whose syncs hang to serve, and not to accept", f.GetHealth())
+		close(resume)
+		appends.Wait()
 	})
 }
 
