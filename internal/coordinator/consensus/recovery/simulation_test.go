@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 )
@@ -477,6 +478,31 @@ func TestSimulationOfUnappliedStoreReplacements(t *testing.T) {
 		if err := newWorld(seed, map[string]int{}).run(); err != nil {
 			t.Errorf("seed %d, in which %s: %v", seed, description, err)
 		}
+	}
+}
+
+// The only current store is destroyed, so the restore must wait. An accepted loss, which is not simulated, would follow.
+func TestSimulationOfRestoreBesideDestroyedStore(t *testing.T) {
+	t.Parallel()
+	if err := newWorld(4238782, map[string]int{}).run(); err != nil && !errors.Is(err, errNoProgress) {
+		t.Fatal(err)
+	}
+}
+
+func TestSimulationOfSeedsWithoutProgress(t *testing.T) {
+	t.Parallel()
+	for issue, seed := range map[string]uint64{
+		"a retired store is not refilled in place of the destroyed ones": 3245136,
+		"an empty sole voter is not restored by its learners":            3184097,
+	} {
+		t.Run(issue, func(t *testing.T) {
+			t.Parallel()
+			err := newWorld(seed, map[string]int{}).run()
+			if err != nil && !errors.Is(err, errNoProgress) {
+				t.Fatal(err)
+			}
+			testutil.ExpectFailure(t, issue, err)
+		})
 	}
 }
 
