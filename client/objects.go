@@ -63,8 +63,9 @@ type Object struct {
 	// ETag is the one that S3 clients see, without quotation marks.
 	ETag        string `json:"etag"`
 	ContentType string `json:"content_type"`
-	// StoredAt is when the name was last written.
-	StoredAt time.Time `json:"stored_at"`
+	// StoredAt is when the name's last write began, which is its Last-Modified. WrittenAt is when that ended.
+	StoredAt  time.Time `json:"stored_at"`
+	WrittenAt time.Time `json:"written_at,omitzero"`
 	// ModTime is the modification time of the original file, or zero if the uploader declared none.
 	ModTime time.Time `json:"mtime,omitzero"`
 	// VersionID identifies this version of the key, also once it is retained. A later version's ID sorts after it.

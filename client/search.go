@@ -12,7 +12,7 @@ type SearchOptions struct {
 	// Pattern has the wildcards *, ? and [...], and ignores letter case and Unicode normalization. It matches the last elements of a
 	// key, or with a leading slash the whole key.
 	Pattern string
-	// StoredSince and StoredBefore apply to Object.StoredAt.
+	// StoredSince and StoredBefore apply to Object.WrittenAt.
 	StoredSince, StoredBefore time.Time
 	// ModifiedSince and ModifiedBefore apply to Object.GetModTime.
 	ModifiedSince, ModifiedBefore time.Time

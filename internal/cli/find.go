@@ -108,7 +108,7 @@ func (f *findFlags) matches(object client.Object) bool {
 	isInRange := func(value, since, before time.Time) bool {
 		return !value.Before(since) && (before.IsZero() || value.Before(before))
 	}
-	return (f.Pattern == "" || f.pattern.Matches(object.Key)) && isInRange(object.StoredAt, f.StoredSince, f.StoredBefore) &&
+	return (f.Pattern == "" || f.pattern.Matches(object.Key)) && isInRange(object.WrittenAt, f.StoredSince, f.StoredBefore) &&
 		isInRange(object.GetModTime(), f.ModifiedSince, f.ModifiedBefore)
 }
 

@@ -2,10 +2,12 @@
 
 **Found by** a model tester. A job that asked for everything since its last run never saw a multipart upload that had begun before that run.
 
-**Cause.** `stored_at` and its filters used the date of `Last-Modified`, which is [the start of the upload](version-dates.md).
+**Cause.** The filters used `stored_at`, which is [the start of the upload](version-dates.md).
 
-**Fix.** They use the time of the commit, which the shard now returns too. `Last-Modified` is unchanged.
+**Fix.** They use the time of the commit, which an object now has as `written_at`.
+
+**A wrong first fix** changed `stored_at` itself. An earlier tester's script then failed, because clients take that field for `Last-Modified`.
 
 **Test.** `TestMultipartObjectIsStoredAtItsCompletion`.
 
-**Cost.** The two dates of an object can differ.
+**Cost.** One more field in each listed object.

@@ -99,17 +99,14 @@ func TestEverySuccessCommitsTheReferenceOfItsName(t *testing.T) {
 			}
 			c.putObject("other-"+key, content)
 			c.removeReference(key)
-			before, date := c.statObject(key), c.readS3Date(key)
+			before := c.statObject(key)
 			write(c, key, content, first)
 			// A second S3 upload is a new version of the same object.
 			if versionID := c.statObject(key).VersionID; key == "append-only-multipart" {
 				if versionID == before.VersionID {
 					c.T.Errorf("both uploads have the version ID %s", versionID)
 				}
-				before.VersionID, before.StoredAt = versionID, c.statObject(key).StoredAt
-			}
-			if !c.readS3Date(key).Equal(date) {
-				c.T.Errorf("the object is dated %v; expected the unchanged %v", c.readS3Date(key), date)
+				before.VersionID, before.WrittenAt = versionID, c.statObject(key).WrittenAt
 			}
 			// The sweep removes the released references, which could otherwise keep the file.
 			c.Require(c.openStore(c.Client()).Sweep(c.T.Context(), time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
@@ -275,22 +272,14 @@ func TestCopyFollowsOverwriteOfItsSource(t *testing.T) {
 	c.Require(requests.Wait())
 }
 
-// readS3Date returns an object's Last-Modified from a listing, which has milliseconds.
-func (c testCluster) readS3Date(key string) time.Time {
-	c.T.Helper()
-	listing, err := c.NewS3Client(0).ListObjectsV2(c.T.Context(), &s3.ListObjectsV2Input{Bucket: new(bucket), Prefix: &key})
-	c.Require(err)
-	return *listing.Contents[0].LastModified
-}
-
 func TestMultipartObjectIsDatedByItsStart(t *testing.T) {
 	c := startCluster(t)
 	upload := c.createUpload(c.NewS3Client(0), "video")
 	editedAt := time.Now()
 	c.Require(upload.sendPart(makeContent()))
 	c.Require(upload.sendCompletion())
-	if date := c.readS3Date("video"); date.After(editedAt) {
-		t.Errorf("the object is dated %v, after an edit at %v that it may lack", date, editedAt)
+	if storedAt := c.statObject("video").StoredAt; storedAt.After(editedAt) {
+		t.Errorf("the object is dated %v, after an edit at %v that it may lack", storedAt, editedAt)
 	}
 }
 

@@ -49,7 +49,7 @@ func TestUndeleteBringsBackRemovedAlbumAndItsBucket(t *testing.T) {
 	if c.Require(err); retained.Object != original || restored.VersionID <= original.VersionID {
 		t.Errorf("%+v was retained as %+v, and restored as %+v", original, retained, restored)
 	}
-	if restored.StoredAt, restored.VersionID = original.StoredAt, original.VersionID; restored != original {
+	if restored.WrittenAt, restored.StoredAt, restored.VersionID = original.WrittenAt, original.StoredAt, original.VersionID; restored != original {
 		t.Errorf("the restored object is %+v; expected %+v", restored, original)
 	}
 	for _, arguments := range [][]string{{"undelete"}, {"undelete", "-r"}, {"versions"}, {"ls", "--deleted"}} {

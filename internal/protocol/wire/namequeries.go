@@ -46,9 +46,9 @@ func (r *TimeRange) Contains(timeMs int64) bool {
 
 // MatchesTimes applies the filter's conditions other than its pattern.
 func (f *ObjectFilter) MatchesTimes(object *ObjectRecord) bool {
-	modifiedMs := object.GetStoredMs()
+	modifiedMs := object.ModifiedMs
 	if modTime := object.GetModTime(); !modTime.IsZero() {
 		modifiedMs = modTime.UnixMilli()
 	}
-	return f.GetStored().Contains(object.GetStoredMs()) && f.GetModified().Contains(modifiedMs)
+	return f.GetStored().Contains(object.GetWrittenMs()) && f.GetModified().Contains(modifiedMs)
 }

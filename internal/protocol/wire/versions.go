@@ -95,8 +95,8 @@ func (o *ObjectRecord) GetStartMs() int64 {
 	return max(o.ModifiedMs, o.CommittedMs)
 }
 
-// GetStoredMs returns the Unix time at which the name was last written. ModifiedMs is the start of that write, which can be days earlier.
-func (o *ObjectRecord) GetStoredMs() int64 { return max(o.ModifiedMs, o.GetStartMs()) }
+// GetWrittenMs returns the Unix time at which the name was last written. ModifiedMs is the start of that write, which can be days earlier.
+func (o *ObjectRecord) GetWrittenMs() int64 { return max(o.ModifiedMs, o.GetStartMs()) }
 
 // WasCurrentAt reports whether an object or retained version was its key's current version at a Unix time.
 func (o *ObjectRecord) WasCurrentAt(timeMs int64) bool {

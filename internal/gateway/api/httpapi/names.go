@@ -252,8 +252,8 @@ func (h *Handler) serveObjectList(current exchange) (int, error) {
 func describeObject(name names.Name, object *names.Object) client.Object {
 	return client.Object{
 		Name: client.Name(name), File: client.File{SHA256: hex.EncodeToString(object.Sha256), Size: object.Size}, ETag: object.EntityTag,
-		ContentType: names.GetContentType(object), StoredAt: time.UnixMilli(object.GetStoredMs()).UTC(), ModTime: object.GetModTime(),
-		VersionID: wire.FormatVersionID(object.VersionId),
+		ContentType: names.GetContentType(object), StoredAt: time.UnixMilli(object.ModifiedMs).UTC(), ModTime: object.GetModTime(),
+		VersionID: wire.FormatVersionID(object.VersionId), WrittenAt: time.UnixMilli(object.GetWrittenMs()).UTC(),
 	}
 }
 

@@ -65,7 +65,6 @@ func (h *Handler) sendObject(current exchange, object *names.Object) (int, error
 	h.setFileHeaders(header, entityTag)
 	header["Cache-Control"] = current.getCacheControl(object)
 	setObjectHeaders(header, describeObject(current.name, object))
-	header.Set("Last-Modified", time.UnixMilli(object.ModifiedMs).UTC().Format(http.TimeFormat))
 	if encoding := names.GetHeader(object, "Content-Encoding"); encoding != "" {
 		header.Set("Content-Encoding", encoding)
 	}
@@ -82,6 +81,7 @@ func (e exchange) getCacheControl(object *names.Object) []string {
 
 func setObjectHeaders(header http.Header, object client.Object) {
 	header.Set("Content-Type", object.ContentType)
+	header.Set("Last-Modified", object.StoredAt.Format(http.TimeFormat))
 	header.Set(client.SHA256Header, object.SHA256)
 	if !object.ModTime.IsZero() {
 		header.Set(client.ModTimeHeader, object.ModTime.Format(time.RFC3339Nano))
