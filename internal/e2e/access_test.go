@@ -246,7 +246,7 @@ func (c *s3Cluster) checkAuditLog(t *testing.T) {
 	for _, match := range regexp.MustCompile(`action=(.*) confirmed=true credential=editor access_key=`+editor.AccessKey+` client=127`).FindAllSubmatch(log, -1) {
 		records = append(records, string(match[1]))
 	}
-	expectS3Value(t, "the audit log", strings.Join(records, "; "), "overwrite bucket=gallery key=a; delete bucket=gallery key=a; delete bucket=gallery key=b; "+
+	expectS3Value(t, "the audit log", strings.Join(records, "; "), "overwrite bucket=gallery key=a; move bucket=gallery key=a destination_bucket=gallery destination_key=b; delete bucket=gallery key=b; "+
 		"delete_bucket bucket=temporary; delete sha256="+formatHash("unnamed")+"; overwrite bucket=gallery key=c")
 }
 
