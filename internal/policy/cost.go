@@ -113,6 +113,16 @@ func (s *holderSet) computeCost() float64 {
 // diversity lists the factors in which a candidate must differ from every holder that counts toward the spread.
 type diversity struct{ group, zone, network bool }
 
+// listFallbacks returns d, each single part of it, and finally no requirement.
+func (d diversity) listFallbacks() (levels []diversity) {
+	for _, level := range [...]diversity{d, {zone: d.zone}, {network: d.network}, {group: d.group}} {
+		if level != (diversity{}) && !slices.Contains(levels, level) {
+			levels = append(levels, level)
+		}
+	}
+	return append(levels, diversity{})
+}
+
 func (s *holderSet) findMissingDiversity(population *Population) diversity {
 	groups, zones, networks := CountSpread(s.spread)
 	zoneCount, networkCount := population.GetRequiredSpread()

@@ -175,17 +175,12 @@ func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search
 
 // findDiverseCandidate searches for a peer that adds everything in missing, then one part of it, then for any peer.
 func (p *Planner) findDiverseCandidate(s *search, missing diversity) bool {
-	levels := [...]diversity{missing, {zone: missing.zone}, {network: missing.network}, {group: missing.group}}
-	for index, required := range levels {
-		if required == (diversity{}) || slices.Contains(levels[:index], required) {
-			continue
-		}
-		if s.required = required; p.findCandidate(s, sampleCount) && s.isWorthSpread() {
+	for _, s.required = range missing.listFallbacks() {
+		if p.findCandidate(s, sampleCount) && s.isWorthSpread() {
 			return true
 		}
 	}
-	s.required = diversity{}
-	return p.findCandidate(s, sampleCount)
+	return false
 }
 
 // findCandidate sets s.best to the best of a sample of count peers. If the sample has no peer under the load limit,

@@ -68,6 +68,8 @@ type Planner struct {
 	transferCounts [urgencyCount]int
 	// planCount counts the calls of PlanRepairs.
 	planCount uint64
+	// blockedNeeds has the searches of the current plan that found only busy peers.
+	blockedNeeds []spreadNeed
 	// intervalSlots holds the slot of each forecast interval.
 	intervalSlots [intervalCount]uint8
 

@@ -119,9 +119,9 @@ func (p *Planner) selectSource(volume *Volume, urgency Urgency) PeerIndex {
 	return noPeer
 }
 
-// selectDestination returns, in order of preference, a partial holder that adds a missing group, a new holder that
-// adds one, any partial holder, any new holder, or noPeer. It returns noPeer while the preferred peers are only busy,
-// because a slot that goes to another is spent for good. A last copy never waits, and takes a busy peer instead.
+// selectDestination returns a peer that adds as much of the missing diversity as possible, or noPeer. Among equal ones it
+// prefers a partial holder to a new holder. It returns noPeer while the preferred peers are only busy, because a slot that
+// goes to another is spent for good. A last copy never waits, and takes a busy peer instead.
 func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIndex {
 	population := p.population
 	s := p.prepareAddition(volume.Holders, volume.Bytes)
@@ -132,31 +132,81 @@ func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIn
 	if s.reserveShare = repairReserveShares[repair.urgency]; repair.urgency != UrgencyRoutine {
 		s.liftRelativeLimits()
 	}
-	s.required.group = p.set.findMissingDiversity(population).group
-	for {
-		best, exists := p.selectPartialHolder(volume, volume.PartialHolders, s.required, repair.urgency)
-		if !exists && repair.hasFreeSlot {
-			best, exists = p.selectPartialHolder(volume, volume.OtherHolders, s.required, repair.urgency)
-		}
-		if !exists && repair.hasFreeSlot {
-			best, exists = p.selectNewHolder(volume, &s, repair.urgency)
-			// A volume at risk needs a copy sooner than a group.
-			exists = exists && (best != noPeer || repair.urgency == UrgencyRoutine && !p.isBaseline)
-		}
-		if exists && best != noPeer && population.isVolatile(best) {
-			return p.replaceVolatileDestination(volume, &s, repair, best)
-		}
-		switch {
-		case exists:
+	missing := p.set.findMissingDiversity(population)
+	if repair.urgency != UrgencyRoutine || p.isBaseline {
+		missing = diversity{group: missing.group} // Such a volume needs the peer that is most likely to stay.
+	}
+	for _, s.required = range missing.listFallbacks() {
+		if best, isDecided := p.selectDiverseDestination(volume, &s, repair); isDecided {
 			return best
-		case s.required.group:
-			s.required.group = false
-		case repair.urgency == UrgencyLastCopy && !s.allowsPartialFit:
-			s.allowsPartialFit = true // The files that fit are saved.
-		default:
-			return noPeer
 		}
 	}
+	// The last copies that fit are saved.
+	if s.allowsPartialFit = true; repair.urgency == UrgencyLastCopy {
+		best, _ := p.selectDiverseDestination(volume, &s, repair)
+		return best
+	}
+	return noPeer
+}
+
+// spreadNeed is a search for a further zone or network than those of a volume's reachable holders.
+type spreadNeed struct {
+	required      diversity
+	zone, network int32
+}
+
+// selectDiverseDestination returns a peer that adds s.required, or noPeer. isDecided is false if less diversity should be tried.
+func (p *Planner) selectDiverseDestination(volume *Volume, s *search, repair pendingRepair) (best PeerIndex, isDecided bool) {
+	best, isDecided = p.selectPartialHolder(volume, volume.PartialHolders, s.required, repair.urgency)
+	if !isDecided && repair.hasFreeSlot {
+		best, isDecided = p.selectPartialHolder(volume, volume.OtherHolders, s.required, repair.urgency)
+	}
+	isForSpread := s.required.zone || s.required.network
+	if !isDecided && repair.hasFreeSlot {
+		if isForSpread {
+			best, isDecided = p.selectSpreadHolder(volume, s)
+		} else {
+			best, isDecided = p.selectNewHolder(volume, s, repair.urgency)
+		}
+		// A volume at risk needs a copy sooner than a group.
+		isDecided = isDecided && (best != noPeer || repair.urgency == UrgencyRoutine && !p.isBaseline)
+	}
+	switch {
+	case !isDecided:
+		return noPeer, false
+	case best == noPeer:
+		// A small zone may be slow, so only the copy that ends a volume's repair waits for it.
+		return noPeer, !isForSpread || p.population.needsOnlyOneCopy(volume)
+	case p.population.isVolatile(best):
+		replacement := p.replaceVolatileDestination(volume, s, repair, best)
+		return replacement, replacement != best || !isForSpread
+	}
+	return best, true
+}
+
+// selectSpreadHolder is selectNewHolder for a routine repair and a further zone or network. A search that finds only busy
+// peers scans all candidates, so it runs once in a plan.
+func (p *Planner) selectSpreadHolder(volume *Volume, s *search) (best PeerIndex, exists bool) {
+	need := spreadNeed{required: s.required}
+	if s.required.zone {
+		need.zone = p.set.spread[0].Zone
+	}
+	if s.required.network {
+		need.network = p.set.spread[0].Network
+	}
+	if slices.Contains(p.blockedNeeds, need) {
+		return noPeer, true
+	}
+	if best, exists = p.selectNewHolder(volume, s, UrgencyRoutine); exists && best == noPeer {
+		p.blockedNeeds = append(p.blockedNeeds, need)
+	}
+	return best, exists
+}
+
+// needsOnlyOneCopy reports whether a volume that is not at risk stops being repaired after one more copy.
+func (p *Population) needsOnlyOneCopy(volume *Volume) bool {
+	reachableCount, _ := p.countStates(volume.Holders)
+	return reachableCount+1 >= p.settings.Floor || p.estimateRelativeLoss(volume)*massDepartureShare < maxRelativeLoss
 }
 
 // replaceVolatileDestination returns a new holder that is not volatile, or else destination. A routine repair waits for a busy one.
@@ -182,18 +232,15 @@ func (p *Planner) selectNewHolder(volume *Volume, s *search, urgency Urgency) (b
 	isNew := func(index PeerIndex) bool {
 		return !slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
 	}
-	s.isEligible = func(index PeerIndex) bool {
-		if !isNew(index) {
-			return false
-		}
-		exists = true
-		return !p.isBusyDestination(index, urgency)
+	s.isEligible = func(index PeerIndex) bool { return isNew(index) && !p.isBusyDestination(index, urgency) }
+	if p.findCandidate(s, repairSampleCount) && s.isWorthSpread() {
+		return s.best, true
 	}
-	if !p.findCandidate(s, repairSampleCount) && exists && urgency == UrgencyLastCopy {
-		s.isEligible = isNew
-		p.findCandidate(s, repairSampleCount)
+	s.isEligible = isNew
+	if exists = p.findCandidate(s, repairSampleCount) && s.isWorthSpread(); exists && urgency == UrgencyLastCopy {
+		return s.best, true
 	}
-	return s.best, exists
+	return noPeer, exists
 }
 
 // selectPartialHolder returns whether an accepting online one of holders adds the required diversity, and the best

@@ -102,3 +102,26 @@ func TestOnlyRoutineRepairWaitsForBusyPeerOfMissingGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyThatEndsRepairWaitsForBusyPeerOfMissingZoneOrNetwork(t *testing.T) {
+	const peerCount, volumeCount = 60, 8
+	for name, getSpec := range map[string]func(index int) PeerSpec{
+		"zone":    func(index int) PeerSpec { return newSpec(index/peerCount, "") },
+		"network": func(index int) PeerSpec { return newSpec(index%5, []string{"a", "b"}[index/peerCount]) },
+	} {
+		for holderCount, expectedCount := range map[PeerIndex]int{3: volumeCount, 5: maxPeerTransfers} {
+			population := NewPopulation(highFloorSettings)
+			for index := range peerCount + 1 {
+				addOnlinePeer(population, getSpec(index))
+			}
+			var volumes []Volume
+			for index := range PeerIndex(volumeCount) {
+				volumes = append(volumes, newVolumes(uint64(index), 1, 1000, listRange(5*index, 5*index+holderCount)...)...)
+			}
+			transfers := NewPlanner(population, 1, 1).PlanRepairs(volumes)
+			if len(transfers) != expectedCount || slices.ContainsFunc(transfers[:maxPeerTransfers], func(transfer Transfer) bool { return transfer.Destination != peerCount }) {
+				t.Errorf("%s, %d holders: got %v; expected %d transfers, the first %d to peer %d", name, holderCount, transfers, expectedCount, maxPeerTransfers, peerCount)
+			}
+		}
+	}
+}
