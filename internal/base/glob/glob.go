@@ -25,7 +25,8 @@ type Pattern struct {
 // escapeOrClass matches an escaped character, or a whole character class.
 var escapeOrClass = regexp.MustCompile(`(?s)\\.|\[(?:\\.|[^\]\\])*\]`)
 
-func foldText(text string) string { return strings.ToLower(norm.NFC.String(text)) }
+// foldText converts to upper case first, because Σ has two lower-case forms.
+func foldText(text string) string { return strings.ToLower(strings.ToUpper(norm.NFC.String(text))) }
 
 // Compile parses a pattern.
 func Compile(text string) (pattern Pattern, err error) {

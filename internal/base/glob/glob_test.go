@@ -16,6 +16,8 @@ func TestPatternMatchesLastElements(t *testing.T) {
 		{"img", "1998/IMG_1.JPG", false},
 		{"CAF\u00c9*", "x/cafe\u0301.png", true},
 		{"cafe\u0301.???", "Caf\u00e9.png", true},
+		{"ΓΆΜΟΣ*", "γάμος.jpg", true},
+		{"γάμος*", "ΓΆΜΟΣ.JPG", true},
 		{"199?/*", "family/1998/a", true},
 		{"199?/*", "family/1998/a/b", false},
 		{"*/*/*", "a/b", false},

@@ -3,38 +3,18 @@ package cliutil
 import (
 	"fmt"
 	"strings"
-	"unicode"
-	"unicode/utf8"
+
+	"github.com/selwyn-commons/holdfast/internal/base/words"
 )
 
-func isTerminalControl(character rune) bool {
-	return unicode.IsControl(character) || (character >= 0x61c && unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp))
-}
-
-// EscapeText replaces invalid UTF-8 and the characters that control a terminal with escapes such as \x1b. Other text,
-// in any script, is unchanged.
-func EscapeText(text string) string {
-	var escaped strings.Builder
-	for len(text) > 0 {
-		character, size := utf8.DecodeRuneInString(text)
-		switch {
-		case size == 1 && (character == utf8.RuneError || isTerminalControl(character)):
-			fmt.Fprintf(&escaped, `\x%02x`, text[0])
-		case isTerminalControl(character):
-			fmt.Fprintf(&escaped, `\u%04x`, character)
-		default:
-			escaped.WriteString(text[:size])
-		}
-		text = text[size:]
-	}
-	return escaped.String()
-}
+// EscapeText makes text safe for a terminal, as words.EscapeText describes.
+func EscapeText(text string) string { return words.EscapeText(text) }
 
 // escapeJSON escapes the terminal controls that encoding/json leaves in strings: DEL, C1 and bidirectional controls.
 func escapeJSON(encoded string) string {
 	var escaped strings.Builder
 	for _, character := range encoded {
-		if character >= ' ' && isTerminalControl(character) {
+		if character >= ' ' && words.IsControl(character) {
 			fmt.Fprintf(&escaped, `\u%04x`, character)
 		} else {
 			escaped.WriteRune(character)

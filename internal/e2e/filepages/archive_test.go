@@ -74,7 +74,7 @@ func testLargeArchive(p *page) {
 		const modTime = Date.UTC(1998, 4, 31, 12, 0, 1), zeros = new Blob([new Uint8Array(16 << 20)]);
 		const archive = buildArchive([
 			{ name: "large", size: 320 * zeros.size, crc: 0, modTime, blobs: Array(320).fill(zeros) },
-			{ name: "é", size: 4, crc: updateCRC(0, new TextEncoder().encode("last")), modTime, blobs: [new Blob(["last"])] },
+			{ name: "é", size: 4, crc: updateCRC(0, new TextEncoder().encode("last")), modTime: Date.UTC(1974, 5), blobs: [new Blob(["last"])] },
 		]);
 		const encode = async (blob) => btoa(String.fromCharCode(...new Uint8Array(await blob.arrayBuffer())));
 		window.result = JSON.stringify({ Head: await encode(archive.slice(0, 1000)), Tail: await encode(archive.slice(-1000)), Size: archive.size });
@@ -88,5 +88,8 @@ func testLargeArchive(p *page) {
 	large := reader.File[0]
 	if string(content) != "last" || large.UncompressedSize64 != 5<<30 || !large.Modified.Equal(time.Date(1998, 5, 31, 12, 0, 1, 0, time.UTC)) || large.Mode() != 0o644 {
 		p.T.Errorf("the last entry has %q (%v), and the first the header %+v", content, err, large.FileHeader)
+	}
+	if modTime := reader.File[1].Modified; !modTime.Equal(time.Date(1974, 6, 1, 0, 0, 0, 0, time.UTC)) {
+		p.T.Errorf("the entry of June 1974 has the time %v", modTime)
 	}
 }

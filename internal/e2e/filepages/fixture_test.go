@@ -43,7 +43,8 @@ func TestFileBrowser(t *testing.T) {
 	for name, run := range map[string]func(*page){
 		"keyboard": testKeyboardOnPhone, "upload": testUpload, "hostile": testHostileNamesAndContent, "limits": testLimitedCredentials,
 		"camera": testUploadOfCameraFiles, "paging": testPagingAndSearch, "video": testDroppedVideoPlays, "tickets": testTickets, "zip": testArchive, "zip64": testLargeArchive,
-		"slow-moves": testMovesShrinkUntilVersionsArriveInTime,
+		"slow-moves": testMovesShrinkUntilVersionsArriveInTime, "publishing": testMoveAsksBeforePublishing, "targets": testMoveTargets, "outcomes": testUnknownOutcomes,
+		"stale": testStalePage, "replacing": testUploadReplacements, "downloads": testDownloadsKeepBytesOrFail, "direction": testDirectionCharacters,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

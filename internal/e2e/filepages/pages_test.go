@@ -35,12 +35,17 @@ func (p *page) makePhoto(width int) string {
 }
 
 // downloadFile presses a control, and returns the content of the file that the browser saves.
-func (p *page) downloadFile(label, fileName string) (content []byte) {
+func (p *page) downloadFile(label, fileName string) []byte {
+	p.T.Helper()
+	return p.saveDownload(fileName, func() { p.pressControl(label) })
+}
+
+func (p *page) saveDownload(fileName string, startDownload func()) (content []byte) {
 	p.T.Helper()
 	outputDirectory := p.T.TempDir()
 	_, err := chromedp.Call(p.browser, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: outputDirectory})
 	p.Require(err)
-	p.pressControl(label)
+	startDownload()
 	// Chromium creates an empty file of that name, and then replaces it by the complete download.
 	p.WaitUntil(func() (err error) {
 		if content, err = os.ReadFile(filepath.Join(outputDirectory, fileName)); err == nil && len(content) == 0 {
@@ -141,6 +146,8 @@ func testKeyboardOnPhone(p *page) {
 	p.waitForRows("1999/")
 	p.pressControl("Select 1999/")
 	p.pressControl("Restore")
+	p.waitForText("dialog", "also one that was deleted earlier")
+	p.pressControl("Restore all")
 	p.finishJob("Finished: 3 restored")
 	p.pressControl("Hide deleted")
 	p.waitForText("#toggle-deleted", "Show deleted")

@@ -26,12 +26,15 @@ func (p *page) requestTicket(token, key string) string {
 	return issued.URL
 }
 
-// startRequest sends no credential.
-func (p *page) startRequest(url string) *http.Response {
+// startRequest sends no credential. headers has names and values in turn.
+func (p *page) startRequest(url string, headers ...string) *http.Response {
 	p.T.Helper()
 	request, err := http.NewRequestWithContext(p.T.Context(), http.MethodGet, url, nil)
 	p.Require(err)
 	request.Close = true
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
 	response, err := http.DefaultClient.Do(request)
 	p.Require(err)
 	return response
@@ -39,7 +42,11 @@ func (p *page) startRequest(url string) *http.Response {
 
 func (p *page) fetchURL(url string) clustertest.Response {
 	p.T.Helper()
-	response := p.startRequest(url)
+	return p.readResponse(p.startRequest(url))
+}
+
+func (p *page) readResponse(response *http.Response) clustertest.Response {
+	p.T.Helper()
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	p.Require(err)

@@ -20,6 +20,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
@@ -106,6 +107,26 @@ func testUpload(p *page) {
 	p.expectNoScriptError()
 }
 
+func testUploadReplacements(p *page) {
+	p.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "retention", "--bucket", p.bucket, "0s")
+	p.putObject("old", "text/plain", "stored")
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows("old")
+	p.waitForScript(`(import("/files/buckets.js").then(async (module) => { window.retention = await module.describeRetention("replacing"); }), window.retention === "")`)
+	first, second := p.writeFiles(map[string]string{"photo": "first", "old": "new"}), p.writeFiles(map[string]string{"photo": "second"})
+	p.chooseFiles("#file-input", first+"/photo", second+"/photo", first+"/old")
+	p.waitForText(".job [role=status]", "Finished: 1 uploaded, 2 failed")
+	p.waitForText(".job ul", "photo: Another file of this upload has the same name")
+	p.pressControl("Replace 1 existing file")
+	p.waitForText("dialog", "This is final")
+	p.expectObject("old", "stored")
+	p.pressControl("Replace")
+	p.waitForText(".job [role=status]", "Finished: 1 uploaded.")
+	p.expectObject("old", "new")
+	p.expectObject("photo", "first")
+	p.expectNoScriptError()
+}
+
 // A Mac writes decomposed names, and a memory card has raw photos and AppleDouble files.
 func testUploadOfCameraFiles(p *page) {
 	const composed, decomposed = "Z\u00fcrich", "Zu\u0308rich"
@@ -116,6 +137,7 @@ func testUploadOfCameraFiles(p *page) {
 	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, "camera/")
 	p.waitForRows("album/")
 	p.chooseFiles("#directory-input", p.writeFiles(contents))
+	p.waitForText(".job", "leaves out empty folders")
 	p.finishJob("Finished: 3 uploaded")
 	for name, expected := range types {
 		path := p.getObjectPath("album/" + composed + "/" + decomposed + "/" + name)
@@ -141,6 +163,7 @@ func testDroppedVideoPlays(p *page) {
 		testutil.ReportMissingPrerequisite(p.T, err)
 	}
 	directory := p.writeFiles(map[string]string{"inner/notes": "notes"})
+	p.Require(os.Mkdir(filepath.Join(directory, "unused"), 0o700))
 	ctx, cancel := context.WithTimeout(p.T.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	p.Require(exec.CommandContext(ctx, program, "-nostdin", "-f", "lavfi", "-i", "testsrc=duration=3:rate=5:size=160x120", filepath.Join(directory, "film.webm")).Run())
@@ -151,7 +174,10 @@ func testDroppedVideoPlays(p *page) {
 		_, err := chromedp.Call(p.browser, input.DispatchDragEvent, input.DispatchDragEventParams{Type: eventType, X: 700, Y: 120, Data: data})
 		p.Require(err)
 	}
-	p.finishJob("Finished: 2 uploaded")
+	p.waitForText(".job [role=status]", "2 uploaded")
+	p.waitForText(".job [role=status]", "1 kept as an empty folder")
+	p.finishJob("Finished")
+	p.RequireStatus(http.StatusOK, http.MethodHead, p.getObjectPath("album/unused/"), nil)
 	p.expectObject("album/inner/notes", "notes")
 	p.pressControl("album/")
 	p.pressControl("film.webm")

@@ -45,7 +45,9 @@ type Config struct {
 	Keyring *auth.Keyring
 	// MaxFileBytes is the largest upload.
 	MaxFileBytes int64
-	Logger       *slog.Logger
+	// PublicRead means that every bucket is public, except under its private prefixes.
+	PublicRead bool
+	Logger     *slog.Logger
 }
 
 type handler struct {
@@ -162,12 +164,13 @@ type session struct {
 	MayWrite     bool      `json:"may_write"`
 	MayDelete    bool      `json:"may_delete"`
 	MaxFileBytes int64     `json:"max_file_bytes"`
+	PublicRead   bool      `json:"public_read"`
 }
 
 func (h *handler) describeSession(_ *http.Request, credential *auth.Credential) (any, error) {
 	allows := func(action auth.Action) bool { return credential.Allows(action, auth.SomeBucket()) }
 	return session{
-		Name: credential.Name, Scopes: credential.ListScopes(), ExpiresAt: credential.ExpiresAt, MaxFileBytes: h.MaxFileBytes,
+		Name: credential.Name, Scopes: credential.ListScopes(), ExpiresAt: credential.ExpiresAt, MaxFileBytes: h.MaxFileBytes, PublicRead: h.PublicRead,
 		MayList: allows(auth.ActionList), MayRead: allows(auth.ActionRead), MayWrite: allows(auth.ActionWrite), MayDelete: allows(auth.ActionDelete),
 	}, credential.Authorize(auth.ActionDiscover, auth.SomeBucket())
 }

@@ -100,6 +100,20 @@ func (h *handler) serveContent(writer http.ResponseWriter, request *http.Request
 	read.URL = &url.URL{Path: "/v1/buckets/" + presented.name.Bucket + "/objects/" + presented.name.Key, RawQuery: query.Encode()}
 	read.RequestURI = read.URL.RequestURI()
 	read.Header.Set("Authorization", "Bearer "+credential.GetToken())
+	if request.URL.Query().Get("download") == "true" {
+		writer = downloadWriter{writer}
+	}
 	h.api.ServeHTTP(writer, read)
 	return nil
 }
+
+// downloadWriter omits an object's Content-Encoding, because a browser would save the decoded bytes, and only the first member of a gzip file.
+type downloadWriter struct{ http.ResponseWriter }
+
+func (w downloadWriter) WriteHeader(status int) {
+	w.Header().Del("Content-Encoding")
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap is for http.ResponseController.
+func (w downloadWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

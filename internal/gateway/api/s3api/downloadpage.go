@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/words"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 )
@@ -57,7 +58,7 @@ func (h *Handler) serveDownloadPage(e *exchange, object *names.Object) {
 		}
 		_ = http.NewResponseController(e.writer).Flush()
 	}
-	writePiece("start", map[string]string{"FileName": path.Base(e.name.Key), "Size": humanize.Bytes(uint64(object.Size))})
+	writePiece("start", map[string]string{"FileName": words.EscapeText(path.Base(e.name.Key)), "Size": humanize.Bytes(uint64(object.Size))})
 	writePiece("progress", 0)
 	sha256, shownPercent := [32]byte(object.Sha256), int64(0)
 	stop := syncutil.StartPeriodic(progressInterval, func() {
@@ -72,7 +73,7 @@ func (h *Handler) serveDownloadPage(e *exchange, object *names.Object) {
 	if stop(); err != nil {
 		response := h.classifyError(e, err)
 		title, advice := explainError(response)
-		writePiece("failed", map[string]string{"Title": title, "Advice": advice, "Error": response.Error(), "RequestID": e.requestID})
+		writePiece("failed", map[string]string{"Title": title, "Advice": advice, "Error": words.EscapeText(response.Error()), "RequestID": e.requestID})
 		return
 	}
 	// The URL is relative, so it holds behind any proxy.
@@ -82,11 +83,12 @@ func (h *Handler) serveDownloadPage(e *exchange, object *names.Object) {
 	writePiece("ready", "?"+query.Encode())
 }
 
-// setAttachment makes a browser save the response that the page has requested. A stored or signed file name is kept.
+// setAttachment makes a browser save the response that the page has requested, without decoding it. A stored or signed file name is kept.
 func (e *exchange) setAttachment(header http.Header) {
 	if e.getUnsignedParameter(httpheader.DownloadFromParameter) == "" {
 		return
 	}
+	header.Del("Content-Encoding")
 	_, parameters, _ := mime.ParseMediaType(header.Get("Content-Disposition")) // An invalid header has no name.
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(parameters["filename"], path.Base(e.name.Key))}))
 }

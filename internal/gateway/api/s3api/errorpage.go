@@ -5,6 +5,8 @@ import (
 	"html"
 	"net/http"
 	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/base/words"
 )
 
 const errorPageFormat = `<!doctype html>
@@ -29,6 +31,8 @@ func explainError(response *apiError) (title, advice string) {
 	switch {
 	case strings.HasPrefix(response.Message, expiredMessage):
 		return "This link has expired", "Ask the person who sent it for a new link."
+	case response.Code == codeInvalidAccessKey.name:
+		return "This link has expired", "The token that made it has expired or was revoked. Ask the person who sent it for a new link."
 	case response.status == http.StatusNotFound:
 		return "This file was not found", "It may have been renamed or deleted. Ask the person who sent the link."
 	case response.status == http.StatusServiceUnavailable || response.status == http.StatusInternalServerError:
@@ -41,5 +45,5 @@ func (e *exchange) writeErrorPage(response *apiError) {
 	e.startDocument(response.status, "text/html; charset=utf-8")
 	title, advice := explainError(response)
 	// A write fails only when the client is gone.
-	_, _ = fmt.Fprintf(e.newBodyWriter(), errorPageFormat, title, advice, html.EscapeString(response.Error()), e.requestID)
+	_, _ = fmt.Fprintf(e.newBodyWriter(), errorPageFormat, title, advice, html.EscapeString(words.EscapeText(response.Error())), e.requestID)
 }

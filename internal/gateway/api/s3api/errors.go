@@ -31,6 +31,7 @@ var (
 	codeFormTooLong            = errorCode{"MaxPostPreDataLengthExceededError", http.StatusBadRequest}
 	codeIncompleteBody         = errorCode{"IncompleteBody", http.StatusBadRequest}
 	codeInternalError          = errorCode{"InternalError", http.StatusInternalServerError}
+	codeInvalidAccessKey       = errorCode{"InvalidAccessKeyId", http.StatusForbidden}
 	codeInvalidArgument        = errorCode{"InvalidArgument", http.StatusBadRequest}
 	codeInvalidDigest          = errorCode{"InvalidDigest", http.StatusBadRequest}
 	codeInvalidPart            = errorCode{"InvalidPart", http.StatusBadRequest}
@@ -76,7 +77,7 @@ var errorCodes = []struct {
 	{httpheader.ErrInvalidDigest, codeInvalidDigest},
 	{httpheader.ErrDigestMismatch, codeBadDigest},
 	{httpheader.ErrLengthRequired, codeMissingContentLength},
-	{auth.ErrInvalidCredential, errorCode{"InvalidAccessKeyId", http.StatusForbidden}},
+	{auth.ErrInvalidCredential, codeInvalidAccessKey},
 	{auth.ErrForbidden, codeAccessDenied},
 	{names.ErrQuotaExceeded, errorCode{"QuotaExceeded", http.StatusForbidden}},
 	{gateway.ErrTakenDown, codeAccessDenied},

@@ -21,6 +21,12 @@ export const createRow = (attributes, cells) => createHTML("tr", attributes, cel
 export const createTile = (label, value, detail, tone = "") =>
   createHTML("div", { class: `card ${tone}` }, createNote(label), createHTML("strong", {}, value), createNote(detail));
 
+// Control and direction characters are shown as escapes, so that a name cannot hide or reverse its extension.
+export const escapeName = (name) =>
+  name.replace(/[\p{Cc}\p{Bidi_Control}\p{Zl}\p{Zp}]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+// With a direction of its own, a name that starts with a right-to-left letter would have its extension on the left.
+export const createName = (name) => createHTML("bdi", { dir: "ltr" }, escapeName(name));
+
 export function createTable(headings, rows) {
   const header = createHTML("tr", {}, headings.map((heading) => createHTML("th", { scope: "col" }, heading)));
   return createHTML("table", {}, createHTML("thead", {}, header), createHTML("tbody", {}, rows));

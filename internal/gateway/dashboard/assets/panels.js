@@ -1,7 +1,7 @@
 // Each render function turns an API response into a panel's elements.
 import { drawBarChart, drawHeatMap, drawTimeChart } from "./charts.js";
 import {
-  createEmpty, createHTML, createLegend, createNote, createRow, createSwatch, createTable, createTile, formatBytes, formatCompact, formatCount,
+  createEmpty, createHTML, createLegend, createName, createNote, createRow, createSwatch, createTable, createTile, formatBytes, formatCompact, formatCount,
   formatPercent, formatQuantity, formatTime, sumValues,
 } from "./dom.js";
 
@@ -151,7 +151,7 @@ export function renderRisks(risks, overview, selectPeer) {
     return overview.file_count ? createEmpty(`Every file has at least ${formatQuantity(overview.urgent_floor, "reachable copy", "reachable copies")}.`, "good") : createEmpty("No files are stored yet.");
   }
   const rows = risks.files.map((file) => createRow({ title: `File ID ${file.file_id}` }, [
-    listFileNames(file, risks.has_all_names).map((name) => createHTML("div", {}, createHTML("bdi", {}, name))),
+    listFileNames(file, risks.has_all_names).map((name) => createHTML("div", {}, createName(name))),
     [createSwatch(file.reachable_copies ? "warning" : "critical"), String(file.reachable_copies)],
     file.absent_holders.length || file.reachable_copies ? file.absent_holders.map((peer) => createPeerLink(peer, selectPeer)) : "None has an intact copy",
   ]));

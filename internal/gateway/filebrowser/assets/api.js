@@ -26,12 +26,12 @@ export function formatKeyURL(resource, path) {
 function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, onProgress, responseType = "json", timeoutMs }) {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
-    const request = new XMLHttpRequest(), abort = () => request.abort();
+    const request = new XMLHttpRequest(), abort = () => request.abort(), { token } = connection;
     request.open(method, `${url}?${new URLSearchParams(query)}`);
     request.responseType = responseType;
-    request.timeout = timeoutMs ?? (body || responseType === "blob" ? 0 : requestTimeoutMs);
+    request.timeout = timeoutMs ?? (body || responseType === "arraybuffer" ? 0 : requestTimeoutMs);
     // A browser removes a key such as ".." from a URL. With Holdfast-Path the gateway refuses that, instead of addressing the bucket.
-    for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${connection.token}`, "Holdfast-Path": url })) request.setRequestHeader(name, value);
+    for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${token}`, "Holdfast-Path": url })) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress?.(event.loaded);
     request.onloadend = async () => {
       signal?.removeEventListener("abort", abort);
@@ -39,9 +39,9 @@ function sendOnce(method, url, { query = {}, headers = {}, body = null, signal, 
       // A body that is cut off or is not from a gateway is no success.
       const isComplete = response !== null || status === 204 || request.getResponseHeader("Content-Length") === "0";
       if (status >= 200 && status < 300 && isComplete) return resolve(response);
-      if (signal?.aborted) return reject(signal.reason);
-      if (response instanceof Blob) response = await new Response(response).json().catch(() => null);
-      if (status === 401) connection.onUnauthorized(response?.message);
+      if (signal?.aborted) return reject(Object.assign(new Error(signal.reason.message), { status: 0 }));
+      if (response instanceof ArrayBuffer) response = await new Response(response).json().catch(() => null);
+      if (status === 401 && token === connection.token) connection.onUnauthorized(response?.message);
       const message = response?.message ?? (status ? `the gateway's answer has status ${status} and no valid body` : "the gateway did not answer");
       reject(Object.assign(new Error(message), { status, code: response?.code, version: response?.version }));
     };
@@ -65,13 +65,23 @@ async function waitForRetry(error, retryCount, { onRetry, signal }) {
   await waitForDelay(Math.min(500 * 2 ** retryCount, maxRetryDelayMs) * (0.5 + Math.random()), signal);
 }
 
+// Only a refusal shows that a request has changed nothing.
+const mayHaveApplied = ({ status }) => status !== undefined && (status < 400 || status >= 500);
+// A gateway looks up the result of earlier attempts before it refuses a change for any other reason.
+const isFinalRefusal = ({ status }) => status >= 400 && status < 500 && ![401, 403, 408].includes(status);
+
+// Returns the error of a change, after one of its attempts may have been applied.
+const markUnknown = (error) => (error.isOutcomeUnknown || isFinalRefusal(error) ? error
+  : Object.assign(new Error(`${error.message}; the change may still have been made`), error, { isOutcomeUnknown: true }));
+
 const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
-// Returns the answer's JSON, or its blob for options.responseType "blob". With options.onRetry, it repeats the request after temporary failures until options.signal ends it.
+// Returns the answer's JSON, or its bytes for options.responseType "arraybuffer". With options.onRetry, it repeats the request after temporary failures until options.signal ends it.
 // That function gets each failure, and may throw. The attempts of a change share an idempotency key, and name what they replace.
+// The error of a change that may have been applied has isOutcomeUnknown.
 export async function callAPI(method, url, options = {}) {
   const headers = { ...method !== "GET" && { "Idempotency-Key": createIdempotencyKey(), "Holdfast-Replaces": "none" }, ...options.headers };
-  for (let retryCount = 0, versionCount = 0; ;) {
+  for (let retryCount = 0, versionCount = 0, isUncertain = false; ;) {
     try {
       return await sendOnce(method, url, { ...options, headers });
     } catch (error) {
@@ -79,8 +89,10 @@ export async function callAPI(method, url, options = {}) {
         headers["Holdfast-Replaces"] += `, ${error.version}`;
         continue;
       }
-      if (!options.onRetry || !isTemporary(error)) throw error;
-      await waitForRetry(error, retryCount++, options);
+      isUncertain ||= method !== "GET" && mayHaveApplied(error);
+      const throwError = (cause) => { throw isUncertain ? markUnknown(cause) : cause; };
+      if (!options.onRetry || !isTemporary(error) || options.signal.aborted) throwError(error);
+      await waitForRetry(error, retryCount++, options).catch(throwError);
     }
   }
 }
@@ -89,15 +101,23 @@ export async function callAPI(method, url, options = {}) {
 // The version of a move, STATE.TIME, expires. So on a slow connection the requests shrink until the repetition arrives in time.
 export async function applyChanges(bucket, changes, options) {
   const headers = { "Idempotency-Key": createIdempotencyKey() }, getState = (version) => version.split(".")[0];
-  const states = changes.map((change) => ({ change, versions: ["none"], renewalCount: 0, error: null }));
+  const states = changes.map((change) => ({ change, versions: ["none"], renewalCount: 0, error: null, isUncertain: false }));
   for (let queue = states, maxCount = states.length, repeatedCount = 0, retryCount = 0; queue.length;) {
     const sent = queue.slice(0, repeatedCount || maxCount);
     const body = JSON.stringify({ changes: sent.map(({ change, versions }) => ({ ...change, replaces: versions.join(", ") })) });
-    const { results } = await callAPI("POST", formatBucketURL(bucket, "/bulk"), { ...options, headers, body, timeoutMs: requestTimeoutMs });
+    const { results, failure } = await callAPI("POST", formatBucketURL(bucket, "/bulk"), { ...options, headers, body, timeoutMs: requestTimeoutMs })
+      .catch((error) => ({ failure: error }));
+    if (failure) {
+      for (const [index, state] of queue.entries()) state.error = index < sent.length ? failure : new Error("it was not tried");
+      break;
+    }
     let isTooSlow = false;
     const repeated = sent.filter((state, index) => {
       const { status, error } = results[index];
       state.error = error ? Object.assign(new Error(error.message), { status, code: error.code }) : null;
+      state.isUncertain ||= status >= 500;
+      // A delete that finds an object first gets its version.
+      if (!error && state.change.action === "delete" && state.versions.length === 1) state.error = new Error("it had already been moved or deleted");
       if (status !== 428) return error && isTemporary(state.error);
       const others = state.versions.filter((version) => getState(version) !== getState(error.version)), isRenewal = others.length < state.versions.length;
       isTooSlow ||= isRenewal && repeatedCount > 0;
@@ -110,7 +130,7 @@ export async function applyChanges(bucket, changes, options) {
     const delayed = repeated.find(({ error }) => isTemporary(error));
     if (delayed) await waitForRetry(delayed.error, retryCount++, options);
   }
-  return states.map(({ error }) => error);
+  return states.map(({ error, isUncertain }) => (error && isUncertain ? markUnknown(error) : error));
 }
 
 // Returns null instead of a 404.
@@ -123,6 +143,15 @@ export async function listPage(directory, { isDeleted, isRecursive, words, after
   const page = await callAPI("GET", formatBucketURL(bucket, words ? "/search" : isDeleted ? "/deleted" : ""), { ...options, query });
   const entries = [...(page.prefixes ?? []).map((prefix) => ({ key: prefix })), ...page.objects ?? page.versions];
   return { entries: entries.map((entry) => ({ ...entry, path: `${bucket}/${entry.key}` })), after: page.next_after };
+}
+
+// Returns the first object whose path starts with prefix, if there is one.
+export const findFirstObject = async (prefix, options) => (await listPage(prefix, { isRecursive: true, limit: 1 }, options)).entries[0];
+
+// Returns the current object of a path, or null. It needs only the permission to list.
+export async function findObject(path, options) {
+  const object = await findFirstObject(path, options);
+  return object?.path === path ? object : null;
 }
 
 // Yields the objects of the selected entries, one page in memory at a time.

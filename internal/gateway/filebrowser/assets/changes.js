@@ -1,10 +1,11 @@
 // Creating, moving, deleting and restoring. Each takes entries of listPage.
 import { createHTML, createNote, formatQuantity } from "../dashboard/dom.js";
 import { applyChanges, callAPI, formatBucketURL, formatKeyURL, getBaseName, getParent, isDirectory, listSelectedObjects, splitPath } from "./api.js";
+import { createFinalWarning, describeRetention, loadBuckets, mayPublish } from "./buckets.js";
 import { createJob } from "./jobs.js";
-import { createSpeller, respellDirectory } from "./spelling.js";
-import { putObject } from "./upload.js";
-import { createName, escapeName, openForm } from "./widgets.js";
+import { createMoveSpeller, createSpeller, isStored, respellDirectory } from "./spelling.js";
+import { putDirectoryMarker } from "./upload.js";
+import { askForConfirmation, createName, escapeName, openForm } from "./widgets.js";
 
 const describeEntries = (entries) => (entries.length === 1 ? escapeName(getBaseName(entries[0].path)) : formatQuantity(entries.length, "item"));
 const createField = (label, input) => createHTML("label", {}, label, input);
@@ -27,11 +28,13 @@ async function* groupValues(values) {
   if (group.length) yield group;
 }
 
-// planChange returns an object's change in bucket, or an error.
-function runOnObjects({ verb, outcome, bucket, isDeleted }, entries, planChange) {
-  const job = createJob(`${verb} ${describeEntries(entries)}`);
+// createPlanner gets the job's request options, and returns a function that gives an object's change in bucket, or an error.
+function runOnObjects({ verb, outcome, bucket, isDeleted }, entries, createPlanner) {
+  const job = createJob(`${verb} ${describeEntries(entries)}`), planChange = createPlanner(job.requestOptions);
   job.runTasks(groupValues(listSelectedObjects(entries, isDeleted, job.requestOptions)), async (objects) => {
-    const plans = objects.map(planChange), errors = await applyChanges(bucket, plans.filter((plan) => !(plan instanceof Error)), job.requestOptions);
+    const plans = [];
+    for (const object of objects) plans.push(await planChange(object));
+    const errors = await applyChanges(bucket, plans.filter((plan) => !(plan instanceof Error)), job.requestOptions);
     return plans.map((plan) => (plan instanceof Error ? plan : errors.shift() ?? outcome));
   });
 }
@@ -46,61 +49,85 @@ export function askForDirectory(directory, onCreated) {
       const name = input.value.trim(), typedPath = `${directory}${name}/`;
       checkPath(typedPath);
       const path = await respellDirectory(typedPath);
-      if (directory) await putObject(path, { query: { overwrite: false }, body: new Blob([], { type: "application/x-directory" }) });
+      if (directory) await putDirectoryMarker(path);
       else await callAPI("PUT", formatBucketURL(name));
       onCreated(path);
     },
   });
 }
 
-// Returns the path that entry gets, if the user has typed text.
-function chooseTarget(entry, text, entryCount) {
-  const isWholeName = entryCount === 1 && text.includes("/") && !isDirectory(text);
-  if (isWholeName) return entry.sha256 ? text : `${text}/`;
-  return `${text.replace(/\/$/, "")}/${getBaseName(entry.path)}`;
+// Text is the new name of a single entry, unless it ends with a slash.
+const isNewName = (entries, text) => entries.length === 1 && !isDirectory(text);
+
+// Returns the path that entry gets, if the user has typed text. A new name without a slash stays in its directory.
+function chooseTarget(entries, entry, text) {
+  if (!isNewName(entries, text)) return `${text.replace(/\/$/, "")}/${getBaseName(entry.path)}`;
+  return `${text.includes("/") ? "" : getParent(entry.path)}${text}${entry.sha256 ? "" : "/"}`;
 }
 
-export function askForMove(entries, onStarted) {
+// Returns a paragraph for each effect of a move that its text does not show, and that a move back would not undo.
+async function listMoveWarnings(session, entries, text, findTarget) {
+  const buckets = await loadBuckets(), firstTarget = await findTarget(entries[0].path), { bucket } = splitPath(firstTarget), warnings = [];
+  if (!buckets.has(bucket)) throw new Error(`there is no bucket ${bucket} that your token can use; a path starts with its bucket`);
+  for (const entry of entries) {
+    const target = await findTarget(entry.path);
+    if (!mayPublish(session, buckets, entry, target)) continue;
+    warnings.push(createHTML("p", {}, "This makes private files public: anyone can read ", createName(entries.length === 1 ? target : getParent(target)), " without a token."));
+    break;
+  }
+  const directory = firstTarget.replace(/\/?$/, "/");
+  if (isNewName(entries, text) && await isStored(directory)) {
+    warnings.push(createHTML("p", {}, "The folder ", createName(directory), entries[0].sha256 ? " exists, and the file would be beside it." : " exists, and the two would be merged.",
+      " To move into it instead, close this and end the name with /."));
+  }
+  return warnings;
+}
+
+export function askForMove(session, entries, onStarted) {
   const input = createTextInput(entries.length === 1 ? entries[0].path.replace(/\/$/, "") : getParent(entries[0].path));
   const directories = entries.filter((entry) => !entry.sha256), isInSource = (path) => directories.some((directory) => path.startsWith(directory.path));
-  openForm({
+  const dialog = openForm({
     title: `Move or rename ${describeEntries(entries)}`, submitLabel: "Move",
     fields: [
       createField(entries.length === 1 ? "New name, with its bucket and folders" : "Destination folder, with its bucket", input),
       createNote(`${entries.length === 1 ? "End it with / to move into that folder. " : ""}Existing files are never replaced.`),
     ],
     async submit() {
-      const respellPath = createSpeller({}), targets = new Map();
-      for (const entry of entries) targets.set(entry, await respellPath(chooseTarget(entry, input.value.trim(), entries.length)));
-      for (const [entry, target] of targets) {
+      const text = input.value.trim(), respellPath = createSpeller({}), targets = new Map();
+      for (const entry of entries) {
+        const target = await respellPath(chooseTarget(entries, entry, text));
         checkPath(target);
         if (target === entry.path || isInSource(target)) throw new Error("the destination is the same as the source, or inside it");
+        targets.set(entry.path, target);
       }
-      runOnObjects({ verb: "Move", outcome: "moved", bucket: splitPath(targets.get(entries[0])).bucket }, entries, (object) => {
-        const entry = targets.has(object) ? object : directories.find((directory) => object.path.startsWith(directory.path));
-        const target = targets.get(entry) + object.path.slice(entry.path.length);
-        // The listing would reach such a target, and move it again.
-        if (isInSource(target)) return new Error("its destination is inside a folder that is being moved");
-        return { action: "move", key: splitPath(target).key, source: object.path, source_sha256: object.sha256 };
+      const warnings = await listMoveWarnings(session, entries, text, createMoveSpeller(targets, {}));
+      // The user may have closed the form meanwhile.
+      if (!dialog.open || warnings.length && !await askForConfirmation({ title: "Move anyway?", submitLabel: "Move anyway", isDangerous: true, fields: warnings })) return false;
+      runOnObjects({ verb: "Move", outcome: "moved", bucket: splitPath(targets.get(entries[0].path)).bucket }, entries, (options) => {
+        const findTarget = createMoveSpeller(targets, options);
+        return async ({ path, sha256 }) => {
+          const target = await findTarget(path);
+          // The listing would reach such a target, and move it again.
+          if (isInSource(target)) return new Error("its destination is inside a folder that is being moved");
+          return { action: "move", key: splitPath(target).key, source: path, source_sha256: sha256 };
+        };
       });
-      onStarted();
+      return onStarted();
     },
   });
   input.setSelectionRange(getParent(entries[0].path).length, input.value.length);
 }
 
 export async function askForDeletion(entries, onStarted) {
-  const { buckets } = await callAPI("GET", "/v1/buckets"), { bucket } = splitPath(entries[0].path);
-  const retentionHours = Math.floor(buckets.find(({ name }) => name === bucket)?.retention_s / 3600);
-  const retention = retentionHours >= 48 ? formatQuantity(Math.floor(retentionHours / 24), "day") : formatQuantity(retentionHours, "hour");
+  const { bucket } = splitPath(entries[0].path), retention = await describeRetention(bucket);
   openForm({
     title: `Delete ${describeEntries(entries)}?`, submitLabel: "Delete", isDangerous: true,
     fields: [
       entries.some((entry) => !entry.sha256) ? createHTML("p", {}, "Folders are deleted with everything in them.") : [],
-      createHTML("p", {}, retentionHours ? `You can restore the files for ${retention}, under “Show deleted”.` : ["This is final: ", createName(bucket), " keeps deleted files for less than an hour."]),
+      retention ? createHTML("p", {}, `You can restore the files for ${retention}, under “Show deleted”.`) : createFinalWarning(bucket, "deleted"),
     ],
     submit() {
-      runOnObjects({ verb: "Delete", outcome: "deleted", bucket }, entries, ({ key }) => ({ action: "delete", key }));
+      runOnObjects({ verb: "Delete", outcome: "deleted", bucket }, entries, () => ({ key }) => ({ action: "delete", key }));
       onStarted();
     },
   });
@@ -110,9 +137,14 @@ export async function askForDeletion(entries, onStarted) {
 export const restoreVersion = (version, mayOverwrite) =>
   callAPI("PUT", formatKeyURL("undelete", version.path), { query: { version: version.version_id, overwrite: mayOverwrite } });
 
-export function startRestore(entries) {
+export async function askForRestore(entries, onStarted) {
+  if (entries.some((entry) => !entry.sha256) && !await askForConfirmation({
+    title: `Restore ${describeEntries(entries)}?`, submitLabel: "Restore all",
+    fields: createHTML("p", {}, "Every deleted file in a folder returns, also one that was deleted earlier than the folder. To choose among them, open the folder."),
+  })) return;
+  onStarted();
   for (const bucket of new Set(entries.map((entry) => splitPath(entry.path).bucket))) {
     const selected = entries.filter((entry) => entry.path.startsWith(`${bucket}/`));
-    runOnObjects({ verb: "Restore", outcome: "restored", bucket, isDeleted: true }, selected, ({ key, version_id: version }) => ({ action: "undelete", key, version }));
+    runOnObjects({ verb: "Restore", outcome: "restored", bucket, isDeleted: true }, selected, () => ({ key, version_id: version }) => ({ action: "undelete", key, version }));
   }
 }

@@ -1,5 +1,5 @@
 // A job applies one operation to many files, and shows its progress and failures until it is dismissed.
-import { createHTML, formatBytes, formatCount } from "../dashboard/dom.js";
+import { createHTML, createNote, formatBytes, formatCount } from "../dashboard/dom.js";
 import { createButton, createName, formatError, getElement } from "./widgets.js";
 
 const workerCount = 4;
@@ -7,16 +7,18 @@ const maxShownFailures = 100;
 // After this many refusals in a row, the other files would be refused too.
 const maxConsecutiveDenials = 8;
 
-let runningCount = 0;
-addEventListener("beforeunload", (event) => { if (runningCount) event.preventDefault(); });
+const runningJobs = new Set();
+addEventListener("beforeunload", (event) => { if (runningJobs.size) event.preventDefault(); });
 
 class Job {
   #controller = new AbortController();
   #outcomeCounts = new Map();
   #failedCount = 0;
+  #unknownCount = 0;
   #denialCount = 0;
   #doneBytes = 0;
   #totalBytes;
+  #needsEveryTask;
   #summary = createHTML("p", {});
   #announcement = createHTML("p", { class: "note", role: "status" });
   #bar = createHTML("progress", { "aria-label": "Progress" });
@@ -31,8 +33,8 @@ class Job {
     onRetry: (error) => { this.#announcement.textContent = `${formatError(error)}. Trying again…`; },
   };
 
-  constructor(title, totalBytes) {
-    this.#totalBytes = totalBytes;
+  constructor(title, { totalBytes = 0, needsEveryTask = false }) {
+    [this.#totalBytes, this.#needsEveryTask] = [totalBytes, needsEveryTask];
     this.#element = createHTML("section", { class: "job" },
       createHTML("div", { class: "toolbar" }, createHTML("h3", {}, title), this.#button), this.#bar, this.#summary, this.#announcement, this.#failures);
     getElement("jobs").prepend(this.#element);
@@ -41,7 +43,16 @@ class Job {
 
   #pressButton() {
     if (this.#isFinished) this.dismiss();
-    else this.#controller.abort(new Error("stopped"));
+    else this.stop(new Error("stopped"));
+  }
+
+  stop(cause) {
+    // The tasks that have not started fail with the reason, so it must not have the cause's isOutcomeUnknown.
+    this.#controller.abort(new Error(cause.message));
+  }
+
+  addNote(text) {
+    this.#failures.before(createNote(text));
   }
 
   dismiss() {
@@ -54,7 +65,7 @@ class Job {
   }
 
   #describeCounts() {
-    const counts = [...this.#outcomeCounts, ...this.#failedCount ? [["failed", this.#failedCount]] : []];
+    const counts = [...this.#outcomeCounts, ["failed", this.#failedCount], ["with an unknown outcome", this.#unknownCount]].filter(([, count]) => count);
     return counts.map(([outcome, count]) => `${formatCount(count)} ${outcome}`).join(", ");
   }
 
@@ -71,9 +82,11 @@ class Job {
     if (!(outcome instanceof Error)) {
       this.#outcomeCounts.set(outcome, (this.#outcomeCounts.get(outcome) ?? 0) + 1);
       [this.#denialCount, this.#announcement.textContent] = [0, ""];
-    } else if (!this.#controller.signal.aborted) {
-      if (++this.#failedCount <= maxShownFailures) this.#failures.append(createHTML("li", {}, createName(task.path), `: ${formatError(outcome)}`));
-      if (outcome.status === 401 || (outcome.status === 403 && ++this.#denialCount >= maxConsecutiveDenials)) this.#controller.abort(outcome);
+    } else if (outcome.isOutcomeUnknown || !this.#controller.signal.aborted) {
+      if (outcome.isOutcomeUnknown) this.#unknownCount++;
+      else this.#failedCount++;
+      if (this.#failures.children.length < maxShownFailures) this.#failures.append(createHTML("li", {}, createName(task.path), `: ${formatError(outcome)}`));
+      if (this.#needsEveryTask || outcome.status === 401 || (outcome.status === 403 && ++this.#denialCount >= maxConsecutiveDenials)) this.stop(outcome);
     }
   }
 
@@ -88,25 +101,30 @@ class Job {
   // For an array of such values, it returns an outcome or an error for each. The result is whether every task succeeded.
   async runTasks(tasks, run) {
     const { signal } = this.#controller;
-    runningCount++;
+    runningJobs.add(this);
     await Promise.all(Array.from({ length: workerCount }, async () => {
       try {
         for (let next = await tasks.next(); !next.done && !signal.aborted; next = await tasks.next()) await this.#runTask(next.value, run);
       } catch (error) {
-        this.#controller.abort(error);
+        this.stop(error);
       }
     }));
-    runningCount--;
+    runningJobs.delete(this);
     const cause = signal.aborted && signal.reason.message !== "stopped" ? ` ${formatError(signal.reason)}.` : "";
     const counts = this.#describeCounts() || "no files";
-    this.#announcement.textContent = signal.aborted ? `Stopped before the end: ${counts}.${cause} Repeat it to continue.` : `Finished: ${counts}.`;
-    this.#announcement.className = signal.aborted || this.#failedCount ? "error" : "";
+    const hasSucceeded = !signal.aborted && !this.#failedCount && !this.#unknownCount, advice = this.#needsEveryTask ? "" : " Repeat it to continue.";
+    this.#announcement.textContent = signal.aborted ? `Stopped before the end: ${counts}.${cause}${advice}` : `Finished: ${counts}.`;
+    this.#announcement.className = hasSucceeded ? "" : "error";
     this.#isFinished = this.#bar.hidden = this.#summary.hidden = true;
     this.#button.textContent = "Dismiss";
     dispatchEvent(new Event("fileschanged"));
-    return !signal.aborted && !this.#failedCount;
+    return hasSucceeded;
   }
 }
 
-// totalBytes is for a job that calls addBytes.
-export const createJob = (title, totalBytes = 0) => new Job(title, totalBytes);
+// options.totalBytes is for a job that calls addBytes. With options.needsEveryTask, the first failure stops the job.
+export const createJob = (title, options = {}) => new Job(title, options);
+
+export function stopJobs(cause) {
+  for (const job of runningJobs) job.stop(cause);
+}

@@ -1,6 +1,7 @@
 // The table of a directory's entries, of its deleted ones, or of a search's results. A view is {directory, search, isDeleted}.
 import { createHTML, formatBytes, formatCount, formatQuantity } from "../dashboard/dom.js";
-import { callAPI, listPage } from "./api.js";
+import { callAPI, listPage, splitPath } from "./api.js";
+import { isPublic, loadBuckets } from "./buckets.js";
 import { openPreview } from "./preview.js";
 import { createButton, createName, escapeName, formatError, formatLocalTime, getElement, showNotice } from "./widgets.js";
 
@@ -20,6 +21,9 @@ export function parseViewURL(fragment) {
 
 const foldText = (text) => text.normalize("NFKD").replace(/\p{Mn}/gu, "").toLowerCase();
 
+// The keys of a listing are in the order of their code points, which is not that of UTF-16.
+const encodeSortKey = (text) => Array.from(text, (character) => character.codePointAt(0).toString(16).padStart(6, "0")).join("");
+
 // Returns the buckets, or the prefixes to which the credential is limited.
 async function listRoots(session, isDeleted, signal) {
   if (session.scopes.length) return session.scopes;
@@ -36,9 +40,19 @@ export class Listing {
   // #after continues the listing, and is undefined at its end.
   #after = "";
   #isLoading = false;
+  #hasKeys = false;
+  // #buckets is a promise, whose failure only leaves public entries unmarked.
+  #buckets;
+  // #pendingPaths are selected as soon as all their rows are loaded.
+  #pendingPaths;
 
-  constructor(session, view, onSelectionChange) {
-    [this.#session, this.#view, this.#onSelectionChange] = [session, view, onSelectionChange];
+  constructor(session, view, onSelectionChange, selectedPaths) {
+    [this.#session, this.#view, this.#onSelectionChange, this.#pendingPaths] = [session, view, onSelectionChange, new Set(selectedPaths)];
+    this.#buckets = loadBuckets({ signal: this.#controller.signal }).catch(() => new Map());
+    getElement("visibility").hidden = true;
+    this.#buckets.then((buckets) => {
+      if (!this.#controller.signal.aborted) getElement("visibility").hidden = !view.directory || view.isDeleted || !isPublic(session, buckets, view.directory);
+    });
     getElement("rows").replaceChildren();
     getElement("listing").hidden = true;
     getElement("date-heading").textContent = view.isDeleted ? "Deleted" : "Modified";
@@ -54,10 +68,28 @@ export class Listing {
     return [...this.#checkboxes].filter(([, checkbox]) => checkbox.checked).map(([entry]) => entry);
   }
 
-  // isSelected gets each entry.
-  selectEntries(isSelected) {
-    for (const [entry, checkbox] of this.#checkboxes) checkbox.checked = isSelected(entry);
+  listSelectedPaths() {
+    return [...this.#pendingPaths, ...this.listSelectedEntries().map(({ path }) => path)];
+  }
+
+  setSelection(isSelected) {
+    this.#pendingPaths.clear();
+    for (const checkbox of this.#checkboxes.values()) checkbox.checked = isSelected;
     this.#reportSelection();
+  }
+
+  #lacksPendingRows() {
+    const lastKey = encodeSortKey(this.#after);
+    return [...this.#pendingPaths].some((path) => encodeSortKey(splitPath(path).key) > lastKey);
+  }
+
+  // Returns a sentence about the pending paths that have no row, or "".
+  #selectPendingRows() {
+    for (const [{ path }, checkbox] of this.#checkboxes) checkbox.checked = this.#pendingPaths.delete(path) || checkbox.checked;
+    const missingCount = this.#pendingPaths.size;
+    this.#pendingPaths.clear();
+    this.#reportSelection();
+    return missingCount ? ` ${formatQuantity(missingCount, "selected item is", "selected items are")} no longer here.` : "";
   }
 
   #reportSelection() {
@@ -70,13 +102,16 @@ export class Listing {
     const { directory, search, isDeleted } = this.#view, { signal } = this.#controller;
     if (!directory) {
       const roots = await listRoots(this.#session, isDeleted, signal);
+      const buckets = await this.#buckets;
+      signal.throwIfAborted();
       this.#after = undefined;
-      return roots.map((path) => ({ path }));
+      return roots.map((path) => ({ path, isPublic: !isDeleted && isPublic(this.#session, buckets, path) }));
     }
     // The gateway searches only current objects.
     const words = isDeleted ? "" : search, localWords = isDeleted ? foldText(search).split(/\s+/) : [];
     const page = await listPage(directory, { isDeleted, words, isRecursive: Boolean(search), after: this.#after, limit: search && isDeleted ? 1000 : pageSize }, { signal });
     this.#after = page.after;
+    this.#hasKeys ||= page.entries.length > 0;
     const hasWords = (entry) => localWords.every((word) => foldText(entry.path.slice(directory.length)).includes(word));
     // An empty object that is named like a directory only marks that directory.
     return page.entries.filter((entry) => !(entry.sha256 && entry.path.endsWith("/") && !entry.size) && hasWords(entry));
@@ -86,7 +121,9 @@ export class Listing {
     const { directory, search, isDeleted } = this.#view, count = this.#checkboxes.size, hasMore = this.#after !== undefined;
     if (search) return `${formatQuantity(count, "match", "matches")}${hasMore ? ` up to ${escapeName(this.#after)}` : ""}.`;
     if (count) return hasMore ? `The first ${formatCount(count)} items.` : `${formatQuantity(count, "item")}.`;
-    return isDeleted ? "Nothing here was deleted." : directory ? "This folder is empty." : "There are no buckets yet.";
+    if (isDeleted) return "Nothing here was deleted.";
+    if (!directory) return "There are no buckets yet.";
+    return this.#hasKeys || !splitPath(directory).key ? "This folder is empty." : "This folder does not exist.";
   }
 
   // Adds a page of rows, and returns the first of them, if any.
@@ -100,11 +137,12 @@ export class Listing {
     this.#isLoading = true;
     try {
       let requestCount = 0;
+      const shouldSearchOn = () => this.#view.search && this.#checkboxes.size < earlierCount + pageSize && ++requestCount < maxSearchRequests;
       do {
         showNotice(status, this.#view.search ? "Searching…" : "Loading…");
         this.#addRows(await this.#readEntries());
-      } while (this.#view.search && this.#after !== undefined && this.#checkboxes.size < earlierCount + pageSize && ++requestCount < maxSearchRequests);
-      showNotice(status, this.#describeEnd());
+      } while (this.#after !== undefined && (shouldSearchOn() || this.#lacksPendingRows()));
+      showNotice(status, this.#describeEnd() + this.#selectPendingRows());
       more.textContent = this.#view.search ? "Search further" : "Show more";
     } catch (error) {
       if (this.#controller.signal.aborted) return undefined;
@@ -134,6 +172,6 @@ export class Listing {
     this.#checkboxes.set(entry, checkbox);
     return createHTML("tr", {},
       createHTML("td", { class: "select" }, createHTML("label", {}, checkbox)), createHTML("td", {}, control),
-      createHTML("td", { class: "size" }, entry.sha256 ? formatBytes(entry.size) : ""), createHTML("td", { class: "date" }, date ? formatLocalTime(date) : ""));
+      createHTML("td", { class: "size" }, entry.sha256 ? formatBytes(entry.size) : entry.isPublic ? "Public" : ""), createHTML("td", { class: "date" }, date ? formatLocalTime(date) : ""));
   }
 }

@@ -3,14 +3,15 @@
 import { createHTML, formatCount } from "../dashboard/dom.js";
 import { callAPI, connection } from "./api.js";
 import { downloadArchive } from "./archive.js";
-import { askForDeletion, askForDirectory, askForMove, startRestore } from "./changes.js";
+import { askForDeletion, askForDirectory, askForMove, askForRestore } from "./changes.js";
+import { stopJobs } from "./jobs.js";
 import { Listing, formatViewURL, parseViewURL } from "./listing.js";
 import { collectDroppedFiles, startUpload } from "./upload.js";
 import { createName, escapeName, formatError, formatLocalTime, getElement, reportErrors, showNotice } from "./widgets.js";
 
 const tokenKey = "holdfast-files-token";
 const notice = getElement("notice");
-let session, view, listing;
+let session, sessionToken, view, listing;
 
 // If the browser blocks site data, a reload signs out.
 function useStorage(use) {
@@ -51,21 +52,19 @@ function drawSelection(count) {
   getElement("selection-count").textContent = `${formatCount(count)} selected`;
 }
 
-function loadListing() {
+function loadListing(selectedPaths = []) {
   listing?.close();
-  listing = new Listing(session, view, drawSelection);
+  listing = new Listing(session, view, drawSelection, selectedPaths);
   drawSelection(0);
   getElement("more").hidden = true;
-  return listing.loadMore();
+  listing.loadMore();
 }
 
 // Keeps the selection, and the focus near it.
-async function reloadListing() {
-  const selectedPaths = new Set(listing.listSelectedEntries().map(({ path }) => path)), hadFocus = getElement("listing").contains(document.activeElement);
-  const loading = loadListing(), reloaded = listing;
+function reloadListing() {
+  const hadFocus = getElement("listing").contains(document.activeElement);
+  loadListing(listing.listSelectedPaths());
   if (hadFocus) getElement("crumbs").focus({ preventScroll: true });
-  await loading;
-  if (listing === reloaded) listing.selectEntries(({ path }) => selectedPaths.has(path));
 }
 
 function showView() {
@@ -86,7 +85,7 @@ function navigateTo(nextView) {
 }
 
 function clearSelection() {
-  listing.selectEntries(() => false);
+  listing.setSelection(false);
   // This follows the close of a dialog, which returns the focus to a button that is now hidden.
   setTimeout(() => getElement("crumbs").focus({ preventScroll: true }));
 }
@@ -95,7 +94,9 @@ function uploadChosenFiles({ target }) {
   const uploads = [...target.files].map((file) => ({ file, path: view.directory + (file.webkitRelativePath || file.name) }));
   // The same choice must be possible again, to resume it.
   target.value = "";
-  if (uploads.length) startUpload(session, view.directory, uploads);
+  const note = target.webkitdirectory ? "A browser leaves out empty folders here. To keep them, drop the folder on this page." : "";
+  if (uploads.length) startUpload(session, view.directory, uploads, { note });
+  else showNotice(notice, note);
 }
 
 async function uploadDroppedFiles(event) {
@@ -115,10 +116,10 @@ function addListeners() {
     zip: () => downloadArchive(view.directory),
     "toggle-deleted": () => navigateTo({ ...view, isDeleted: !view.isDeleted }),
     more: async () => (await listing.loadMore())?.querySelector(".name").focus(),
-    "select-all": ({ target: { checked } }) => listing.selectEntries(() => checked),
-    move: () => askForMove(listing.listSelectedEntries(), clearSelection),
+    "select-all": ({ target: { checked } }) => listing.setSelection(checked),
+    move: () => askForMove(session, listing.listSelectedEntries(), clearSelection),
     delete: () => askForDeletion(listing.listSelectedEntries(), clearSelection),
-    restore: () => { startRestore(listing.listSelectedEntries()); clearSelection(); },
+    restore: () => askForRestore(listing.listSelectedEntries(), clearSelection),
     "sign-out": () => { useStorage((storage) => storage.removeItem(tokenKey)); location.reload(); },
   })) getElement(id).addEventListener("click", reportErrors(notice, action));
   for (const id of ["file-input", "directory-input"]) getElement(id).addEventListener("change", uploadChosenFiles);
@@ -142,25 +143,29 @@ function showLogin(reason) {
 
 async function signIn(token) {
   connection.token = token;
-  const isFirst = !session;
+  const isFirst = !session, isOtherToken = !isFirst && token !== sessionToken;
   try {
     if (!/^[!-~]+$/.test(token)) throw new Error("the token is invalid");
     session = await callAPI("GET", "/files/api/session");
   } catch (error) {
     return showLogin(formatError(error));
   }
+  sessionToken = token;
+  if (isOtherToken) getElement("jobs").replaceChildren();
   useStorage((storage) => storage.setItem(tokenKey, token));
   [getElement("page").hidden, getElement("login").hidden, getElement("token").value] = [false, true, ""];
   getElement("identity").replaceChildren(createName(session.name), session.expires_at ? `, until ${formatLocalTime(session.expires_at)}` : "");
   if (isFirst) addListeners();
   // The URL can be that of the tab's previous user.
   const { directory, isDeleted } = parseViewURL(location.hash), isUsable = (!directory || isInScope(directory)) && (session.may_list || !isDeleted);
-  if (!isUsable || !location.hash) history.replaceState(null, "", formatViewURL({ directory: session.scopes.length === 1 ? session.scopes[0] : "" }));
+  if (isOtherToken || !isUsable || !location.hash) history.replaceState(null, "", formatViewURL({ directory: session.scopes.length === 1 ? session.scopes[0] : "" }));
   return showView();
 }
 
 connection.onUnauthorized = (message = "the token was refused") => {
   useStorage((storage) => storage.removeItem(tokenKey));
+  // They would otherwise continue with the next user's token.
+  stopJobs(new Error(message));
   showLogin(formatError({ message }));
 };
 getElement("login").addEventListener("submit", (event) => {

@@ -1,6 +1,6 @@
 // The dialog of one file: its content, its versions and its links. Content is shown only in elements that run no script.
 import { createHTML, createNote, formatBytes } from "../dashboard/dom.js";
-import { callAPI, formatBucketURL, formatKeyURL, getBaseName, requestTicket, splitPath } from "./api.js";
+import { callAPI, findObject, formatBucketURL, formatKeyURL, getBaseName, requestTicket, splitPath } from "./api.js";
 import { restoreVersion } from "./changes.js";
 import { createButton, createName, formatError, formatLocalTime, openDialog, openForm, reportErrors, showNotice, startDownload } from "./widgets.js";
 
@@ -47,6 +47,8 @@ function askForLink(object) {
     ],
     async submit() {
       const link = await callAPI("GET", formatKeyURL("links", object.path), { query: { lifetime_s: lifetime.value, endpoint: endpoint.value } });
+      // A link reads whatever its name has.
+      if ((await findObject(object.path))?.sha256 !== object.sha256) throw new Error("the file was replaced after you opened it; open it again to see what a link would share");
       const output = createHTML("input", { readonly: "", id: "link", value: link.url + parameter + (object.size > downloadPageBytes ? "&download_page=true" : "") });
       const label = createHTML("span", {}, `Link, until ${formatLocalTime(link.expires_at)}`);
       result.replaceChildren(createHTML("label", {}, label, output));
@@ -95,15 +97,34 @@ class Preview {
     this.#showFile((this.#index + step + this.#files.length) % this.#files.length);
   }
 
-  #showFile(index) {
+  async #showFile(index) {
     this.#index = index;
-    const file = this.#files[index], versions = createHTML("div", { class: "versions" });
+    const listed = this.#files[index], versions = createHTML("div", { class: "versions" });
     // The focused element may be replaced.
     if (this.#viewer.contains(document.activeElement) || this.#versions.contains(document.activeElement)) this.#close.focus();
-    this.#title.replaceChildren(createName(getBaseName(file.path)));
+    this.#title.replaceChildren(createName(getBaseName(listed.path)));
     this.#versions.replaceChildren(versions);
-    this.#showVersion(file);
-    reportErrors(this.#message, () => this.#addVersions(file, versions, {}))();
+    this.#showPlaceholder("Loading…");
+    showNotice(this.#message, "");
+    try {
+      // The listing may be old.
+      const file = listed.ended_at ? listed : await findObject(listed.path);
+      if (!versions.isConnected) return;
+      if (file?.version_id !== listed.version_id) dispatchEvent(new Event("fileschanged"));
+      if (file) this.#showVersion(this.#files[index] = file);
+      else this.#showPlaceholder("This file has been moved or deleted.");
+      if (file) await this.#addVersions(file, versions, {});
+    } catch (error) {
+      if (versions.isConnected) showNotice(this.#message, formatError(error), true);
+    }
+  }
+
+  #showPlaceholder(text) {
+    this.#shown = null;
+    this.#details.replaceChildren();
+    if ([this.#download, this.#link].includes(document.activeElement)) this.#close.focus();
+    this.#download.hidden = this.#link.hidden = true;
+    this.#viewer.replaceChildren(createNote(text));
   }
 
   async #showVersion(version) {
@@ -119,9 +140,13 @@ class Preview {
   }
 
   async #downloadShown() {
-    const version = this.#shown;
-    startDownload((await requestContentTicket(version)).url, getBaseName(version.path));
-    showNotice(this.#message, "The download starts once the whole file is verified, which can take minutes for a large one.");
+    const version = this.#shown, fileName = getBaseName(version.path), url = `${(await requestContentTicket(version)).url}&download=true`;
+    showNotice(this.#message, "Looking for the file…");
+    // A page cannot see why a download fails.
+    const probe = await fetch(url, { cache: "no-store", headers: version.size ? { Range: "bytes=-1" } : {} });
+    if (!probe.ok) throw new Error(`cannot download ${fileName}: ${(await probe.json().catch(() => null))?.message ?? `the gateway's answer has status ${probe.status}`}`);
+    startDownload(url, fileName);
+    showNotice(this.#message, "The download starts once the whole file is verified, which can take minutes for a large one. Your browser's list of downloads shows its outcome.");
   }
 
   async #addVersions(file, container, position) {

@@ -1,13 +1,14 @@
 // Uploads. Choosing the same files again resumes one, because a file is skipped if its name has its SHA-256 and its holders prove that.
 import { formatBytes, formatQuantity, sumValues } from "../dashboard/dom.js";
-import { callAPI, findResource, formatBucketURL, formatKeyURL, getBaseName, getParent, splitPath } from "./api.js";
+import { callAPI, findResource, formatBucketURL, formatKeyURL, getBaseName, getParent, isDirectory, splitPath } from "./api.js";
+import { createFinalWarning, describeRetention } from "./buckets.js";
 import { createJob } from "./jobs.js";
 import { hashFile } from "./sha256.js";
 import { createSpeller, listSpellings } from "./spelling.js";
-import { createName } from "./widgets.js";
+import { askForConfirmation, createName, getElement, reportErrors } from "./widgets.js";
 
 // Stores a body, and creates its bucket if needed.
-export async function putObject(path, options) {
+async function putObject(path, options) {
   const send = () => callAPI("PUT", formatKeyURL("objects", path), options);
   return send().catch(async (error) => {
     if (error.code !== "bucket_not_found") throw error;
@@ -15,6 +16,9 @@ export async function putObject(path, options) {
     return send();
   });
 }
+
+export const putDirectoryMarker = (path, options) =>
+  putObject(path, { ...options, query: { overwrite: false }, body: new Blob([], { type: "application/x-directory" }) });
 
 // Returns the object of path, or else of a name that looks equal.
 async function findStoredObject(path, options) {
@@ -31,6 +35,7 @@ async function isConfirmed({ sha256, path }, options) {
 }
 
 async function uploadFile({ path, file }, { session, mayOverwrite, requestOptions, onProgress }) {
+  if (isDirectory(path)) return putDirectoryMarker(path, requestOptions).then(() => "kept as an empty folder");
   if (file.size > session.max_file_bytes) throw new Error(`it has ${formatBytes(file.size)}; the limit is ${formatBytes(session.max_file_bytes)}`);
   const stored = session.may_read && await findStoredObject(path, requestOptions), sha256 = await hashFile(file, requestOptions.signal);
   if (stored && stored.sha256 !== sha256 && !mayOverwrite) throw Object.assign(new Error("the name exists with different content"), { code: "conflict" });
@@ -45,14 +50,30 @@ async function uploadFile({ path, file }, { session, mayOverwrite, requestOption
   return "uploaded";
 }
 
-// Each of uploads has a file and its path.
-export async function startUpload(session, directory, uploads, mayOverwrite = false) {
-  const title = [`Upload ${formatQuantity(uploads.length, "file")} to `, createName(directory)];
-  const job = createJob(title, sumValues(uploads.map(({ file }) => file.size))), conflicts = [], respellPath = createSpeller(job.requestOptions);
+// Returns the uploads whose path looks equal to that of an earlier one.
+function findRepeatedUploads(uploads) {
+  const paths = new Set();
+  return new Set(uploads.filter(({ path }) => paths.size === paths.add(path.normalize("NFC")).size));
+}
+
+// Returns whether the user accepts a replacement in directory. It asks only if that cannot be undone.
+async function confirmReplacement(directory) {
+  const { bucket } = splitPath(directory);
+  return Boolean(await describeRetention(bucket)) ||
+    askForConfirmation({ title: "Replace the existing files?", submitLabel: "Replace", isDangerous: true, fields: createFinalWarning(bucket, "replaced") });
+}
+
+// Each of uploads has a file and its path. That of an empty directory ends with a slash.
+export async function startUpload(session, directory, uploads, { mayOverwrite = false, note = "" } = {}) {
+  const title = [`Upload ${formatQuantity(uploads.filter(({ path }) => !isDirectory(path)).length, "file")} to `, createName(directory)];
+  const job = createJob(title, { totalBytes: sumValues(uploads.map(({ file }) => file.size)) }), conflicts = [], respellPath = createSpeller(job.requestOptions);
+  const repeatedUploads = findRepeatedUploads(uploads);
+  if (note) job.addNote(note);
   await job.runTasks(uploads.values(), async (upload) => {
     let sentBytes = 0;
     const onProgress = (byteCount) => { job.addBytes(byteCount - sentBytes); sentBytes = byteCount; };
     try {
+      if (repeatedUploads.has(upload)) throw new Error("another file of this upload has the same name; rename this one, or upload it to another folder");
       return await uploadFile({ ...upload, path: await respellPath(upload.path) }, { session, mayOverwrite, requestOptions: job.requestOptions, onProgress });
     } catch (error) {
       if (error.code === "conflict") conflicts.push(upload);
@@ -62,23 +83,27 @@ export async function startUpload(session, directory, uploads, mayOverwrite = fa
     }
   });
   if (conflicts.length && session.may_delete) {
-    job.addButton(`Replace ${formatQuantity(conflicts.length, "existing file")}`, (event) => {
-      event.target.nextElementSibling.focus();
-      event.target.remove();
-      startUpload(session, directory, conflicts, true);
-    });
+    job.addButton(`Replace ${formatQuantity(conflicts.length, "existing file")}`, reportErrors(getElement("notice"), async ({ target }) => {
+      // A second click may have started the replacement meanwhile.
+      if (!await confirmReplacement(directory) || !target.isConnected) return;
+      target.nextElementSibling.focus();
+      target.remove();
+      startUpload(session, directory, conflicts, { mayOverwrite: true });
+    }));
   }
 }
 
-// Adds the files under a dropped FileSystemEntry to uploads.
+// Adds the files and empty directories under a dropped FileSystemEntry to uploads.
 export async function collectDroppedFiles(entry, directory, uploads) {
   if (entry.isFile) {
     uploads.push({ path: directory + entry.name, file: await new Promise((resolve, reject) => entry.file(resolve, reject)) });
     return;
   }
   const reader = entry.createReader(), readChildren = () => new Promise((resolve, reject) => reader.readEntries(resolve, reject));
+  const earlierCount = uploads.length;
   // Each call returns only some of the children.
   for (let children = await readChildren(); children.length; children = await readChildren()) {
     for (const child of children) await collectDroppedFiles(child, `${directory}${entry.name}/`, uploads);
   }
+  if (uploads.length === earlierCount) uploads.push({ path: `${directory}${entry.name}/`, file: new Blob([]) });
 }

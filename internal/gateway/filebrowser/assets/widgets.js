@@ -1,12 +1,9 @@
 // Names, dialogs and notices. Users' text always becomes text nodes.
-import { createHTML } from "../dashboard/dom.js";
+import { createHTML, escapeName } from "../dashboard/dom.js";
 
+export { createName, escapeName } from "../dashboard/dom.js";
 export const getElement = (id) => document.getElementById(id);
 
-// Control and direction characters are shown as escapes, so that a name cannot hide or reverse its extension.
-export const escapeName = (name) =>
-  name.replace(/[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
-export const createName = (name) => createHTML("bdi", {}, escapeName(name));
 export const createButton = (label, click, attributes = {}) => createHTML("button", { type: "button", click, ...attributes }, label);
 export const formatLocalTime = (text) => new Date(text).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 export const formatError = (error) => escapeName(error.message.charAt(0).toUpperCase() + error.message.slice(1));
@@ -42,7 +39,13 @@ export function openForm({ title, fields, submitLabel, isDangerous = false, subm
   const form = createHTML("form", { submit: (event) => { event.preventDefault(); submitForm(); } },
     createHTML("h2", {}, title), fields, message, createHTML("div", { class: "toolbar end" }, createButton("Close", () => dialog.close()), submitButton));
   const dialog = openDialog(title, form);
+  return dialog;
 }
+
+// Returns whether the user has accepted. The focus starts on Close, so a repeated Enter accepts nothing.
+export const askForConfirmation = (form) => new Promise((resolve) => {
+  openForm({ ...form, submit: () => resolve(true) }).addEventListener("close", () => resolve(false));
+});
 
 export function startDownload(url, fileName) {
   createHTML("a", { href: url, download: fileName }).click();

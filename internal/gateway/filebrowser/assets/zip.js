@@ -17,10 +17,12 @@ export function updateCRC(crc, bytes) {
 const encodeFields = (...fields) => Uint8Array.from(fields.flatMap(
   ([byteCount, value]) => Array.from({ length: byteCount }, (_, index) => Number(BigInt(value) >> BigInt(8 * index) & 0xffn))));
 
+const clampValue = (value, minimum, maximum) => Math.min(Math.max(value, minimum), maximum);
+
 // Returns the local header and the directory's record of an entry that starts at offset.
 function encodeHeaders({ name, size, crc, modTime }, offset) {
-  // The DOS fields cover these years, and the extended timestamp has the time zone.
-  const seconds = Math.floor(Math.min(Math.max(modTime, Date.UTC(1980, 0)) / 1000, 0x7fffffff)), time = new Date(1000 * seconds);
+  // The extended timestamp is a signed number of 32 bits, and has the time zone. The DOS fields cover 1980 to 2107.
+  const seconds = clampValue(Math.floor(modTime / 1000), -(2 ** 31), 2 ** 31 - 1), time = new Date(clampValue(modTime, Date.UTC(1980, 0), Date.UTC(2108, 0) - 1));
   const nameBytes = new TextEncoder().encode(name), isLarge = size >= max32 || offset >= max32, version = isLarge ? 45 : 20;
   const encodeExtra = (...largeValues) => encodeFields([2, 0x5455], [2, 5], [1, 1], [4, seconds],
     ...isLarge ? [[2, 1], [2, 8 * largeValues.length], ...largeValues.map((value) => [8, value])] : []);
