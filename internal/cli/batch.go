@@ -114,6 +114,9 @@ func (r *batchRun) runAndPrint(run func() (transfer.Summary, error), verb, locat
 	if summary.ExcludedCount > 0 {
 		text += fmt.Sprintf(", %d excluded", summary.ExcludedCount)
 	}
+	if summary.UnknownCount > 0 {
+		text += fmt.Sprintf(", %d with an unknown outcome", summary.UnknownCount)
+	}
 	text += fmt.Sprintf(", %d unchanged, %d ignored, %d failed in %.1f s\n", summary.UnchangedCount, summary.IgnoredCount, summary.FailedCount, summary.Seconds)
 	return errors.Join(err, cliutil.PrintResult(r.command, result, text))
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +83,7 @@ func (r renaming) copyNames(ctx context.Context, run *batchRun, isRecursive bool
 	}
 	var object client.Object
 	if run.options.IsDryRun {
-		err = checkPlannedCopy(ctx, run, selected.first.SHA256, destination)
+		err = checkPlannedCopy(ctx, run, selected.first.File, destination, r.addsBytes(source, destination))
 	} else {
 		object, err = r.copyObject(run.archive, ctx, *selected.first, destination, client.CopyOptions{Overwrite: run.options.Overwrite})
 		err = transfer.ExplainConflict(err)
@@ -115,7 +114,7 @@ func (r renaming) copyPrefix(ctx context.Context, run *batchRun, source client.N
 				continue
 			}
 			change := client.BulkChange{Action: r.action, Key: target.Key, Source: object.String(), SourceSHA256: object.SHA256, Overwrite: run.options.Overwrite}
-			if !yield(transfer.Change{Path: change.Source, BulkChange: change, Err: checkTarget(source, object.Name, target)}, err) {
+			if !yield(transfer.Change{Path: change.Source, Size: object.Size, BulkChange: change, Err: checkTarget(source, object.Name, target)}, err) {
 				return
 			}
 		}
@@ -126,7 +125,10 @@ func (r renaming) copyPrefix(ctx context.Context, run *batchRun, source client.N
 	return run.runTaskSequence(ctx, mapSequence(changes, func(change transfer.Change) transfer.Task {
 		target := client.Name{Bucket: destination.Bucket, Key: change.Key}
 		return transfer.Task{Path: formatCopy(change.Path, target), Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			return false, cmp.Or(change.Err, checkPlannedCopy(ctx, run, change.SourceSHA256, target))
+			if change.Err != nil {
+				return false, change.Err
+			}
+			return false, checkPlannedCopy(ctx, run, client.File{SHA256: change.SourceSHA256, Size: change.Size}, target, r.addsBytes(source, destination))
 		}}
 	}), r.verb, destination.String())
 }
@@ -168,18 +170,27 @@ func formatCopy(source string, destination client.Name) string {
 	return source + " -> " + destination.String()
 }
 
-// checkPlannedCopy returns the error that the name or the content of destination would cause.
-func checkPlannedCopy(ctx context.Context, run *batchRun, sourceSHA256 string, destination client.Name) error {
-	if err := names.Name(destination).Validate(); err != nil || run.options.Overwrite {
+// addsBytes reports whether the quota of the destination's bucket applies.
+func (r renaming) addsBytes(source, destination client.Name) bool {
+	return r.action != client.ActionMove || source.Bucket != destination.Bucket
+}
+
+// checkPlannedCopy returns the error that the name, the content or the quota of destination would cause.
+func checkPlannedCopy(ctx context.Context, run *batchRun, source client.File, destination client.Name, addsBytes bool) error {
+	if err := names.Name(destination).Validate(); err != nil {
 		return err
 	}
-	existing, err := findListedObject(ctx, run.archive, destination)
-	if errors.Is(err, client.ErrNotFound) {
-		return nil
-	} else if err == nil && existing.SHA256 != sourceSHA256 {
-		err = fmt.Errorf("%w: %v exists with different content", client.ErrConflict, destination)
+	if !run.options.Overwrite {
+		if existing, err := findListedObject(ctx, run.archive, destination); err == nil && existing.SHA256 != source.SHA256 {
+			return transfer.ExplainConflict(fmt.Errorf("%w: %v exists with different content", client.ErrConflict, destination))
+		} else if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
 	}
-	return transfer.ExplainConflict(err)
+	if !addsBytes {
+		return nil
+	}
+	return run.batch.CheckAdmission(ctx, destination, source)
 }
 
 // prepareDestination creates a missing bucket only if the destination argument has a slash, because "mv family/a.jpg
@@ -211,8 +222,8 @@ func attachName(ctx context.Context, run *batchRun, hash string, name client.Nam
 	if !run.options.IsDryRun {
 		object, err = run.archive.AttachObject(ctx, name, hash, client.PutOptions{ContentType: mediatype.LookUp(name.Key), Overwrite: run.options.Overwrite})
 		err = transfer.ExplainConflict(err)
-	} else if _, err = run.archive.ListCopies(ctx, hash); err == nil {
-		err = checkPlannedCopy(ctx, run, object.SHA256, name)
+	} else if object.File, err = run.archive.Stat(ctx, object.SHA256); err == nil {
+		err = checkPlannedCopy(ctx, run, object.File, name, true)
 	}
 	if err != nil {
 		return err

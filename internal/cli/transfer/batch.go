@@ -76,10 +76,12 @@ type Summary struct {
 	UnchangedCount int   `json:"unchanged"`
 	// ExcludedCount counts the files and directories that Options.Exclude matched.
 	ExcludedCount int `json:"excluded,omitempty"`
-	// RemainingCount counts the files that an interruption or an outage left undone.
-	RemainingCount int `json:"remaining"`
-	FailedCount    int `json:"failed_count"`
-	IgnoredCount   int `json:"ignored_count"`
+	// RemainingCount counts the files that an interruption or an outage left undone. It is nil if their listing had not ended.
+	RemainingCount *int `json:"remaining,omitempty"`
+	// UnknownCount counts those of them whose change was interrupted, and may have been made.
+	UnknownCount int `json:"unknown,omitempty"`
+	FailedCount  int `json:"failed_count"`
+	IgnoredCount int `json:"ignored_count"`
 	// Failed and Ignored have the first problems of each kind.
 	Failed   []Problem `json:"failed"`
 	Ignored  []Problem `json:"ignored"`
@@ -117,6 +119,11 @@ type Batch struct {
 	summary     Summary
 	failureCode cliutil.ExitCode
 	outageCount int
+	// remainingCount counts the listed tasks without a result, and isListing means that there may be more.
+	remainingCount int
+	isListing      bool
+	// plannedGrowthBytes is what the writes of a dry run would add to their bucket.
+	plannedGrowthBytes int64
 }
 
 // NewBatch returns an empty batch.
@@ -165,6 +172,14 @@ func isOutage(err error) bool {
 	return errors.Is(err, client.ErrUnavailable)
 }
 
+func (b *Batch) recordInterruption() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isRepeatable && !b.options.IsDryRun {
+		b.summary.UnknownCount++
+	}
+}
+
 // recordResult returns false when the batch should stop.
 func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 	if err != nil {
@@ -172,7 +187,7 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.summary.RemainingCount--
+	b.remainingCount--
 	switch {
 	case isOutage(err), b.isUpload && errors.Is(err, client.ErrUnavailable):
 		b.outageCount++
@@ -194,7 +209,7 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 // Run runs the tasks of plan concurrently. It returns an error unless every file of the batch succeeded or was ignored. The error
 // has the exit code that all failures share, or ExitFailure.
 func (b *Batch) Run(ctx context.Context, plan Plan) (Summary, error) {
-	b.summary.RemainingCount = plan.taskCount
+	b.remainingCount = plan.taskCount
 	summary, err := b.runTasks(ctx, startProgress(b.options, plan), func(yield func(Task) bool) {
 		plan.tasks(func(task Task) bool { return b.checkTables() == nil && yield(task) })
 	})
@@ -208,10 +223,11 @@ func (b *Batch) RunReads(ctx context.Context, tasks []Task) (Summary, error) {
 }
 
 // RunSequence is Run for tasks without a Size that are listed while others run, so that its memory does not grow with
-// their number. An error ends the sequence. Summary.RemainingCount omits the tasks that were not listed.
+// their number. An error ends the sequence.
 func (b *Batch) RunSequence(ctx context.Context, tasks iter.Seq2[Task, error]) (Summary, error) {
 	display := startProgress(b.options, Plan{})
 	var listErr error
+	b.isListing = true
 	summary, err := b.runTasks(ctx, display, func(yield func(Task) bool) {
 		for task, err := range tasks {
 			if err != nil {
@@ -220,12 +236,13 @@ func (b *Batch) RunSequence(ctx context.Context, tasks iter.Seq2[Task, error]) (
 			}
 			display.taskCount.Add(1)
 			b.mutex.Lock()
-			b.summary.RemainingCount++
+			b.remainingCount++
 			b.mutex.Unlock()
 			if !yield(task) {
 				return
 			}
 		}
+		b.isListing = false
 	})
 	return summary, cmp.Or(listErr, err)
 }
@@ -265,22 +282,34 @@ func (b *Batch) runTasks(parent context.Context, display *progress, tasks iter.S
 				<-predecessor
 			}
 			finish(err == nil)
-			if (err == nil || ctx.Err() == nil) && !b.recordResult(task, isUnchanged, err) {
+			if err != nil && ctx.Err() != nil {
+				b.recordInterruption()
+			} else if !b.recordResult(task, isUnchanged, err) {
 				cancel()
 			}
 		})
 	}
 	running.Wait()
 	display.stop()
-	summary := b.summary
+	return b.summarize(parent.Err())
+}
+
+// summarize takes the error of the batch's context.
+func (b *Batch) summarize(interruption error) (Summary, error) {
+	summary, remaining := b.summary, "an unknown number of files left"
+	if !b.isListing {
+		summary.RemainingCount, remaining = new(b.remainingCount), english.Plural(b.remainingCount, "file", "")+" left"
+	}
+	if summary.UnknownCount > 0 {
+		remaining += fmt.Sprintf(", of which %d may have been changed", summary.UnknownCount)
+	}
 	summary.Seconds, summary.IsDryRun = time.Since(b.startedAt).Seconds(), b.options.IsDryRun
 	slices.SortFunc(summary.Failed, func(first, second Problem) int { return cmp.Compare(first.Path, second.Path) })
 	switch {
-	case summary.RemainingCount > 0 && parent.Err() != nil:
-		return summary, fmt.Errorf("%s left; run the command again to continue: %w", english.Plural(summary.RemainingCount, "file", ""), parent.Err())
+	case (b.remainingCount > 0 || b.isListing) && interruption != nil:
+		return summary, fmt.Errorf("%s; run the command again to continue: %w", remaining, interruption)
 	case summary.FailedCount > 0:
-		return summary, cliutil.WithExitCode(b.failureCode, fmt.Errorf("%s failed, %d not tried; a rerun skips the others",
-			english.Plural(summary.FailedCount, "file", ""), summary.RemainingCount))
+		return summary, cliutil.WithExitCode(b.failureCode, fmt.Errorf("%s failed, %s; a rerun skips the others", english.Plural(summary.FailedCount, "file", ""), remaining))
 	}
 	return summary, nil
 }

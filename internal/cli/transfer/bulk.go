@@ -21,6 +21,8 @@ type Change struct {
 	client.BulkChange
 	// Path names it in messages.
 	Path string
+	// Size is that of a copy's source.
+	Size int64
 	// Err, if not nil, is reported in place of the change.
 	Err error
 	// IsBarrier makes this change and the later ones wait for all earlier ones.

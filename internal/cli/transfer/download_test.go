@@ -103,8 +103,8 @@ func TestUnchangedFilesEndASeriesOfRefusals(t *testing.T) {
 			return false, &client.Error{StatusCode: http.StatusServiceUnavailable, Code: "upload_refused"}
 		}
 	}
-	if summary, _ := newTestBatch(t, Options{Parallelism: 1}, nil).Run(t.Context(), NewPlan(tasks...)); summary.RemainingCount != 0 {
-		t.Errorf("%d files were not tried", summary.RemainingCount)
+	if summary, _ := newTestBatch(t, Options{Parallelism: 1}, nil).Run(t.Context(), NewPlan(tasks...)); *summary.RemainingCount != 0 {
+		t.Errorf("%d files were not tried", *summary.RemainingCount)
 	}
 }
 

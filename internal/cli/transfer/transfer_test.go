@@ -117,8 +117,8 @@ func TestOnlyAnOutageStopsBatch(t *testing.T) {
 			}
 		}
 		summary, err := NewBatch(nil, Options{Parallelism: 2, Log: io.Discard}).Run(t.Context(), NewPlan(tasks...))
-		if cliutil.GetExitCode(err) != cliutil.ExitUnavailable || (summary.RemainingCount > 0) != isStopped || summary.RemainingCount+len(summary.Failed) != len(tasks) {
-			t.Errorf("code %s: %d failed, %d remain, error %v", code, len(summary.Failed), summary.RemainingCount, err)
+		if cliutil.GetExitCode(err) != cliutil.ExitUnavailable || (*summary.RemainingCount > 0) != isStopped || *summary.RemainingCount+len(summary.Failed) != len(tasks) {
+			t.Errorf("code %s: %d failed, %d remain, error %v", code, len(summary.Failed), *summary.RemainingCount, err)
 		}
 	}
 }
@@ -137,7 +137,24 @@ func TestUnavailableCatalogStopsUpload(t *testing.T) {
 	})
 	tasks, err := batch.PlanUpload(t.Context(), directory, client.Name{Bucket: "bucket"})
 	require(t, err)
-	if summary, err := batch.Run(t.Context(), tasks); cliutil.GetExitCode(err) != cliutil.ExitUnavailable || summary.RemainingCount == 0 {
-		t.Errorf("%d files failed and %d remain, with the error %v; expected a stop", len(summary.Failed), summary.RemainingCount, err)
+	if summary, err := batch.Run(t.Context(), tasks); cliutil.GetExitCode(err) != cliutil.ExitUnavailable || *summary.RemainingCount == 0 {
+		t.Errorf("%d files failed and %d remain, with the error %v; expected a stop", len(summary.Failed), *summary.RemainingCount, err)
+	}
+}
+
+func TestInterruptedSequenceReportsWhatIsUnknown(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	summary, err := newTestBatch(t, Options{Parallelism: 1}, nil).RunSequence(ctx, func(yield func(Task, error) bool) {
+		for index := 0; index < 100 && yield(Task{Run: func(context.Context, func(int64)) (bool, error) {
+			if index == 2 {
+				interrupt()
+			}
+			return false, ctx.Err()
+		}}, nil); index++ {
+		}
+	})
+	if summary.DoneCount != 2 || summary.UnknownCount != 1 || summary.RemainingCount != nil || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "an unknown number of files") {
+		t.Errorf("the summary is %+v, and the error %v; expected 2 done, 1 unknown and no count of the remaining files", summary, err)
 	}
 }

@@ -280,7 +280,10 @@ func (b *Batch) uploadContent(ctx context.Context, name client.Name, stored clie
 func (b *Batch) putObject(ctx context.Context, name client.Name, content io.ReaderAt, size int64, options client.PutOptions) (client.Object, error) {
 	if b.options.IsDryRun {
 		object := client.Object{Name: name, File: client.File{SHA256: options.SHA256, Size: size}, ContentType: options.ContentType, ModTime: options.ModTime}
-		return object, names.Name(name).Validate()
+		if err := names.Name(name).Validate(); err != nil {
+			return object, err
+		}
+		return object, b.CheckAdmission(ctx, name, object.File)
 	}
 	return b.archive.PutObject(ctx, name, content, size, options)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -74,6 +75,24 @@ func testDryRun(c testCluster) {
 	c.RequireCommand(cliutil.ExitNotFound, "cp", "--dry-run", computeHash("absent"), "family/dry/c")
 	c.RequireCommand(cliutil.ExitNotFound, "ls", "new")
 	c.requireKeys("dry/", "from/a from/b to/b")
+
+	const blocked = "content that a dry run must refuse"
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", computeHash(blocked), "--reason", "test")
+	c.requireText(cliutil.ExitDenied, []string{"put", "--dry-run", c.writeFiles("blocked", blocked, "allowed", "1"), "family/dry"}, "taken down", "1 would be stored")
+	c.putDirectory(c.writeFiles("a", "four"), "limited/old")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "limited/old/a", "limited/a")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", "limited", "7")
+	c.WaitUntil(func() error {
+		if result := c.RunCommand("cp", "--dry-run", "limited/a", "limited/b"); result.ExitCode != cliutil.ExitDenied {
+			return fmt.Errorf("the dry run of a copy above the quota has the exit code %v; expected %v", result.ExitCode, cliutil.ExitDenied)
+		}
+		return nil
+	})
+	c.requireText(cliutil.ExitDenied, []string{"put", "--dry-run", c.writeFiles("a", "four", "b", "22", "c", "33"), "limited/"}, "1 would be stored", "1 unchanged", "would have 1 bytes left")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "--dry-run", "limited/a", "limited/b")
+	history, err := c.API.ListVersionPage(c.T.Context(), "limited", client.VersionListOptions{Key: "old/a", IsHistory: true})
+	c.Require(err)
+	c.RequireCommand(cliutil.ExitDenied, "undelete", "--dry-run", "--version", history.Versions[0].VersionID, "limited/old/a")
 }
 
 func testRemoveWithoutMatch(c testCluster) {

@@ -133,6 +133,8 @@ var routeCases = []routeCase{
 	{"PUT /v1/buckets/gifts/objects/smith/{new}?copy_from=gifts/smith", bucketCopiers},
 	{"DELETE /v1/buckets/gifts/objects/smith", bucketDeleters},
 	{"GET /v1/buckets/gifts/metadata/smithson/photo", bucketReaders},
+	{"GET /v1/buckets/gifts/admission/smith/photo?size=1&sha256={hash}", smithCopiers},
+	{"GET /v1/buckets/gifts/admission/smithson/photo?size=1&sha256={hash}", bucketCopiers},
 	{"GET /v1/buckets/gifts/links/smith/photo", smithReaders},
 	{"GET /v1/buckets/gifts/links/smithson/photo", bucketReaders},
 	{"PUT /v1/buckets/gifts/objects/smith/{new}", smithWriters},

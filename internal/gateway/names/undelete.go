@@ -83,7 +83,7 @@ func (s *Store) restoreVersion(ctx context.Context, shard *shard, name Name, opt
 		case err != nil:
 			return nil, err
 		case options.IsDryRun:
-			return &wire.NameResult{Object: version, WasUnchanged: current.IsEquivalent(version)}, nil
+			return &wire.NameResult{Object: version, WasUnchanged: current.IsEquivalent(version)}, s.checkUndeleteFit(ctx, shard, s.newUndeleteWrite(name, selected, options), selected)
 		case proto.Equal(version, missing):
 			return nil, cmp.Or(s.checkNotTakenDown(ctx, version),
 				fmt.Errorf("%w: the catalog lacks the file of version %s of %v", gateway.ErrUnavailable, wire.FormatVersionID(version.VersionId), name))
@@ -187,6 +187,27 @@ func (s *Store) mayConsume(bucket string, version *Object) bool {
 	return s.hasCatalogVersion5() && directory.GetQuota(bucket) != nil && directory.GetRetention(bucket).Milliseconds() >= version.Retention.RetentionMs
 }
 
+// findConsumableHolder returns the retained version that the undelete of a history record in bucket would end, or nil.
+func (s *Store) findConsumableHolder(ctx context.Context, bucket string, selected selection) (Name, *Object, error) {
+	successor := selected.version.Retention.GetSuccessor()
+	if successor == nil || !s.mayConsume(bucket, selected.version) || selected.current.IsEquivalent(selected.version) {
+		return Name{}, nil, nil
+	}
+	name, holder, err := s.findContentHolder(ctx, successor)
+	if holder.GetRetention() == nil || name.Bucket != bucket || !s.mayConsume(bucket, holder) || checkAccess(ctx, auth.ActionDelete, name) != nil {
+		return Name{}, nil, err
+	}
+	return name, holder, err
+}
+
+// checkUndeleteFit changes nothing, and fails if the quota would refuse write now.
+func (s *Store) checkUndeleteFit(ctx context.Context, shard *shard, write objectWrite, selected selection) error {
+	if _, holder, err := s.findConsumableHolder(ctx, write.change.Bucket, selected); holder != nil || err != nil {
+		return err
+	}
+	return s.checkFit(ctx, shard, write)
+}
+
 // commitUndelete commits write. If that restores a history record under a quota, it consumes the retained version that has its content.
 func (s *Store) commitUndelete(ctx context.Context, write objectWrite, selected selection) (*wire.NameResult, error) {
 	bucket, version := write.change.Bucket, selected.version
@@ -194,13 +215,13 @@ func (s *Store) commitUndelete(ctx context.Context, write objectWrite, selected 
 	defer release()
 	var holderName Name
 	var holder *Object
-	if successor := version.Retention.GetSuccessor(); isExempt && successor != nil && s.mayConsume(bucket, version) && !selected.current.IsEquivalent(version) {
-		holderName, holder, err = s.findContentHolder(ctx, successor)
+	if isExempt {
+		holderName, holder, err = s.findConsumableHolder(ctx, bucket, selected)
 	}
 	if err != nil {
 		return nil, err
 	}
-	write.isHandover = holder.GetRetention() != nil && holderName.Bucket == bucket && s.mayConsume(bucket, holder) && checkAccess(ctx, auth.ActionDelete, holderName) == nil
+	write.isHandover = holder != nil
 	object, result, err := s.writeObject(ctx, write)
 	isConsumed := false
 	if write.isHandover && err == nil && !result.IsRepeated {

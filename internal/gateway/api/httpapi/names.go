@@ -75,8 +75,9 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 			get:    h.allowAnonymous(define("stat_object", auth.ActionRead, scopeKey, h.serveMetadata)),
 			put:    define("update_object", auth.ActionWrite, scopeKey, h.serveMetadataUpdate),
 		},
-		"links":   {hasKey: true, allow: "GET, HEAD", get: define("link", auth.ActionRead, scopeKey, h.serveLink, "lifetime_s", "endpoint")},
-		"deleted": {allow: "GET, HEAD", get: define("list_deleted", auth.ActionList, scopeListing, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
+		"admission": {hasKey: true, allow: "GET, HEAD", get: define("check_admission", auth.ActionRead|auth.ActionWrite, scopeKey, h.serveAdmission, "sha256", "size")},
+		"links":     {hasKey: true, allow: "GET, HEAD", get: define("link", auth.ActionRead, scopeKey, h.serveLink, "lifetime_s", "endpoint")},
+		"deleted":   {allow: "GET, HEAD", get: define("list_deleted", auth.ActionList, scopeListing, h.serveDeletedList, "prefix", "delimiter", "after", "limit")},
 		"versions": {
 			allow: "GET, HEAD",
 			get:   define("list_versions", auth.ActionList, scopeListing, h.serveVersionList, "key", "prefix", "after", "after_version", "limit", "history"),
