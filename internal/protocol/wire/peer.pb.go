@@ -88,6 +88,8 @@ type PeerSpec struct {
 	// As in the name of a release's archive, such as "linux-arm64".
 	Platform       string `protobuf:"bytes,281,opt,name=platform,proto3" json:"platform,omitempty"`
 	AcceptsUpdates bool   `protobuf:"varint,282,opt,name=accepts_updates,json=acceptsUpdates,proto3" json:"accepts_updates,omitempty"`
+	// The volunteer has asked to leave. Only the dashboard reads this.
+	IsLeaving bool `protobuf:"varint,283,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// The previous program still supervises this one, and would take over.
 	IsOnTrial     bool `protobuf:"varint,620,opt,name=is_on_trial,json=isOnTrial,proto3" json:"is_on_trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -225,6 +227,13 @@ func (x *PeerSpec) GetPlatform() string {
 func (x *PeerSpec) GetAcceptsUpdates() bool {
 	if x != nil {
 		return x.AcceptsUpdates
+	}
+	return false
+}
+
+func (x *PeerSpec) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
 	}
 	return false
 }
@@ -1931,7 +1940,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/peer.proto\x12\rholdfast.wire\"\a\n" +
-	"\x05Empty\"\x9e\x05\n" +
+	"\x05Empty\"\xbe\x05\n" +
 	"\bPeerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x11time_zone_minutes\x18\x02 \x01(\x11H\x00R\x0ftimeZoneMinutes\x88\x01\x01\x12\x18\n" +
@@ -1951,7 +1960,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"isOutdated\x12(\n" +
 	"\x0fprogram_version\x18\x98\x02 \x01(\tR\x0eprogramVersion\x12\x1b\n" +
 	"\bplatform\x18\x99\x02 \x01(\tR\bplatform\x12(\n" +
-	"\x0faccepts_updates\x18\x9a\x02 \x01(\bR\x0eacceptsUpdates\x12\x1f\n" +
+	"\x0faccepts_updates\x18\x9a\x02 \x01(\bR\x0eacceptsUpdates\x12\x1e\n" +
+	"\n" +
+	"is_leaving\x18\x9b\x02 \x01(\bR\tisLeaving\x12\x1f\n" +
 	"\vis_on_trial\x18\xec\x04 \x01(\bR\tisOnTrialB\x14\n" +
 	"\x12_time_zone_minutes\"N\n" +
 	"\rEnrollRequest\x12\x1e\n" +
