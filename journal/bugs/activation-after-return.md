@@ -7,8 +7,8 @@
 **Cause.** The checks preceded the commit, and the request to the peer could arrive at any later time.
 
 **Fix.** The last check follows all commits and the request of a fencing token. The peer refuses an activation whose token is over 20 s old; one of an earlier release ignores the token.
-A repair to an existing holder is not staged, so a batch that is under way when a holder returns can still arrive, in a slot that was reserved.
+A repair to an existing holder is not staged, so its batch is checked each second, and starts again without the files that are back at `floor`.
 
-**Tests.** `TestRepairActivatesNoCopyAfterHolderReturnedDuringCommit`, `TestDelayedActivationMakesNoCopy`, `TestActivationWithExpiredTokenIsRefused`.
+**Tests.** `TestRepairActivatesNoCopyAfterHolderReturnedDuringCommit`, `TestDelayedActivationMakesNoCopy`, `TestRepairToActiveHolderOmitsFileThatReturnsToFloor`, `TestActivationWithExpiredTokenIsRefused`.
 
 **Cost.** One round trip for each activation, and a field in the request.

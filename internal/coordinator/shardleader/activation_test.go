@@ -2,11 +2,13 @@ package shardleader
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -83,5 +85,37 @@ func TestDelayedActivationMakesNoCopy(t *testing.T) {
 		s.waitForCondition("the holder has returned", 10*policyDay, func() bool { return len(s.listReadableCopies(file)) == 3 })
 		time.Sleep(time.Minute)
 		s.requireDiskCopies(file, holderIDs...)
+	})
+}
+
+// The destination has another file of the volume, so nothing is staged. The returning holder has one of the batch's two files.
+func TestRepairToActiveHolderOmitsFileThatReturnsToFloor(t *testing.T) {
+	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
+		const returningID, destinationID, fileSize = 3, 4, 1 << 20
+		files := s.uploadToOneVolume(3, fileSize)
+		returned, lacking := files[0], files[1]
+		s.editPeers(func(peer *mockPeer) { peer.uplink = fileSize / 10 }, 1, 2)
+		batches := make(chan struct{}, 1)
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) {
+				if request.DestinationPeerId == destinationID && request.VolumeId == returned.volumeID && len(request.Files) == 2 {
+					syncutil.Notify(batches)
+				}
+			}
+		})
+		s.setRefusesWrites(true, returningID)
+		s.loseFile(true, lacking, returningID)
+		time.Sleep(time.Second)
+		s.setOnline(false, returningID)
+		s.loseFile(false, lacking, destinationID)
+		s.loseFile(true, returned, destinationID)
+		select {
+		case <-batches:
+		case <-time.After(policyDay):
+			s.t.Fatal("no batch had both files")
+		}
+		s.setOnline(true, returningID)
+		s.waitForCondition("the other file is repaired", time.Minute, func() bool { return slices.Contains(s.listDiskCopies(lacking), destinationID) })
+		s.requireDiskCopies(returned, 1, 2, returningID)
 	})
 }

@@ -111,7 +111,7 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 		}
 		job.attempted = job.attempted.Union(batch)
 		copiedBefore := job.copied
-		err = c.copyBatch(batchContext, job, files)
+		err = c.copyNeededBatch(batchContext, job, files)
 		if job.urgency.endBatch(); err != nil && job.destination.PeerID != 0 {
 			c.slots.noteRestoredWrites(job, batch.Subtract(job.copied))
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	// errBatchPreempted ends a batch when holders have departed, so that the next one has the files' new urgency.
-	errBatchPreempted = errors.New("files of the volume became more urgent than the batch")
+	// errBatchPreempted ends a batch when holders have departed or returned, so that the next one has the files that are most urgent now.
+	errBatchPreempted = errors.New("the urgency of the volume's files changed during the batch")
 	// errBatchDeferred is the result of a batch that the gateway returned with is_deferred.
 	errBatchDeferred = errors.New("the source is sending more urgent files")
 )
