@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -80,6 +81,13 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 				return
 			} else if status.WaitReason != "" {
 				http.Error(writer, fmt.Sprintf("group %d is waiting: %s", group.ID(), status.WaitReason), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		_, root := c.getRoot()
+		for groupID, members := range root.Directory.GetGroups() {
+			if slices.Contains(members.Voters, c.config.AdvertiseAddress) && c.host.GetGroup(uint32(groupID)) == nil {
+				http.Error(writer, fmt.Sprintf("this coordinator has no replica of group %d; if the group has no other, run holdfast restore", groupID), http.StatusServiceUnavailable)
 				return
 			}
 		}

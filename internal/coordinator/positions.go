@@ -47,15 +47,25 @@ func (c *coordinator) newPositionMonitor(group *consensus.Group, current *loaded
 // waitForPeerPositions delays a shard leader's first answer until the peers could have revealed a loss. It waits only in
 // the first ReconnectTimeout after confirmationTime, so an ordinary election does not.
 func (r *loadedPeerTable) waitForPeerPositions(ctx context.Context, monitor *peerposition.Monitor) {
-	timeout := peerposition.ReconnectTimeout
-	if confirmationTime := r.confirmationTime.Load(); confirmationTime != nil {
-		timeout -= time.Since(*confirmationTime)
-	}
 	select {
 	case <-monitor.Answered():
-	case <-time.After(timeout):
+	case <-time.After(r.getPositionWait()):
 	case <-ctx.Done():
 	}
+}
+
+// getPositionWait returns the longest that waitForPeerPositions would wait now. It is negative once that has ended.
+func (r *loadedPeerTable) getPositionWait() time.Duration {
+	if confirmationTime := r.confirmationTime.Load(); confirmationTime != nil {
+		return peerposition.ReconnectTimeout - time.Since(*confirmationTime)
+	}
+	return peerposition.ReconnectTimeout
+}
+
+// mayAwaitPositions reports whether a shard that is handed to this coordinator might stop answering for some seconds.
+func (c *coordinator) mayAwaitPositions() bool {
+	current := c.getPeerTable()
+	return current != nil && !c.isBootstrapped.Load() && current.getPositionWait() > 0
 }
 
 // checkedNetwork delays every request that removes bytes until checked is closed, unless that is nil, and waitForRecheck has succeeded.

@@ -34,7 +34,7 @@ func (w *countWindow) addSample(count uint32, period time.Duration) (least, grea
 }
 
 // applyMemberships gives each replica its intended membership until ctx ends. A coordinator that is still replaying uptime
-// history, or is cut off from gateways, cannot serve as leader, so it is not preferred as one.
+// history, is cut off from gateways, or would wait for the peers' positions, cannot serve as leader, so it is not preferred as one.
 func (c *coordinator) applyMemberships(ctx context.Context) error {
 	var lostGateways countWindow
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(membershipInterval)) {
@@ -57,7 +57,7 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 				if _, isKnown := statuses[address]; !isKnown && group.GetStatus().IsLeader {
 					statuses[address] = c.askForStatus(ctx, address)
 				}
-				if status := statuses[address]; status.GetHasPeerTable() {
+				if status := statuses[address]; canLead(status) {
 					return status.GetUnreachedGatewayCount()
 				}
 				return math.MaxUint32
@@ -73,6 +73,11 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// canLead takes nil for a coordinator that does not answer.
+func canLead(status *wire.CoordinatorStatus) bool {
+	return status.GetHasPeerTable() && !status.AwaitsPositions
 }
 
 // askForStatus returns nil for a coordinator that does not answer.

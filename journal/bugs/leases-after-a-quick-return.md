@@ -1,6 +1,6 @@
 # Leases lapse after a coordinator's quick return
 
-This bug is open. It delays reads, and gave no wrong answer.
+This bug delayed reads, and gave no wrong answer. A model tester later reproduced it by suspending five of eight peers as a coordinator returned.
 
 ## Symptom
 
@@ -30,4 +30,7 @@ In its first 6 s, a coordinator that has restarted answers nothing for a shard u
 The other coordinators hand its shards back without regard to that. In the one log that was examined, the coordinator confirmed its directory at 37.89 s, and the leases returned at 43.90 s: at that timeout.
 So most of those peers did not answer. Probably they had left just before, and still counted as reachable after the gateways' restart; that part was not checked.
 
-A fix that was not tried: a coordinator whose own 6 s have passed keeps its shards until those of the preferred one have passed too.
+## Fix
+
+A coordinator reports whether it is still in those 6 s, and no leader hands it a shard meanwhile (`TestCoordinatorThatAwaitsPositionsGetsNoShard`). It can still win an election, and then waits as before.
+The cost is that the leaderships are spread evenly 6 s later after a restart.

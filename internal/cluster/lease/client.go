@@ -186,6 +186,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) {
 }
 
 func (c *Client) buildRequest(s *stream) *wire.RenewLeasesRequest {
+	s.clock.dropSteppedReadings(measureClockStep)
 	request := &wire.RenewLeasesRequest{
 		GatewayId: c.gatewayID, CursorIds: make([]uint64, len(c.holdings)), CursorCounts: make([]uint64, len(c.holdings)),
 		ClockId: s.clock.id, EarliestNs: int64(s.clock.getEarliest()), Epoch: c.config.Epoch, CacheCapacity: c.config.CacheCapacity,
@@ -231,6 +232,7 @@ func (c *Client) parseResponse(s *stream, sentAt time.Time, response *wire.Renew
 	}
 	answers, duration, arrival := make([]shardAnswer, c.config.ShardCount), time.Duration(response.LeaseMs)*time.Millisecond, time.Duration(response.ArrivalNs)
 	s.clock.addReading(response.ClockId, sentAt, arrival)
+	s.clock.dropSteppedReadings(measureClockStep)
 	for index, shard := range response.RenewedShards {
 		if start, isKnown := s.clock.convertTime(arrival + time.Duration(response.StartOffsetsNs[index])); isKnown {
 			answers[shard].expiry = start.Add(duration)

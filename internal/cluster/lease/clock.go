@@ -1,6 +1,18 @@
 package lease
 
-import "time"
+import (
+	"slices"
+	"time"
+)
+
+// maxClockStep is the most that the wall clock may have gained on the monotonic one since a reading.
+const maxClockStep = 100 * time.Millisecond
+
+// measureClockStep returns that gain since local, a result of time.Now.
+func measureClockStep(local time.Time) time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(local) - now.Sub(local)
+}
 
 // reading says that a coordinator's clock read remote at some time after this process's read local.
 type reading struct {
@@ -22,6 +34,12 @@ func (c *remoteClock) addReading(id uint64, sentAt time.Time, arrival time.Durat
 		c.id, c.readings = id, nil
 	}
 	c.readings = append(c.listRetainedReadings(), reading{sentAt, arrival})
+}
+
+// dropSteppedReadings forgets the readings from before a step of the wall clock or a suspend. A lease that derives from one
+// would be expired. measureStep is measureClockStep.
+func (c *remoteClock) dropSteppedReadings(measureStep func(local time.Time) time.Duration) {
+	c.readings = slices.DeleteFunc(c.readings, func(earlier reading) bool { return measureStep(earlier.local) > maxClockStep })
 }
 
 // listRetainedReadings returns those that stay beside the next.

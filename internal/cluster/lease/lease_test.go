@@ -305,3 +305,19 @@ func FuzzApplyResponse(f *testing.F) {
 		_ = c.applyResponse(s, c.buildRequest(s), time.Now(), response)
 	})
 }
+
+func TestReadingFromBeforeClockStepGivesNoLease(t *testing.T) {
+	origin, clock := time.Now(), remoteClock{leaseDuration: Names.Duration}
+	stepTime := origin.Add(time.Second)
+	clock.addReading(1, origin, 0)
+	clock.addReading(1, stepTime, time.Second)
+	clock.dropSteppedReadings(func(local time.Time) time.Duration {
+		if local.Before(stepTime) {
+			return time.Minute
+		}
+		return measureClockStep(origin)
+	})
+	if _, isKnown := clock.convertTime(time.Second / 2); isKnown || clock.getEarliest() != time.Second {
+		t.Errorf("isKnown is %t, and the next request asks for a confirmation after %v; expected false and 1s", isKnown, clock.getEarliest())
+	}
+}

@@ -87,7 +87,12 @@ func (g *Group) makeCall(ctx context.Context, call recovery.Call) recovery.Reply
 	case call.StateQuery != nil && call.Address == g.host.config.Address:
 		reply.Answer, reply.Err = g.host.handleStateQuery(ctx, call.StateQuery)
 	case call.StateQuery != nil:
-		reply.Answer, reply.Err = stateQueryMethod.Call(ctx, pool.Get(call.Address), call.StateQuery)
+		request := proto.CloneOf(call.StateQuery)
+		// The first cold start of an accepted loss, which has no stores yet, must not meet the replaced history.
+		if status := g.GetStatus(); len(status.Stores) > 0 {
+			request.LossBallot = status.LossBallot
+		}
+		reply.Answer, reply.Err = stateQueryMethod.Call(ctx, pool.Get(call.Address), request)
 	case call.Report != nil:
 		// A gateway of a release without stores does not know the method, and has no log.
 		response, err := logstore.ReportMethod.Call(ctx, pool.Get(call.Address), call.Report)

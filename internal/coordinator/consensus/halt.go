@@ -35,6 +35,11 @@ func (r *replica) halt(reason string) error {
 	return r.leaveRaft(0)
 }
 
+// isHaltOutdated reports whether the replica is halted in a history that precedes another member's accepted loss.
+func (r *replica) isHaltOutdated(lossBallot uint64) bool {
+	return r.haltReason != "" && lossBallot > r.log.last.Term
+}
+
 // endHalt makes the replica an ordinary old disk, because the other members continue after an accepted loss.
 func (r *replica) endHalt() error {
 	r.haltReason = ""

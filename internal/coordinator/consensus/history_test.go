@@ -22,6 +22,7 @@ func TestHistory(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"PositionsRevealRollback": testPositionsRevealRollback,
 		"HaltSurvivesRestarts":    testHaltSurvivesRestarts,
+		"HaltedOldDisksFollow":    testHaltedOldDisksFollowLaterHistory,
 		"SecondBootstrapHalts":    testSecondBootstrapHalts,
 		"ReplicaWithoutBallots":   testReplicaWithoutBallots,
 	})
@@ -169,5 +170,20 @@ func testReplicaWithoutBallots(t *testing.T) {
 	c.verifyReplicas(c.nodes...)
 	c.requirePosition("an entry of the earlier release", Position{Index: seed.Index + 3}, nil)
 	restartOnDisks(c.nodes, disks)
+	c.verifyReplicas(c.nodes...)
+}
+
+func testHaltedOldDisksFollowLaterHistory(t *testing.T) {
+	c := startTestCluster(t, 3, 3)
+	c.waitForLeader().getGroup().Halt("a peer is ahead")
+	c.waitForHalt("a peer is ahead")
+	haltedDisks := copyDisks(c.nodes[1:])
+	c.acceptLoss(c.nodes...)
+	c.changeStores(c.stores[:3]...)
+	c.commitCommands(1)
+	c.verifyReplicas(c.nodes...)
+	stopNodes(c.nodes[0])
+	restartOnDisks(c.nodes[1:], haltedDisks)
+	startNodes(c.nodes[0])
 	c.verifyReplicas(c.nodes...)
 }

@@ -71,7 +71,7 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 	if sender.storeAccess != envelope.StoreAccess {
 		sender.storeAccess, sender.storeAccessSince = envelope.StoreAccess, sender.heardAt
 	}
-	if r.haltReason != "" && envelope.LossBallot > r.log.last.Term {
+	if r.isHaltOutdated(envelope.LossBallot) {
 		return r.endHalt()
 	}
 	ballot := recovery.GetBallot(message.GetTerm())

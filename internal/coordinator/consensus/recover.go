@@ -147,7 +147,10 @@ func (h *Host) handleStateQuery(ctx context.Context, request *consensuspb.StateQ
 	if group != nil {
 		var haltErr error
 		err := group.callInLoop(ctx, func(r *replica) (err error) {
-			if haltErr = r.getHaltError(); haltErr == nil {
+			if r.isHaltOutdated(request.LossBallot) {
+				err = r.endHalt()
+			}
+			if haltErr = r.getHaltError(); haltErr == nil && err == nil {
 				answer, err = r.answerStateQuery(request)
 			}
 			return err

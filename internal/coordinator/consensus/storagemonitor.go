@@ -30,7 +30,7 @@ var (
 	errReadStalled  = fmt.Errorf("a read of the database took more than %v", stallTimeout)
 	errWriteStalled = fmt.Errorf("a write of the log has taken more than %v", stallTimeout)
 	errLoopBlocked  = fmt.Errorf("the replica has been blocked for more than %v", stallTimeout)
-	errDiskFull     = errors.New("the disk is full; writes resume when space is freed")
+	errDiskFull     = errors.New("the disk is full, or no file descriptor is free; writes resume when that ends")
 )
 
 // abortProcess ends the process after a storage failure from which Pebble cannot continue. A panic would not do: a
@@ -103,7 +103,7 @@ func (m *storageMonitor) runRead(path string, read func() error) {
 	count.Add(1)
 	err := read()
 	count.Add(-1)
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+	if err != nil && !errors.Is(err, io.EOF) && !isOutOfDescriptors(err) {
 		m.recordReadFailure(path, err)
 	}
 }
@@ -115,14 +115,19 @@ func (e writeError) Unwrap() error { return e.error }
 
 func isDiskFull(err error) bool { return vfs.IsNoSpaceError(err) || errors.Is(err, syscall.EDQUOT) }
 
-// runWrite repeats write while the disk is full. Pebble cannot continue after a failed write of its log, so a full disk
+func isOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// runWrite repeats write while the disk is full or no descriptor is free. Pebble cannot continue after a failed write of its log, so a full disk
 // is made a stalled one: the replica still serves reads, and resumes by itself.
 func (m *storageMonitor) runWrite(write func() error) error {
 	err := write()
-	if isDiskFull(err) && m.isOpen.Load() {
+	isTransient := func() bool { return isDiskFull(err) || isOutOfDescriptors(err) }
+	if isTransient() && m.isOpen.Load() {
 		m.waitingWriteCount.Add(1)
 		defer m.waitingWriteCount.Add(-1)
-		for isDiskFull(err) && syncutil.Sleep(m.ctx, fullDiskRetryInterval) {
+		for isTransient() && syncutil.Sleep(m.ctx, fullDiskRetryInterval) {
 			err = write()
 		}
 	}
@@ -130,7 +135,7 @@ func (m *storageMonitor) runWrite(write func() error) error {
 }
 
 func markWriteError(err error) error {
-	if err == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+	if err == nil || isOutOfDescriptors(err) {
 		return err
 	}
 	return writeError{err}
@@ -165,7 +170,14 @@ func (fs monitoredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs monitoredFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.ReuseForWrite(oldName, newName, category)
+	var file vfs.File
+	err := fs.monitor.runWrite(func() (err error) {
+		// The rename precedes the open, and needs no descriptor.
+		if file, err = fs.FS.ReuseForWrite(oldName, newName, category); isOutOfDescriptors(err) {
+			oldName = newName
+		}
+		return err
+	})
 	return fs.wrapFile(newName, file, err)
 }
 

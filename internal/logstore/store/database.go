@@ -7,9 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -72,7 +74,7 @@ func (d *database) loadDirectory() (err error) {
 		MemTableStopWritesThreshold: maxUnflushedTableCount,
 	})
 	if err != nil {
-		return err
+		return markOpenError(err)
 	}
 	if err := d.checkFormatVersion(); err != nil {
 		return err
@@ -85,6 +87,16 @@ func (d *database) loadDirectory() (err error) {
 		return err
 	}
 	return d.removeUnusedSnapshots()
+}
+
+// markOpenError marks a failure of pebble.Open as damage unless the system has caused it. Pebble itself marks neither a
+// missing or truncated table, nor what a damaged manifest leads to.
+func markOpenError(err error) error {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if _, isPathError := errors.AsType[*fs.PathError](err); (isSystemError || isPathError) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 }
 
 func (o Options) getPath(elements ...string) string {

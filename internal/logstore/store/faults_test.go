@@ -118,6 +118,13 @@ func setKey(key, value []byte) func(*testing.T, vfs.FS) {
 func TestDamageIsFoundWithoutARequest(t *testing.T) {
 	history := logstoretest.NewHistory().AddEntries(1, 9, "first")
 	flipBit := func(content []byte) []byte { content[40] ^= 1; return content }
+	// The marker that names the manifest is empty.
+	flipManifestBit := func(content []byte) []byte {
+		if len(content) > 0 {
+			content[10] ^= 1
+		}
+		return content
+	}
 	forged, err := encodeEntry(logstore.StoredEntry{Entry: &logstorepb.Entry{Term: 1, Index: 7}, Position: history[7].Position})
 	testutil.RequireNoError(t, err)
 	for name, test := range map[string]struct {
@@ -131,6 +138,9 @@ func TestDamageIsFoundWithoutARequest(t *testing.T) {
 		"entry between snapshots":  {setKey(makeEntryKey(0, 3), nil), []uint64{5}, 1},
 		"entry after snapshots":    {setKey(makeEntryKey(0, 7), forged), nil, 1},
 		"state":                    {setKey(makeStateKey(0), []byte{0xff}), nil, 0},
+		"missing table":            {editFiles("log", ".sst", nil), nil, 0},
+		"truncated table":          {editFiles("log", ".sst", func(content []byte) []byte { return content[:len(content)/2] }), nil, 0},
+		"manifest":                 {editFiles("log", "MANIFEST", flipManifestBit), nil, 0},
 		"table":                    {editFiles("log", ".sst", flipBit), nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1661,8 +1661,10 @@ type CoordinatorStatus struct {
 	LastObservationMs int64  `protobuf:"varint,132,opt,name=last_observation_ms,json=lastObservationMs,proto3" json:"last_observation_ms,omitempty"`
 	// The epoch for which the coordinator has prepared replicas, or zero.
 	PreparedEpoch uint32 `protobuf:"varint,460,opt,name=prepared_epoch,json=preparedEpoch,proto3" json:"prepared_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True while a shard that the coordinator began to lead might wait for the peers' positions.
+	AwaitsPositions bool `protobuf:"varint,470,opt,name=awaits_positions,json=awaitsPositions,proto3" json:"awaits_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -1742,6 +1744,13 @@ func (x *CoordinatorStatus) GetPreparedEpoch() uint32 {
 		return x.PreparedEpoch
 	}
 	return 0
+}
+
+func (x *CoordinatorStatus) GetAwaitsPositions() bool {
+	if x != nil {
+		return x.AwaitsPositions
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -2093,7 +2102,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xf1\x02\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\x9d\x03\n" +
 	"\x11CoordinatorStatus\x12$\n" +
 	"\x0ehas_peer_table\x18\x03 \x01(\bR\fhasPeerTable\x12;\n" +
 	"\x17unreached_gateway_count\x18\x04 \x01(\rH\x00R\x15unreachedGatewayCount\x88\x01\x01\x128\n" +
@@ -2102,7 +2111,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\vgroup_count\x18\x83\x01 \x01(\rR\n" +
 	"groupCount\x12/\n" +
 	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMs\x12&\n" +
-	"\x0eprepared_epoch\x18\xcc\x03 \x01(\rR\rpreparedEpochB\x1a\n" +
+	"\x0eprepared_epoch\x18\xcc\x03 \x01(\rR\rpreparedEpoch\x12*\n" +
+	"\x10awaits_positions\x18\xd6\x03 \x01(\bR\x0fawaitsPositionsB\x1a\n" +
 	"\x18_unreached_gateway_count\"\xb5\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +

@@ -366,8 +366,10 @@ type StateQueryRequest struct {
 	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	Asker     string `protobuf:"bytes,3,opt,name=asker,proto3" json:"asker,omitempty"`
 	// A replica of a lower ballot leaves Raft and syncs this one before it answers. A host without a replica creates an empty one.
-	Ballot        uint64    `protobuf:"varint,100,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Decision      *Decision `protobuf:"bytes,101,opt,name=decision,proto3" json:"decision,omitempty"`
+	Ballot   uint64    `protobuf:"varint,100,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Decision *Decision `protobuf:"bytes,101,opt,name=decision,proto3" json:"decision,omitempty"`
+	// The asker's, as in logstore.Configuration, once its history has log stores. It ends the halt of an earlier history.
+	LossBallot    uint64 `protobuf:"varint,102,opt,name=loss_ballot,json=lossBallot,proto3" json:"loss_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *StateQueryRequest) GetDecision() *Decision {
 		return x.Decision
 	}
 	return nil
+}
+
+func (x *StateQueryRequest) GetLossBallot() uint64 {
+	if x != nil {
+		return x.LossBallot
+	}
+	return 0
 }
 
 // Decision ends a cold start.
@@ -932,14 +941,16 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\x0eDeliverRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12:\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x1c.holdfast.consensus.EnvelopeR\tenvelopes\"\a\n" +
-	"\x05Empty\"\xc1\x01\n" +
+	"\x05Empty\"\xe2\x01\n" +
 	"\x11StateQueryRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12\x14\n" +
 	"\x05asker\x18\x03 \x01(\tR\x05asker\x12\x16\n" +
 	"\x06ballot\x18d \x01(\x04R\x06ballot\x128\n" +
-	"\bdecision\x18e \x01(\v2\x1c.holdfast.consensus.DecisionR\bdecisionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x7f\n" +
+	"\bdecision\x18e \x01(\v2\x1c.holdfast.consensus.DecisionR\bdecision\x12\x1f\n" +
+	"\vloss_ballot\x18f \x01(\x04R\n" +
+	"lossBallotJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x7f\n" +
 	"\bDecision\x121\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\x05floor\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12\x1c\n" +
