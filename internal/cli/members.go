@@ -122,13 +122,17 @@ func removeGateway(ctx context.Context, run *operatorRun, isConfirmedStopped boo
 		if err != nil {
 			return err
 		}
-		if err := checkGatewayRemoval(ctx, run, directory, isConfirmedStopped); err != nil {
+		// The gateway may register again after the checks.
+		request := &wire.UpdateDirectoryRequest{RemoveGateway: address, ExpectedVersion: directory.Version}
+		if isConfirmedStopped && directory.HasReplacedGateway(address) && run.IsGatewayRunning(ctx, address) {
+			request.RemoveGateway, request.ForgetReplacedGateways = "", address
+		} else if err := checkGatewayRemoval(ctx, run, directory, isConfirmedStopped); err != nil {
 			return err
 		}
-		// The gateway may have registered again since the check.
-		directory, err = run.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{RemoveGateway: address, ExpectedVersion: directory.Version})
-		if err == nil {
-			retireGatewayStore(ctx, run, address)
+		if directory, err = run.UpdateDirectory(ctx, request); err == nil {
+			if request.RemoveGateway != "" {
+				retireGatewayStore(ctx, run, address)
+			}
 			return printGateways(ctx, run, directory)
 		}
 		if link.GetCode(err) != link.CodeAborted {
@@ -161,9 +165,12 @@ func printGateways(ctx context.Context, run *operatorRun, directory *wire.Direct
 			state = "running"
 		}
 		id := owner.ComputeGatewayID(address).String()
-		rows = append(rows, map[string]any{"address": address, "id": id, "state": state, "stop_recorded": directory.IsGatewayStopped(address)})
+		rows = append(rows, map[string]any{"address": address, "id": id, "state": state, "stop_recorded": directory.IsGatewayStopped(address),
+			"has_replaced_process": directory.HasReplacedGateway(address)})
 		note := ""
-		if state == "down" && !directory.IsGatewayStopped(address) {
+		if directory.HasReplacedGateway(address) {
+			note = "  replaced a process that recorded no stop; deletes by hash and revocations await gateways remove --confirm-stopped"
+		} else if state == "down" && !directory.IsGatewayStopped(address) {
 			note = "  no stop recorded; deletes by hash and revocations await it"
 		}
 		fmt.Fprintf(&text, "%s  %-7s  %s%s\n", address, state, id, note)

@@ -145,6 +145,8 @@ func (g *Gateway) ListUnconfirmedGateways(ctx context.Context, id crypt.FileID, 
 	return slices.Sorted(maps.Keys(failures)), nil
 }
 
+var errReplacedGateway = errors.New("an earlier process at this address recorded no stop; once it has ended, run holdfast gateways remove --confirm-stopped")
+
 // askAwaitedGateways returns the errors of the gateways that may be running and do not confirm a delete, by address. One that
 // registers later loads the delete itself. It keeps no state, so a repeated delete gets the same guarantee through any gateway.
 func (g *Gateway) askAwaitedGateways(ctx context.Context, id crypt.FileID, deleted []*wire.Tombstone) (failures map[string]error, gatewayCount int, err error) {
@@ -153,6 +155,11 @@ func (g *Gateway) askAwaitedGateways(ctx context.Context, id crypt.FileID, delet
 		return nil, 0, err
 	}
 	failures = g.requestConfirmations(ctx, directory.ListAwaitedGateways(), &wire.ConfirmDeleteRequest{Epoch: directory.Epoch, FileId: id[:], Tombstones: deleted})
+	for _, address := range directory.GatewayAddresses {
+		if directory.HasReplacedGateway(address) {
+			failures[address] = errReplacedGateway
+		}
+	}
 	if len(failures) > 0 {
 		// A gateway may have recorded its stop meanwhile.
 		if current, err := g.readCurrentDirectory(ctx); err == nil {

@@ -161,3 +161,18 @@ func TestGatewayWithoutLeaseAsksOthersForMissedDeletes(t *testing.T) {
 		expectRead(t, other, file, ErrUnavailable)
 	})
 }
+
+func TestDeleteAwaitsGatewayThatWasReplacedAtItsAddress(t *testing.T) {
+	runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addClaimedFile()
+		setReplaced := func(replaced ...*wire.GatewayResources) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.incarnations = map[string]*wire.GatewayIncarnation{g.address: {Id: 1, Replaced: replaced}}
+		}
+		setReplaced(&wire.GatewayResources{DirectoryId: 1})
+		expectDelete(t, g, file, true, ErrDeletePending)
+		setReplaced()
+		expectDelete(t, g, file, false, nil)
+	})
+}

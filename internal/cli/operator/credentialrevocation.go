@@ -55,7 +55,7 @@ func (s *Session) waitForGateway(ctx context.Context, address string, committed 
 	}
 	for {
 		enforced, _ := wire.GetConfirmedDirectory.Call(ctx, s.pool.Get(address), &wire.Empty{}) // It is nil after an error.
-		if latest := s.client.GetDirectory(); hasChange(enforced) || hasChange(latest) && !latest.AwaitsGateway(address) {
+		if latest := s.client.GetDirectory(); hasChange(enforced) && !enforced.HasReplacedGateway(address) || hasChange(latest) && !latest.AwaitsGateway(address) {
 			return true
 		}
 		if !syncutil.Sleep(ctx, revocationPollInterval) {

@@ -46,7 +46,7 @@ func (d *daemon) claimAdvertisedAddress(ctx context.Context) error {
 	defer cancel()
 	err := d.checkAdvertisedAddress(ctx)
 	if err == nil {
-		registration.Go(func() { d.registrar.keepRegistered(ctx, d.cluster) })
+		registration.Go(func() { d.registrar.keepRegistered(ctx, d.cluster, d.resources) })
 	}
 	for err == nil && !d.isAddressVerified.Load() && syncutil.Sleep(ctx, aliasCheckInterval) {
 		err = d.checkAdvertisedAddress(ctx)

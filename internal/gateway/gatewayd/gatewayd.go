@@ -118,6 +118,7 @@ type daemon struct {
 	dashboard    *dashboard.Dashboard
 	files        *gateway.Gateway
 	registrar    *registrar
+	resources    *wire.GatewayResources
 	proxy        *readproxy.Proxy
 	proxiedReads *readproxy.Server
 	redirects    *redirect.Router
@@ -187,6 +188,9 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d := &daemon{
 		config: config, pool: pool, logStore: logStore, keyring: auth.NewKeyring(authority), instanceID: rand.Uint64() | 1,
 		registrar: newRegistrar(config), proxiedReads: readproxy.NewServer(config.Logger),
+	}
+	if d.resources, err = identifyResources(config.DataDirectory, linkListener.Addr()); err != nil {
+		config.Logger.Warn("the data directory has no ID, so a restart after a crash may count as a replacement", "error", err)
 	}
 	d.peers = hub.New(hub.Config{
 		UseInvitation: d.useInvitation,

@@ -129,11 +129,11 @@ func (r *registrar) getIncarnation() (id uint64, isRegistered bool) {
 }
 
 // keepRegistered registers an incarnation whenever the directory lacks the current one, until ctx ends.
-func (r *registrar) keepRegistered(ctx context.Context, cluster *clusterclient.Client) {
+func (r *registrar) keepRegistered(ctx context.Context, cluster *clusterclient.Client, resources *wire.GatewayResources) {
 	for hasWarned := false; ; {
 		var retry <-chan time.Time
 		if id, isRegistered := r.getIncarnation(); !isRegistered && cluster.GetDirectory() != nil {
-			err := registerIncarnation(ctx, cluster, &wire.IncarnationChange{Address: r.address, Id: id})
+			err := registerIncarnation(ctx, cluster, &wire.IncarnationChange{Address: r.address, Id: id, Resources: resources})
 			if err != nil && !hasWarned && ctx.Err() == nil {
 				r.logger.Warn("cannot register; until then, reads go to a confirmed gateway, and other requests get 503", "address", r.address, "error", err)
 			}

@@ -6,6 +6,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
+// maxReplacedGateways bounds GatewayIncarnation.Replaced.
+const maxReplacedGateways = 8
+
 // AnnounceCoordinators is served by a gateway to operators' commands.
 var AnnounceCoordinators = link.Method[AnnounceCoordinatorsRequest, Empty]{ID: 380, Name: "AnnounceCoordinators"}
 
@@ -15,9 +18,15 @@ func (d *Directory) AwaitsGateway(address string) bool {
 	return slices.Contains(d.GetGatewayAddresses(), address) && !d.IsGatewayStopped(address)
 }
 
-// IsGatewayStopped reports whether the latest incarnation at address has recorded an orderly stop. d may be nil.
+// IsGatewayStopped reports whether the latest incarnation at address has recorded an orderly stop, and no earlier one may be running. d may be nil.
 func (d *Directory) IsGatewayStopped(address string) bool {
-	return d.GetGatewayIncarnations()[address].GetIsStopped()
+	return d.GetGatewayIncarnations()[address].GetIsStopped() && !d.HasReplacedGateway(address)
+}
+
+// HasReplacedGateway reports whether an earlier process at address may still be running. The address no longer leads to it, so it
+// can confirm no delete or revocation. d may be nil.
+func (d *Directory) HasReplacedGateway(address string) bool {
+	return len(d.GetGatewayIncarnations()[address].GetReplaced()) > 0
 }
 
 // ListAwaitedGateways returns a new slice of the addresses for which AwaitsGateway is true.
@@ -37,6 +46,9 @@ func (d *Directory) ApplyIncarnationChanges(request *UpdateDirectoryRequest) err
 	if current := d.GatewayIncarnations[request.StopGateway.GetAddress()]; current != nil && current.Id == request.StopGateway.GetId() {
 		current.IsStopped = true
 	}
+	if current := d.GatewayIncarnations[request.ForgetReplacedGateways]; current != nil {
+		current.Replaced = nil
+	}
 	return nil
 }
 
@@ -55,6 +67,26 @@ func (d *Directory) registerIncarnation(change *IncarnationChange) error {
 	if d.GatewayIncarnations == nil {
 		d.GatewayIncarnations = map[string]*GatewayIncarnation{}
 	}
-	d.GatewayIncarnations[change.Address] = &GatewayIncarnation{Id: change.Id}
+	next := &GatewayIncarnation{Id: change.Id}
+	if d.HasCatalogVersion(CatalogVersion5) {
+		next.Resources, next.Replaced = change.Resources, d.GatewayIncarnations[change.Address].listSurvivors(change.Resources)
+	}
+	d.GatewayIncarnations[change.Address] = next
 	return nil
+}
+
+// listSurvivors returns the processes of an incarnation, which may be nil, that can run beside one that holds successor.
+func (i *GatewayIncarnation) listSurvivors(successor *GatewayResources) []*GatewayResources {
+	survivors := slices.Clone(i.GetReplaced())
+	if i.GetResources() != nil && !i.IsStopped {
+		survivors = append(survivors, i.Resources)
+	}
+	survivors = slices.DeleteFunc(survivors, func(earlier *GatewayResources) bool {
+		return earlier.DirectoryId != 0 && earlier.DirectoryId == successor.GetDirectoryId() ||
+			earlier.ListenerId != 0 && earlier.ListenerId == successor.GetListenerId()
+	})
+	if len(survivors) > maxReplacedGateways {
+		return []*GatewayResources{{}} // No successor has unknown resources, so only an operator ends this entry.
+	}
+	return survivors
 }

@@ -36,3 +36,44 @@ func TestDelayedIncarnationChangesHaveNoEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedGatewayIsAwaitedUnlessSuccessorHasItsResources(t *testing.T) {
+	const address = "gateway"
+	directory := &Directory{CatalogVersion: CatalogVersion5}
+	apply := func(request *UpdateDirectoryRequest, expectedCount int) {
+		t.Helper()
+		err := directory.ApplyIncarnationChanges(request)
+		if replaced := directory.GatewayIncarnations[address].Replaced; err != nil || len(replaced) != expectedCount {
+			t.Fatalf("after %v, the replaced processes are %v, %v; expected %d", request, replaced, err, expectedCount)
+		}
+	}
+	register := func(directoryID, listenerID uint64, expectedCount int) {
+		t.Helper()
+		previousID := directory.GatewayIncarnations[address].GetId()
+		apply(&UpdateDirectoryRequest{RegisterGateway: &IncarnationChange{
+			Address: address, Id: previousID + 1, PreviousId: previousID, Resources: &GatewayResources{DirectoryId: directoryID, ListenerId: listenerID},
+		}}, expectedCount)
+	}
+	stop := func(expectedCount int) {
+		t.Helper()
+		apply(&UpdateDirectoryRequest{StopGateway: &IncarnationChange{Address: address, Id: directory.GatewayIncarnations[address].Id}}, expectedCount)
+		if directory.AwaitsGateway(address) != (expectedCount > 0) {
+			t.Fatalf("AwaitsGateway is %t after a stop with %d replaced processes", directory.AwaitsGateway(address), expectedCount)
+		}
+	}
+	register(1, 1, 0)
+	register(1, 2, 0) // after a reboot
+	register(2, 2, 0) // on an empty disk
+	stop(0)
+	register(3, 3, 0) // on another machine, after a stop
+	register(4, 4, 1) // on another machine, without one
+	stop(1)
+	register(3, 5, 0) // The replaced one returns.
+	for count := range maxReplacedGateways {
+		register(0, 0, count+1)
+	}
+	register(0, 0, 1)
+	apply(&UpdateDirectoryRequest{ForgetReplacedGateways: address}, 0)
+	directory.CatalogVersion = CatalogVersion4
+	register(6, 6, 0)
+}

@@ -1,0 +1,13 @@
+# A delete did not await a gateway that was replaced at its address
+
+**Found by** a model tester. A hung gateway resumed, cut off, and served a file whose delete had answered 204.
+
+**Cause.** A registration overwrote an incarnation that had recorded no stop, since a replacement looked like a restart.
+
+**Fix.** An incarnation names its locked directory and its listener. A successor that holds either proves that it has ended. Otherwise it stays on record, and deletes by hash and revocations are pending until it returns or the operator confirms its end. Refusing the replacement was rejected, because that would also stop its uploads.
+
+Three cases remain: a replacement on a clone of the disk, a process that registered before catalog version 5, and a delete that a replacement confirms before it has registered.
+
+**Test.** `TestReplacedGatewayIsAwaitedUnlessSuccessorHasItsResources`, `TestDeleteAwaitsGatewayThatWasReplacedAtItsAddress` and `TestResourcesFollowDirectoryAndListener`.
+
+**Cost.** After a crash, a gateway that returns with both a new disk and a new kernel or container needs `gateways remove --confirm-stopped`.
