@@ -19,8 +19,8 @@ const (
 	sweepInterval = 5 * time.Minute
 )
 
-// requestRelease has one gateway remove a shard's released references from their files, which are in other shards. If
-// none does, the next sweep removes them.
+// requestRelease has one gateway remove a shard's released references from their files, which are in other shards. A
+// gateway continues after the timeout. If none is reached, the next sweep removes them.
 func (c *coordinator) requestRelease(ctx context.Context, shard uint32) {
 	callAnyGateway(ctx, c, wire.ReleaseReferences, &wire.ShardRequest{Shard: shard}, releaseTimeout)
 }

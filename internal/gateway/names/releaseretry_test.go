@@ -1,12 +1,15 @@
 package names
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -32,6 +35,42 @@ func TestFailedReleaseIsRetriedBeforeNextSweep(t *testing.T) {
 			if time.Sleep(releaseRetryInterval * 9 / 10); scanCount.Load() != expected {
 				t.Fatalf("the shard got %d scans in %d periods; expected %d", scanCount.Load(), index+1, expected)
 			}
+		}
+	})
+}
+
+func TestReleaseCommitsConcurrentlyAndOutlastsItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount, commitTime = 64, time.Second
+		var isForgotten atomic.Bool
+		mux := link.NewMux()
+		wire.ScanNames.Handle(mux, func(context.Context, *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
+			page := &wire.ScanNamesResponse{}
+			for index := range 256 {
+				value, _ := proto.Marshal(&wire.FileReference{FileId: bytes.Repeat([]byte{byte(index)}, 32)})
+				page.Values = append(page.Values, value)
+			}
+			return page, nil
+		})
+		wire.ApplyName.Handle(mux, func(ctx context.Context, request *wire.ApplyNameRequest) (*wire.NameResult, error) {
+			if !syncutil.Sleep(ctx, commitTime) {
+				return nil, ctx.Err()
+			}
+			isForgotten.CompareAndSwap(false, len(request.Command.GetSettleReferences().Forgotten) == 256)
+			return &wire.NameResult{}, nil
+		})
+		store := &Store{ctx: t.Context(), config: Config{Logger: slog.New(slog.DiscardHandler)}}
+		var shards []*shard
+		for range shardCount {
+			shards = append(shards, &shard{leader: mux, released: make(chan struct{}, 1)})
+		}
+		store.shards.Store(&shards)
+		go store.releaseOnDemand(shards[0])
+		ctx, cancel := context.WithTimeout(t.Context(), commitTime/2)
+		defer cancel()
+		err := store.serveRelease(ctx, shards[0])
+		if time.Sleep(3 * commitTime); err == nil || !isForgotten.Load() {
+			t.Fatalf("the request returned %v, and isForgotten is %t; expected a timeout, and the release after it", err, isForgotten.Load())
 		}
 	})
 }

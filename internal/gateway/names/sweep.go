@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -42,7 +43,7 @@ func (s *Store) releaseOnDemand(shard *shard) {
 // RegisterHandlers lets a shard's leader have its shard swept, the references of its expired versions released, and its takedowns finished.
 func (s *Store) RegisterHandlers(mux *link.Mux) {
 	wire.AdvanceTakedown.Handle(mux, s.serveTakedownStep)
-	s.handleShardTask(mux, wire.ReleaseReferences, s.releaseReferences)
+	s.handleShardTask(mux, wire.ReleaseReferences, s.serveRelease)
 	s.handleShardTask(mux, wire.SweepShard, func(ctx context.Context, shard *shard) error {
 		cutoffs, err := s.recordClock(ctx, shard)
 		if err == nil {
@@ -53,6 +54,15 @@ func (s *Store) RegisterHandlers(mux *link.Mux) {
 		}
 		return err
 	})
+}
+
+// serveRelease continues in the background what the leader's timeout or an error leaves.
+func (s *Store) serveRelease(ctx context.Context, shard *shard) error {
+	err := s.releaseReferences(ctx, shard)
+	if err != nil {
+		syncutil.Notify(shard.released)
+	}
+	return err
 }
 
 func (s *Store) handleShardTask(mux *link.Mux, method link.Method[wire.ShardRequest, wire.Empty], run func(context.Context, *shard) error) {
@@ -143,12 +153,19 @@ func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
 			groups[fileShard] = append(groups[fileShard], entry)
 		}
 		var removed []*wire.FileReference
+		var mutex sync.Mutex
+		var commits sync.WaitGroup
 		for fileShard, group := range groups {
-			settleErr := fileShard.settleReferences(ctx, &wire.SettleReferences{Removed: group})
-			if err = errors.Join(err, settleErr); settleErr == nil {
-				removed = append(removed, group...)
-			}
+			commits.Go(func() {
+				settleErr := fileShard.settleReferences(ctx, &wire.SettleReferences{Removed: group})
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err = errors.Join(err, settleErr); settleErr == nil {
+					removed = append(removed, group...)
+				}
+			})
 		}
+		commits.Wait()
 		if len(removed) > 0 {
 			err = errors.Join(err, nameShard.settleReferences(ctx, &wire.SettleReferences{Forgotten: removed}))
 		}
