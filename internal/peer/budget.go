@@ -56,6 +56,8 @@ type trafficBudget struct {
 	UpdatedAt    time.Time `json:"updated_at"`
 
 	restriction restriction
+	// lastChargeTime has a monotonic reading. It is zero before this process's first charge.
+	lastChargeTime time.Time
 }
 
 type budgetFile struct {
@@ -81,12 +83,18 @@ func (b *trafficBudget) setCap(monthlyBytes int64) {
 	}
 }
 
-// chargeBytes drains the bucket up to now, adds byteCount and updates the restriction. It uses the wall clock, because
-// the monotonic one stops while the computer sleeps. A clock that is set back drains nothing.
+// chargeBytes drains the bucket up to now, adds byteCount and updates the restriction. UpdatedAt advances by the
+// monotonic clock, or to the wall clock if that is later, as after sleep. It never goes back, so no period drains twice.
 func (b *trafficBudget) chargeBytes(byteCount int64, now time.Time) {
-	now = now.Round(0)
-	drainedBytes := max(now.Sub(b.UpdatedAt).Seconds(), 0) * b.getDailyBytes() / secondsPerDay
-	b.SpentBytes, b.UpdatedAt = max(b.SpentBytes-drainedBytes, 0), now
+	updatedAt := b.UpdatedAt.Round(0)
+	if !b.lastChargeTime.IsZero() {
+		updatedAt = updatedAt.Add(max(now.Sub(b.lastChargeTime), 0))
+	}
+	if now.After(updatedAt) {
+		updatedAt = now.Round(0)
+	}
+	drainedBytes := updatedAt.Sub(b.UpdatedAt).Seconds() * b.getDailyBytes() / secondsPerDay
+	b.SpentBytes, b.UpdatedAt, b.lastChargeTime = max(b.SpentBytes-drainedBytes, 0), updatedAt, now
 	if b.MonthlyBytes > 0 {
 		b.SpentBytes += float64(byteCount)
 	}

@@ -171,6 +171,7 @@ func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryReque
 	// A pack can fail or recover during the listing.
 	wasIncomplete := d.store.HasUnavailablePack(request.Shard)
 	response := &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard), DamagedVolumes: d.store.ListDamagedVolumes(request.Shard)}
+	response.StagedPlacements = d.store.ListStagedPlacements(request.Shard)
 	response.IsIncomplete = wasIncomplete || d.store.HasUnavailablePack(request.Shard)
 	return response, nil
 }

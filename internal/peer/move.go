@@ -106,8 +106,11 @@ func (m *Move) copyLockedFiles(ctx context.Context, reportProgress func(float64)
 			return err
 		}
 	}
-	// A second pass reads the disk rather than the cache, unless the peer is small.
+	// The second pass also displaces the drive's own cache.
 	for index, path := range paths {
+		if err := fsutil.EvictCache(filepath.Join(m.Destination, path)); err != nil {
+			return err
+		}
 		if checksum, err := streamFile(filepath.Join(m.Destination, path), meter); err != nil {
 			return err
 		} else if checksum != checksums[index] {
@@ -208,7 +211,7 @@ func (m *Move) Activate() error {
 func (m *Move) RemoveSource() error {
 	return clearDirectory(m.Source, func() error {
 		// The identities go first. Without one, no peer can have run since an interrupted removal.
-		if hasFile(m.Source, IdentityFileName) || readIdentityCopy(m.Source) != nil {
+		if HasIdentity(m.Source) {
 			_, digest, err := m.describeSource()
 			if err != nil || !bytes.Equal(digest, m.SourceDigest) || !m.hasSourceKey(filepath.Join(m.Destination, IdentityFileName)) {
 				return errors.Join(err, errors.New("they have changed since they were copied"))

@@ -322,6 +322,7 @@ func (d *daemon) getSpec() *wire.PeerSpec {
 		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
 		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.getSustainedUplink(),
 		ProgramVersion: buildinfo.GetVersion(), Platform: buildinfo.GetPlatform(), AcceptsUpdates: d.updater.Updates != nil && !status.DeclinesUpdates,
+		IsOnTrial: d.isOnTrial,
 	}
 }
 
@@ -342,3 +343,16 @@ func (d *daemon) serve(ctx context.Context, invitationText string, invitation *i
 
 // Inspect verifies every copy in a data directory. It reads only the disk, and a peer may be running.
 func Inspect(dataDirectory string) ([]pack.CopyStatus, error) { return pack.Inspect(dataDirectory) }
+
+// EvictPacks makes the next Inspect read the disk instead of the page cache. It leaves errors for that call to report.
+func EvictPacks(dataDirectory string) {
+	paths, _ := pack.ListDurableFiles(dataDirectory)
+	for _, path := range paths {
+		_ = fsutil.EvictCache(filepath.Join(dataDirectory, path))
+	}
+}
+
+// HasIdentity reports whether directory has a peer's identity, or the copy from which a start restores it.
+func HasIdentity(directory string) bool {
+	return hasFile(directory, IdentityFileName) || readIdentityCopy(directory) != nil
+}

@@ -170,3 +170,20 @@ func TestFallbackGatewayReconnectsPeerThatKnowsNoLiveGateway(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	c.waitForLinks(c.addresses[1])
 }
+
+func TestCorrectionOfClockThatWasBehindRefillsNothing(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		start, budget := time.Now(), trafficBudget{MonthlyBytes: minMonthlyTrafficBytes}
+		budget.chargeBytes(testDailyBytes, start)
+		if isRestarted {
+			budget.lastChargeTime = time.Time{}
+		}
+		budget.chargeBytes(0, testutil.ShiftWallClock(t, start, -24*time.Hour))
+		for _, step := range []struct{ elapsed, offset time.Duration }{{3 * time.Hour, -24 * time.Hour}, {6 * time.Hour, 0}} {
+			budget.chargeBytes(0, testutil.ShiftWallClock(t, start.Add(step.elapsed), step.offset))
+			if expected := testDailyBytes * step.elapsed.Hours() / 24; budget.getRemainingBytes() != expected {
+				t.Fatalf("%g bytes remain after %v; expected %g", budget.getRemainingBytes(), step.elapsed, expected)
+			}
+		}
+	}
+}

@@ -78,6 +78,15 @@ func SyncDirectory(path string) error {
 	return nil
 }
 
+// EvictCache removes the synced bytes of a file from the page cache, so that the next read shows what the disk has.
+// The caller must not have the file open.
+func EvictCache(path string) error {
+	if err := evictCache(path); err != nil {
+		return &fs.PathError{Op: "evict from the page cache", Path: path, Err: err}
+	}
+	return nil
+}
+
 // LockDirectory creates the directory if necessary and locks it exclusively, without waiting.
 // The operating system releases the lock when the process ends.
 func LockDirectory(path string) (unlock func() error, err error) {

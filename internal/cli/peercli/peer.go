@@ -262,6 +262,7 @@ func inspectPeer(command *cobra.Command, dataDirectory string) error {
 		FileID string `json:"file_id"`
 		Intact bool   `json:"intact"`
 	}
+	peer.EvictPacks(dataDirectory)
 	statuses, err := peer.Inspect(dataDirectory)
 	if err != nil {
 		return err
@@ -279,5 +280,13 @@ func inspectPeer(command *cobra.Command, dataDirectory string) error {
 		fmt.Fprintln(&text, status.FileID, state)
 	}
 	fmt.Fprintf(&text, "%d copies, %d damaged\n", len(copies), damagedCount)
-	return cliutil.PrintResult(command, map[string]any{"copies": copies}, text.String())
+	switch err := cliutil.PrintResult(command, map[string]any{"copies": copies}, text.String()); {
+	case err != nil:
+		return err
+	case damagedCount > 0:
+		return cliutil.WithExitCode(cliutil.ExitCorrupt, fmt.Errorf("%d of the %d copies in %s are damaged or missing", damagedCount, len(copies), dataDirectory))
+	case !peer.HasIdentity(dataDirectory):
+		return cliutil.WithExitCode(cliutil.ExitNotFound, fmt.Errorf("%s is not a peer's data directory: it has no %s", dataDirectory, peer.IdentityFileName))
+	}
+	return nil
 }

@@ -431,7 +431,10 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 		peer.RecordCopyRead(time.Since(start))
 		finishTransfer(int64(len(sealed)))
 	}(time.Now())
-	request := &wire.ReadRequest{VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize())}
+	request := &wire.ReadRequest{
+		VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize()),
+		IsVerification: j.request.DestinationPeerId == 0,
+	}
 	err = peer.GuardCall(ctx, peerwrite.BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		if j.getUrgency() == health.CopyLast {
 			// A nearer deadline makes photos late; see journal/repair-priority.md.

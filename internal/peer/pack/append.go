@@ -253,6 +253,7 @@ func (p *pack) registerWrite(w *write) {
 	if p.writes == nil {
 		p.writes = map[writeKey]*write{}
 	}
+	p.store.handles.addWriteCount(p.path, 1)
 	if p.writes[w.key] = w; w.target.size > wire.PartSize {
 		p.store.scheduleMaintenance(p)
 	}
@@ -263,6 +264,7 @@ func (p *pack) unregisterWrite(w *write) {
 	if p.writes[w.key] == w {
 		delete(p.writes, w.key)
 		p.store.writeCount.Add(-1)
+		p.store.handles.addWriteCount(p.path, -1)
 	}
 	p.releaseUnwrittenBytes(w, w.unwrittenBytes)
 }

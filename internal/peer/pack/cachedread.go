@@ -12,7 +12,7 @@ import (
 // It compares no checksum. Append and Read check the bytes that they bring into the cache, the scrubber checks all, and
 // the gateway authenticates every chunk and reports a damaged copy.
 func (s *Store) ReadCached(request *wire.ReadRequest) (data []byte, ok bool) {
-	if len(request.FileId) != len(crypt.FileID{}) || request.Offset < 0 || request.Length < 0 || request.Length > wire.PartSize {
+	if request.IsVerification || len(request.FileId) != len(crypt.FileID{}) || request.Offset < 0 || request.Length < 0 || request.Length > wire.PartSize {
 		return nil, false
 	}
 	if !s.closeMu.TryRLock() {

@@ -93,10 +93,7 @@ func (p *pack) syncRecords(file File, records []record) error {
 	if err := p.log.writeRecords(file, records, p.allocateBlock); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
-		p.mu.Lock()
-		p.syncEpoch++
-		p.mu.Unlock()
+	if err := p.syncFile(file); err != nil {
 		return err
 	}
 	if err := p.syncDirectory(); err != nil {
@@ -104,6 +101,17 @@ func (p *pack) syncRecords(file File, records []record) error {
 	}
 	_ = p.log.advance(file, len(records))
 	return nil
+}
+
+// syncFile requires commitLock, or writeMu exclusively.
+func (p *pack) syncFile(file File) error {
+	err := file.Sync()
+	if err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.syncEpoch++
+	}
+	return err
 }
 
 // syncDirectory requires commitLock, or writeMu exclusively.

@@ -150,6 +150,10 @@ func (c *compaction) copyEntries(ctx context.Context) error {
 
 // copyUnfinishedFiles requires writeMu exclusively, which keeps the writes unchanged.
 func (c *compaction) copyUnfinishedFiles(ctx context.Context) error {
+	// Only the old file can report that it has lost a part. A failure ends the writes at their commit.
+	if len(c.pack.writes) > 0 {
+		_ = c.pack.withFile(c.pack.syncFile)
+	}
 	for _, w := range c.pack.writes {
 		target := w.target
 		if target.offset == 0 {

@@ -22,6 +22,8 @@ type FileSystem interface {
 	ListDirectory(path string) ([]string, error)
 	SyncDirectory(path string) error
 	GetFreeBytes(path string) (int64, error)
+	// EvictCache makes the next read of a synced file that is not open come from the disk.
+	EvictCache(path string) error
 }
 
 // File is an open file. Its methods may be called concurrently.
@@ -113,6 +115,9 @@ func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
 
 // SyncDirectory implements FileSystem.
 func (OSFileSystem) SyncDirectory(path string) error { return fsutil.SyncDirectory(path) }
+
+// EvictCache implements FileSystem.
+func (OSFileSystem) EvictCache(path string) error { return fsutil.EvictCache(path) }
 
 // GetFreeBytes implements FileSystem.
 func (OSFileSystem) GetFreeBytes(path string) (int64, error) {

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// maxOpenFiles bounds the pack files that stay open. Files in use are never closed, so concurrent requests may exceed it.
+// maxOpenFiles bounds the pack files that stay open. Files in use or with unfinished writes are never closed, so requests may exceed it.
 const maxOpenFiles = 64
 
 type handle struct {
@@ -19,6 +19,16 @@ type handleCache struct {
 	fileSystem FileSystem
 	mu         sync.Mutex
 	handles    []*handle // least recently used first
+	// writeCounts has the number of unfinished writes by path. Only the descriptor that wrote their parts is sure to report a lost one.
+	writeCounts map[string]int
+}
+
+func (c *handleCache) addWriteCount(path string, delta int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writeCounts[path] += delta; c.writeCounts[path] == 0 {
+		delete(c.writeCounts, path)
+	}
 }
 
 // acquire opens path, or shares the open file. The caller must release the handle.
@@ -64,7 +74,7 @@ func (c *handleCache) unpin(released *handle) (isOverLimit bool) {
 
 func (c *handleCache) release(released *handle) {
 	if c.unpin(released) {
-		c.closeFirst(func(h *handle) bool { return h.userCount == 0 })
+		c.closeFirst(func(h *handle) bool { return h.userCount == 0 && c.writeCounts[h.path] == 0 })
 	}
 }
 
@@ -88,6 +98,6 @@ func (c *handleCache) closeFirst(matches func(*handle) bool) bool {
 	evicted := c.handles[i]
 	c.handles = slices.Delete(c.handles, i, i+1)
 	c.mu.Unlock()
-	_ = evicted.Close() // Nothing is acknowledged before a sync, which reports write errors.
+	_ = evicted.Close() // No unfinished write depends on this descriptor.
 	return true
 }

@@ -7,13 +7,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
-// CopyStatus is the result of verifying one stored copy.
+// CopyStatus is the result of verifying one stored copy. One that only the index copy lists is not intact.
 type CopyStatus struct {
 	FileID crypt.FileID
 	Intact bool
@@ -51,7 +53,14 @@ func (i *Inspector) Inspect(dataDirectory string) ([]CopyStatus, error) {
 	}
 	copies, reusable := []CopyStatus{}, map[string]inspectedPack{}
 	lastReusableTime := time.Now().Add(-modificationTimeResolution)
-	for _, name := range names {
+	// An index copy reveals a pack that is absent.
+	for index, name := range names {
+		if stem, isIndexCopy := strings.CutSuffix(name, indexCopySuffix); isIndexCopy {
+			names[index] = stem + packSuffix
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		volumeID, ok := parsePackName(name)
 		if !ok {
 			continue
@@ -84,15 +93,18 @@ func isUnchanged(last, current fs.FileInfo) bool {
 }
 
 func inspectPackFile(path string, volumeID uint64) ([]CopyStatus, error) {
-	// The open file stays consistent when a compaction renames another over it.
-	file, err := openForInspection(path)
-	if err != nil {
-		return nil, err
-	}
+	// The index copy is read first, so that a running peer cannot make it newer than the pack.
 	var saved []record
 	if indexCopy, err := os.Open(getIndexCopyPath(path)); err == nil {
 		saved, _ = readIndexCopy(indexCopy, volumeID) // The records before an error are usable.
 		_ = indexCopy.Close()
+	}
+	// The open file stays consistent when a compaction renames another over it.
+	file, err := openForInspection(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(index).listLostCopies(saved), nil
+	} else if err != nil {
+		return nil, err
 	}
 	copies, err := inspectPack(zeroFillingReader{file, osFile{fsutil.RandomFile{File: file}}.GetSize}, volumeID, saved)
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -139,7 +151,21 @@ func inspectPack(file io.ReaderAt, volumeID uint64, saved []record) ([]CopyStatu
 			copies = append(copies, CopyStatus{FileID: entry.fileID, Intact: isIntact[entry.offset]})
 		}
 		if !hasNewFailure {
-			return copies, nil
+			return append(copies, loaded.listLostCopies(saved)...), nil
 		}
 	}
+}
+
+// listLostCopies returns the copies that an index copy lists, and that the index has neither stored nor removed.
+func (x *index) listLostCopies(saved []record) (copies []CopyStatus) {
+	expected := buildIndex(slices.Clone(saved))
+	if x.hasDrop && !expected.isDropped(x.droppedPlacement) {
+		return nil
+	}
+	for _, r := range expected.entries {
+		if entry := x.findEntry(r.fileID); hasExtent(r) && isLaterCopy(r, entry) && (!hasExtent(entry) || entry.generation != r.generation) {
+			copies = append(copies, CopyStatus{FileID: r.fileID})
+		}
+	}
+	return copies
 }

@@ -35,3 +35,17 @@ func TestInspectorReusesOnlyUnchangedPacks(t *testing.T) {
 	f.damageFile(second, 99)
 	inspectAt(recent, CopyStatus{first.id, false}, CopyStatus{second.id, false})
 }
+
+func TestInspectReportsCopiesOfEmptyOrAbsentPack(t *testing.T) {
+	f, kept, removed := newDiskFixture(t), makeFile(1, 1, 100), makeFile(2, 2, 100)
+	f.storeFiles(kept, removed)
+	testutil.RequireNoError(t, f.removeFile(removed))
+	path := f.getPack(testVolume).path
+	f.Close()
+	for _, damage := range []func(string) error{func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
+		testutil.RequireNoError(t, damage(path))
+		if copies, err := Inspect(f.dataDirectory); err != nil || !slices.Equal(copies, []CopyStatus{{kept.id, false}}) {
+			t.Fatalf("Inspect returned %v, %v; expected one copy that is not intact", copies, err)
+		}
+	}
+}

@@ -62,8 +62,23 @@ func (p *pack) setContent(content *packContent) {
 	p.fileEpoch++
 }
 
-// recoverFile reads the pack, and syncs records above the watermark, which a killed process may have left in the page cache.
+var errUnsyncedRecords = errors.New("the page cache may have records that the disk lacks")
+
+// recoverFile reads the pack. Records above the watermark count only as they are on the disk: a killed process may have
+// left them in the page cache, and after a failed sync they stay readable there although no later sync writes them.
 func (p *pack) recoverFile() (*packContent, error) {
+	content, err := p.recoverContent(false)
+	if !errors.Is(err, errUnsyncedRecords) {
+		return content, err
+	}
+	if err := p.store.fileSystem.EvictCache(p.path); err != nil {
+		return nil, err
+	}
+	return p.recoverContent(true)
+}
+
+// recoverContent syncs records above the watermark. Unless isEvicted is set, it then fails with errUnsyncedRecords.
+func (p *pack) recoverContent(isEvicted bool) (*packContent, error) {
 	file, err := p.store.fileSystem.Open(p.path)
 	if err != nil {
 		return nil, err
@@ -78,6 +93,10 @@ func (p *pack) recoverFile() (*packContent, error) {
 	}
 	log := &content.log
 	switch slotCount := uint64(log.nextSlot); {
+	case slotCount > log.syncedSlotCount && !isEvicted:
+		if err = file.Sync(); err == nil || IsDiskFull(err) {
+			err = errUnsyncedRecords
+		}
 	case slotCount > log.syncedSlotCount:
 		if err = errors.Join(log.writeRecords(file, nil, nil), file.Sync()); err == nil {
 			_ = log.advance(file, 0)

@@ -22,14 +22,12 @@ const (
 	stagingTimeout = time.Hour
 
 	// A pack with at most smallPackBytes of live data is compacted for any garbage. A larger one is compacted when
-	// garbage exceeds 1/garbageDivisor of its live data, or when the store lacks space.
+	// garbage exceeds 1/garbageDivisor of its live data or could not be erased, or when the store lacks space.
 	smallPackBytes = 32 << 20
 	garbageDivisor = 16
 	// A compaction waits one second per compactionBytesPerSecond of live data, which batches deletes and bounds the
 	// rate at which one pack is rewritten.
 	compactionBytesPerSecond = 8 << 20
-
-	holeAlignment = 4096
 )
 
 // pendingWork is what maintenance has yet to do for a pack.
@@ -41,6 +39,10 @@ type pendingWork struct {
 	needsPunch       bool
 	needsRewrite     bool // the index on disk is damaged
 	hasUnsavedDamage bool
+	// hasUnerasedGarbage is set after a failed erasure, which a compaction replaces.
+	hasUnerasedGarbage bool
+	// erasedSpans are the unused ranges of the file that the last erasure left without data.
+	erasedSpans map[span]bool
 }
 
 // noteGarbage requires mu.
@@ -216,44 +218,6 @@ func (p *pack) computeLiveBytes() (liveBytes int64) {
 	return liveBytes
 }
 
-// punchHoles returns garbage to the file system without needing free space. Compaction covers for a failure.
-func (p *pack) punchHoles() {
-	p.writeMu.RLock()
-	defer p.writeMu.RUnlock()
-	p.punchGarbage()
-}
-
-// punchGarbage is punchHoles for a caller that holds writeMu.
-func (p *pack) punchGarbage() {
-	var spans []span
-	p.lockCommits()
-	p.mu.Lock()
-	if p.pendingWork.needsPunch && p.size > 0 && p.failure == nil {
-		p.visitLiveSpans(func(live span) { spans = append(spans, live) })
-		spans, p.pendingWork.needsPunch = append(spans, span{p.size, 0}), false
-	}
-	p.mu.Unlock()
-	// A file that was restored underneath has other offsets, and an unsynced rename may be undone.
-	isSafe := len(spans) > 0 && p.withFile(p.checkUnchanged) == nil && p.syncDirectory() == nil
-	p.unlockCommits()
-	if !isSafe {
-		return
-	}
-	slices.SortFunc(spans, func(left, right span) int { return cmp.Compare(left.offset, right.offset) })
-	_ = p.withFile(func(file File) error {
-		var liveEnd int64
-		for _, live := range spans {
-			if start, end := alignUp(liveEnd, holeAlignment), live.offset/holeAlignment*holeAlignment; start < end {
-				if err := file.PunchHole(start, end-start); err != nil {
-					return err
-				}
-			}
-			liveEnd = max(liveEnd, live.offset+live.length)
-		}
-		return nil
-	})
-}
-
 func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	p.writeMu.RLock()
 	p.lockCommits()
@@ -267,7 +231,7 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	p.unlockCommits()
 	p.writeMu.RUnlock()
 
-	shouldCompact := garbageBytes > 0 && (liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isUsingRepairReserve())
+	shouldCompact := garbageBytes > 0 && (pending.hasUnerasedGarbage || liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isUsingRepairReserve())
 	if !shouldCompact && !pending.needsRewrite {
 		return false, nil
 	}

@@ -14,6 +14,8 @@ import (
 
 const sectorSize = 512
 
+var errWriteBack = errors.New("write-back error")
+
 // memoryFileSystem is one directory that separates synced from unsynced state.
 type memoryFileSystem struct {
 	mu            sync.Mutex
@@ -33,6 +35,10 @@ type memoryInode struct {
 	size, syncedSize       int64
 	// badOffset, unless 0, is one more than the offset of a byte whose read fails.
 	badOffset int64
+	// cachedSectors are readable, but no sync writes them.
+	cachedSectors map[int64]bool
+	// hasWriteError fails the next sync.
+	hasWriteError bool
 }
 
 func newMemoryFileSystem() *memoryFileSystem {
@@ -92,7 +98,7 @@ func (m *memoryFileSystem) losePower(random *rand.Rand) *memoryFileSystem {
 				}
 			}
 		}
-		result.files[path] = &memoryInode{sectors, maps.Clone(sectors), size, size, 0}
+		result.files[path] = &memoryInode{sectors, maps.Clone(sectors), size, size, 0, nil, false}
 	}
 	result.synced = maps.Clone(result.files)
 	return result
@@ -231,12 +237,27 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (byteCount int, err erro
 	return byteCount, err
 }
 
-// Sync discards new sectors after errInjected, as Linux may after a failed sync.
+// Sync discards new sectors after errInjected, as Linux may after a failed sync. After errWriteBack it keeps them in the cache.
 func (f *memoryFile) Sync() error {
 	err := f.execute("sync", func() error {
+		if f.inode.hasWriteError {
+			f.inode.hasWriteError = false
+			return errInjected
+		}
 		f.inode.syncedSectors, f.inode.syncedSize = maps.Clone(f.inode.sectors), f.inode.size
+		maps.DeleteFunc(f.inode.syncedSectors, func(index int64, _ []byte) bool { return f.inode.cachedSectors[index] })
 		return nil
 	})
+	if errors.Is(err, errWriteBack) {
+		f.fileSystem.update(func() {
+			f.inode.cachedSectors = map[int64]bool{}
+			for index := range f.inode.sectors {
+				if f.inode.syncedSectors[index] == nil {
+					f.inode.cachedSectors[index] = true
+				}
+			}
+		})
+	}
 	if errors.Is(err, errInjected) {
 		f.fileSystem.update(func() {
 			maps.DeleteFunc(f.inode.sectors, func(index int64, _ []byte) bool {
@@ -286,4 +307,19 @@ func (f *memoryFile) Close() error {
 		}
 	})
 	return nil
+}
+
+// EvictCache discards the sectors that a failed sync has left only in the cache.
+func (m *memoryFileSystem) EvictCache(path string) error {
+	return m.execute("evict", path, func() error {
+		if inode := m.files[path]; inode != nil {
+			for index := range inode.cachedSectors {
+				if inode.sectors[index] = inode.syncedSectors[index]; inode.sectors[index] == nil {
+					delete(inode.sectors, index)
+				}
+			}
+			inode.cachedSectors = nil
+		}
+		return nil
+	})
 }

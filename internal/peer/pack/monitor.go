@@ -104,6 +104,11 @@ func (m *monitor) GetFreeBytes(path string) (int64, error) {
 	return m.inner.GetFreeBytes(path)
 }
 
+func (m *monitor) EvictCache(path string) error {
+	defer m.reads.release(m.reads.acquire())
+	return m.inner.EvictCache(path)
+}
+
 type monitoredFile struct {
 	File
 	monitor *monitor

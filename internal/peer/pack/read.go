@@ -37,6 +37,10 @@ func (s *Store) Read(request *wire.ReadRequest) (data []byte, err error) {
 	if p == nil {
 		return nil, link.Errorf(link.CodeNotFound, "volume %016x is not stored", request.VolumeId)
 	}
+	if request.IsVerification {
+		// A pack that fails to load still serves what was readable, and one that is gone fails the read.
+		_ = p.reloadIfReplaced()
+	}
 	return p.readRange(fileID, request.Offset, request.Length, nil)
 }
 

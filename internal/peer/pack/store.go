@@ -135,7 +135,7 @@ func newStore(dataDirectory string, options Options) (*Store, error) {
 	}
 	s.SetQuota(options.QuotaBytes)
 	s.SetKeptFreeBytes(options.KeptFreeBytes)
-	s.handles.fileSystem = s.fileSystem
+	s.handles.fileSystem, s.handles.writeCounts = s.fileSystem, map[string]int{}
 	if err := s.findPacks(); err != nil {
 		s.closeFiles()
 		return nil, fmt.Errorf("open pack directory %s: %w", directory, err)

@@ -28,11 +28,15 @@ func replaceExecutable(newPath, executable string) error {
 		_ = os.Link(executable, getPreviousPath(executable)) // A file system without links only lacks Revert.
 		return fsutil.Rename(newPath, executable)
 	}
-	// Windows can rename, but not replace or delete, the file of a running program.
-	if err := fsutil.Rename(executable, getPreviousPath(executable)); err != nil {
+	return replaceInTwoRenames(newPath, executable, fsutil.Rename)
+}
+
+// replaceInTwoRenames is for Windows, which can rename, but not replace or delete, the file of a running program.
+func replaceInTwoRenames(newPath, executable string, rename func(oldPath, newPath string) error) error {
+	if err := rename(executable, getPreviousPath(executable)); err != nil {
 		return err
 	}
-	if err := fsutil.Rename(newPath, executable); err != nil {
+	if err := rename(newPath, executable); err != nil {
 		return errors.Join(err, Revert(executable))
 	}
 	return nil

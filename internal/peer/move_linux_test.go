@@ -1,0 +1,43 @@
+package peer
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+// isLastPageCached starts no read.
+func isLastPageCached(t *testing.T, file *os.File, size int) bool {
+	var status unix.Cachestat_t
+	if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(size - 1), Len: 1}, &status, 0); err != nil {
+		t.Skipf("cachestat is unavailable: %v", err)
+	}
+	return status.Cache > 0
+}
+
+func TestMoveReadsBackFromDisk(t *testing.T) {
+	const size = 64 << 20 // exceeds the readahead
+	m, _ := prepareMove(t)
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(m.Destination, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("tmpfs has no disk behind its cache")
+	}
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(m.Source, movedPackPath), bytes.Repeat([]byte{1}, size), 0o600))
+	isEvicted := false
+	testutil.RequireNoError(t, m.CopyFiles(t.Context(), func(fraction float64) {
+		if fraction > 0.5 && !isEvicted {
+			file, err := os.Open(filepath.Join(m.Destination, movedPackPath))
+			testutil.RequireNoError(t, err)
+			defer file.Close()
+			isEvicted = !isLastPageCached(t, file, size)
+		}
+	}))
+	if !isEvicted {
+		t.Fatal("the end of the new pack stayed in the page cache throughout the read-back")
+	}
+}
