@@ -102,7 +102,7 @@ func (c Controller) Run(ctx context.Context) {
 }
 
 func (c Controller) advancePlan(ctx context.Context, p *storedPlan) error {
-	if slices.ContainsFunc(p.peers, func(peer Peer) bool { return p.mayBeOnTrial(p.progress[peer.ID]) }) {
+	if slices.ContainsFunc(p.peers, p.mayBeOnTrial) {
 		isDistrusted := c.Cluster.ListDistrustedPeers(ctx)
 		for index, peer := range p.peers {
 			p.peers[index].IsDistrusted = peer.IsDistrusted || isDistrusted[peer.ID]

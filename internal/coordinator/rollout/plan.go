@@ -64,9 +64,11 @@ func isUnproven(update *wire.PeerUpdate) bool {
 	return update != nil && (update.State == wire.PeerUpdate_STATE_OFFERED || update.State == wire.PeerUpdate_STATE_UPDATED)
 }
 
-// mayBeOnTrial reports whether a peer is unproven, or has changed its state within the length of a trial.
-func (p *plan) mayBeOnTrial(update *wire.PeerUpdate) bool {
-	return isUnproven(update) || update != nil && p.nowMs-update.ChangedMs < trialSoakTimes*p.rollout.SoakMs
+// mayBeOnTrial reports whether a peer is unproven, has changed its state within the length of a trial, or reports a trial, which
+// counts only the time for which it serves.
+func (p *plan) mayBeOnTrial(peer Peer) bool {
+	update := p.progress[peer.ID]
+	return isUnproven(update) || update != nil && (p.nowMs-update.ChangedMs < trialSoakTimes*p.rollout.SoakMs || peer.IsOnline && peer.Spec.GetIsOnTrial())
 }
 
 func newAuditFailure(peerID uint64) *wire.PeerUpdate {
@@ -79,12 +81,16 @@ func newAuditFailure(peerID uint64) *wire.PeerUpdate {
 func (p *plan) observePeers() (soakedIDs []uint64) {
 	for _, peer := range p.peers {
 		switch update := p.progress[peer.ID]; {
-		case update == nil || !peer.IsOnline || !semver.IsValid(peer.Spec.GetProgramVersion()):
+		case update == nil || !semver.IsValid(peer.Spec.GetProgramVersion()):
+		// The version decides, because a peer that has just started the release declines a repeated offer.
+		case update.State == wire.PeerUpdate_STATE_DECLINED && !p.needsRelease(peer):
+			p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_UPDATED, BootId: peer.BootID})
+		case !peer.IsOnline:
 		case p.needsRelease(peer):
 			if update.State == wire.PeerUpdate_STATE_UPDATED || update.State == wire.PeerUpdate_STATE_HEALTHY {
 				p.setProgress(&wire.PeerUpdate{PeerId: peer.ID, State: wire.PeerUpdate_STATE_OFFERED})
 			}
-		case update.State == wire.PeerUpdate_STATE_HEALTHY && peer.IsDistrusted && p.mayBeOnTrial(update):
+		case update.State == wire.PeerUpdate_STATE_HEALTHY && peer.IsDistrusted && p.mayBeOnTrial(peer):
 			p.setProgress(newAuditFailure(peer.ID))
 		case !isUnproven(update):
 		case update.State == wire.PeerUpdate_STATE_OFFERED || update.BootId != peer.BootID:
@@ -237,7 +243,7 @@ func (p *plan) startStage(next stage, isKept, isHolder map[uint64]bool) {
 func (p *plan) listWithdrawals() (peerIDs []uint64) {
 	for _, peer := range p.peers {
 		update := p.progress[peer.ID]
-		if update.GetState() == wire.PeerUpdate_STATE_FAILED && p.mayBeOnTrial(update) && peer.IsOnline && peer.Spec.GetProgramVersion() == p.rollout.Version {
+		if update.GetState() == wire.PeerUpdate_STATE_FAILED && p.mayBeOnTrial(peer) && peer.IsOnline && peer.Spec.GetProgramVersion() == p.rollout.Version {
 			peerIDs = append(peerIDs, peer.ID)
 		}
 	}

@@ -311,3 +311,28 @@ func TestChurnOnlyDelaysGoodRelease(t *testing.T) {
 		c.expectStates(1000, stateComplete, stateComplete)
 	})
 }
+
+func TestPeerThatDeclinesAfterItsUpdateIsSoakedAndAudited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMockCluster(t, 400, func(peer *Peer) wire.PeerUpdate_State {
+			installRelease(peer)
+			return wire.PeerUpdate_STATE_DECLINED
+		})
+		c.auditResult = wire.AuditResult_AUDIT_RESULT_FAILED.Enum()
+		c.runSoakTimes(12, nil)
+		if c.expectStates(4, stateStopped, stateStopped); c.countVersion(newVersion) != 0 {
+			t.Errorf("%d peers still run the release", c.countVersion(newVersion))
+		}
+	})
+}
+
+func TestReleaseIsWithdrawnThroughoutTrialOfPeerThatIsOftenOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMockCluster(t, 400, installRelease)
+		c.runSoakTimes(2*trialSoakTimes, nil)
+		c.peers[0].Spec.IsOnTrial, c.failsAudits = true, func(Peer) bool { return true }
+		if c.runSoakTimes(2, nil); c.countVersion(oldVersion) != 1 {
+			t.Errorf("%d peers have returned to the previous program; expected the one on trial", c.countVersion(oldVersion))
+		}
+	})
+}

@@ -43,6 +43,7 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 	if len(spec.ProgramVersion) <= wire.MaxVersionBytes && len(spec.Platform) <= wire.MaxPlatformBytes &&
 		wire.ValidateLabel("program_version", spec.ProgramVersion) == nil && wire.ValidateLabel("platform", spec.Platform) == nil {
 		normalized.ProgramVersion, normalized.Platform, normalized.AcceptsUpdates = spec.ProgramVersion, spec.Platform, spec.AcceptsUpdates
+		normalized.IsOnTrial = spec.IsOnTrial
 	}
 	if normalized.Network == "" {
 		normalized.Network = formatPrefix(remoteAddress)
