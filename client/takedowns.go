@@ -64,6 +64,8 @@ type Receipt struct {
 	PendingGateways []PendingGateway `json:"pending_gateways"`
 	// PendingHolders have not confirmed the removal of their encrypted copies.
 	PendingHolders []Copy `json:"pending_holders"`
+	// MayHaveUnrecordedHolders is set if the catalog has had an accepted loss, so that PendingHolders may lack peers.
+	MayHaveUnrecordedHolders bool `json:"may_have_unrecorded_holders,omitempty"`
 }
 
 // TakedownPage is the body of GET /v1/takedowns.

@@ -173,6 +173,9 @@ func formatReceipt(receipt client.Receipt) string {
 		for _, holder := range receipt.PendingHolders {
 			fmt.Fprintf(&text, "  %s  %-9s  %s\n", holder.PeerID, holder.State, cliutil.EscapeText(holder.Peer))
 		}
+		if receipt.MayHaveUnrecordedHolders {
+			text.WriteString("  after the catalog's accepted loss, further peers may have copies; each removes them when it is online\n")
+		}
 	}
 	fmt.Fprintf(&text, "names removed: %d\n", receipt.RemovedNameCount)
 	return text.String()

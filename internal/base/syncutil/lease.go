@@ -20,3 +20,9 @@ func (l *Lease) IsValidAt(now time.Time) bool {
 	// The monotonic clock runs while the process is stopped, but only the wall clock runs while the machine is suspended.
 	return expiry != nil && now.Before(*expiry) && now.UnixNano() < expiry.UnixNano()
 }
+
+// GetAge is time.Since, but includes the time for which the machine was suspended. A step of the wall clock can only lengthen it.
+func GetAge(start time.Time) time.Duration {
+	now := time.Now()
+	return max(now.Sub(start), now.Round(0).Sub(start))
+}

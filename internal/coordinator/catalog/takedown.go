@@ -37,6 +37,16 @@ func ReadTakedown(reader pebble.Reader, fileID []byte) (*wire.TakedownRecord, er
 	return record, nil
 }
 
+// HasTakedowns reports whether any file has had a takedown.
+func HasTakedowns(reader pebble.Reader) (bool, error) {
+	prefix := wire.MakeNameKey(wire.NameTable_NAME_TABLE_TAKEDOWNS)
+	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{LowerBound: prefix, UpperBound: wire.ComputePrefixEnd(prefix)})
+	if err != nil {
+		return false, err
+	}
+	return iterator.First(), iterator.Close()
+}
+
 // FindUnfinishedTakedown returns the first record with HasNames or NeedsGateway whose file ID is above afterFileID, or nil.
 func FindUnfinishedTakedown(reader pebble.Reader, afterFileID []byte) (record *wire.TakedownRecord, err error) {
 	iterator, err := pebbleutil.NewIterator(reader, &pebble.IterOptions{

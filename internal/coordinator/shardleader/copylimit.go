@@ -156,7 +156,7 @@ func (s *slotManager) removeStagedHolder(ctx context.Context, volume *catalog.Vo
 	return err
 }
 
-// discardStagedFiles follows a fence. It only frees disk space, which the peer does by itself later.
+// discardStagedFiles follows a fence. If it fails, the peer's next inventory repeats it.
 func (s *slotManager) discardStagedFiles(ctx context.Context, peerID uint64, request *wire.PlacementRequest) {
 	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
 	defer cancel()

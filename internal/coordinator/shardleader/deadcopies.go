@@ -39,7 +39,7 @@ func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed
 		if dead.IsEmpty() {
 			continue
 		}
-		if err := r.removeListedFiles(ctx, peerID, volumeID, dead); err != nil {
+		if err := r.removeListedFiles(ctx, peerID, volumeID, dead, r.peerClient.selectRecordedFiles); err != nil {
 			failure = fmt.Errorf("remove dead files of volume %016x on peer %016x: %w", volumeID, peerID, err)
 		}
 	}
@@ -47,11 +47,13 @@ func (r *reconciler) removeDeadCopies(ctx context.Context, peerID uint64, listed
 }
 
 // removeListedFiles takes the file IDs from the peer, because the catalog may have purged them.
-func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set) error {
+func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uint64, generations seqset.Set,
+	selectFiles func(holderKey, []*wire.FileEntry) ([]*wire.FileEntry, error),
+) error {
 	request := &wire.ListFilesRequest{VolumeId: volumeID, AfterGeneration: max(generations.GetMinimum(), 1) - 1, IncludesDamaged: true}
 	return r.peerClient.visitRequestedPages(ctx, peerID, request, func(page *wire.ListFilesResponse) error {
 		files := slices.DeleteFunc(page.Files, func(file *wire.FileEntry) bool { return !generations.Contains(file.Generation) })
-		files, err := r.peerClient.selectRecordedFiles(holderKey{volumeID, peerID}, files)
+		files, err := selectFiles(holderKey{volumeID, peerID}, files)
 		if err != nil {
 			return err
 		}

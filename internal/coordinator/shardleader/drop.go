@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -102,7 +103,7 @@ func (r *remover) isReleaseStale(ctx context.Context, volume *catalog.Volume, ho
 	key, recorded := makeHolderKey(volume, holder), listDroppedFiles(volume, holder)
 	var releaseTime time.Time
 	r.guard.evidence.editEntry(key, func(entry *removalEvidence) { releaseTime, entry.releaseTime = entry.releaseTime, time.Time{} })
-	if recorded.IsEmpty() || time.Since(releaseTime) <= evidenceLifetime {
+	if recorded.IsEmpty() || syncutil.GetAge(releaseTime) <= evidenceLifetime {
 		return false, nil
 	}
 	intact, damaged, err := r.peerClient.listStoredFiles(ctx, key)

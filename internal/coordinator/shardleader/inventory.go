@@ -105,7 +105,8 @@ func (r *reconciler) recordInventory(ctx context.Context, peerID uint64, volumeI
 	if err != nil {
 		return readBacks{}, err
 	}
-	if err = r.removeDeadCopies(ctx, peerID, stored); err != nil {
+	r.discardEndedTransfers(ctx, peerID, response.StagedPlacements)
+	if err = errors.Join(r.removeDeadCopies(ctx, peerID, stored), r.removeBlockedCopies(ctx, peerID, stored)); err != nil {
 		err = fmt.Errorf("%w: %w", errFalseInventory, err)
 	}
 	return readBacks{peerID, rechecks, claims}, err

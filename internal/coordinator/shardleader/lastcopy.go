@@ -118,7 +118,7 @@ func (g *removalGuard) selectUsableObservations(key holderKey, observations []ob
 func (g *removalGuard) listRedundantFiles(key holderKey, maxAge time.Duration) seqset.Set {
 	var observations []observation
 	g.evidence.editEntry(key, func(entry *removalEvidence) { observations = slices.Clone(entry.observations) })
-	observations = slices.DeleteFunc(observations, func(result observation) bool { return time.Since(result.time) > maxAge || !g.isConnected(result) })
+	observations = slices.DeleteFunc(observations, func(result observation) bool { return result.isExpired(maxAge) || !g.isConnected(result) })
 	return listIntactFiles(g.selectUsableObservations(key, observations, g.getVolume(key.volumeID).Live))
 }
 

@@ -75,6 +75,7 @@ type Leader struct {
 	*verificationService
 	term        *leaderTerm
 	history     *historyMonitor
+	reconciler  *reconciler
 	maintenance *maintenance
 	// isLoaded is closed once maintenance may run.
 	isLoaded <-chan struct{}
@@ -94,7 +95,7 @@ func New(config Config) *Leader {
 	return &Leader{
 		shardAccess: access, term: term, history: parts.history, maintenance: maintenance, isLoaded: maintenance.startLoading(), nameService: names,
 		checkService: checks, verificationService: &verificationService{checks, maintenance.listPeerVolumes},
-		deleteService: deletes, takedownService: newTakedownService(names, deletes),
+		reconciler: parts.reconciler, deleteService: deletes, takedownService: newTakedownService(names, deletes),
 		uploadService: &uploadService{
 			shardAccess: access, term: term, slots: parts.slots, placer: parts.placer, trimmer: parts.trimmer, nameService: names,
 			growSemaphore: make(chan struct{}, 1),
@@ -111,6 +112,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.maintenance.runner.tasks.Go(func() { l.expireVersions(ctx) })
 	l.maintenance.runner.tasks.Go(func() { l.completeNameIndex(ctx); l.removeBlockedNames(ctx) })
 	l.maintenance.runner.tasks.Go(func() { l.resumeTakedowns(ctx) })
+	l.maintenance.runner.tasks.Go(func() { l.reconciler.removeBlockedCopiesOnDemand(ctx, l.hasUnrecordedCopies) })
 	<-l.isLoaded
 	l.maintenance.run(ctx)
 	// A successor in the same Raft term would let gateways cache an object whose change is still being committed.

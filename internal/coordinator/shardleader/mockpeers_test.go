@@ -535,6 +535,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 			if files := peer.listGenerations(volumeID); !files.IsEmpty() {
 				response.Volumes = append(response.Volumes, &wire.VolumeInventory{VolumeId: volumeID, Generations: []byte(files)})
 			}
+			for _, placement := range slices.Sorted(maps.Keys(peer.packs[volumeID].staged)) {
+				response.StagedPlacements = append(response.StagedPlacements, &wire.PlacementRequest{VolumeId: volumeID, Placement: placement})
+			}
 		}
 		if n.onInventory != nil {
 			n.onInventory(peer)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -31,6 +32,8 @@ type observation struct {
 func (a *shardAccess) beginObservation(peerID uint64) observation {
 	return observation{peerID: peerID, connectionID: a.PeerTable.GetPeer(peerID).ConnectionID, time: time.Now()}
 }
+
+func (o observation) isExpired(maxAge time.Duration) bool { return syncutil.GetAge(o.time) > maxAge }
 
 // isConnected reports whether an observation's peer has stayed online since it began.
 func (a *shardAccess) isConnected(result observation) bool {
@@ -72,7 +75,7 @@ func (c *peerClient) proveParts(ctx context.Context, volumeID uint64, entries []
 	parts.SetLimit(probeWindow)
 	nonce, provenBytes, lastTime := c.drawProofNonce(), make([]atomic.Int64, len(entries)), time.Now()
 	for index, file := range entries {
-		for offset := int64(0); offset < file.SealedSize && ctx.Err() == nil && time.Since(lastTime) <= evidenceLifetime; offset += wire.PartSize {
+		for offset := int64(0); offset < file.SealedSize && ctx.Err() == nil && syncutil.GetAge(lastTime) <= evidenceLifetime; offset += wire.PartSize {
 			request := &wire.ProveRequest{VolumeId: volumeID, File: file, Offset: offset, Length: min(wire.PartSize, file.SealedSize-offset), Nonce: nonce}
 			lastTime = time.Now()
 			parts.Go(func() error {

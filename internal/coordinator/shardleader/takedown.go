@@ -30,12 +30,14 @@ type takedownService struct {
 
 	// hasNames and needsGateway have an element after a command that has left a record with that field set.
 	hasNames, needsGateway chan struct{}
+	// hasUnrecordedCopies has an element after a command for a file that may have such copies.
+	hasUnrecordedCopies chan struct{}
 }
 
 func newTakedownService(names *nameService, deletes *deleteService) *takedownService {
 	return &takedownService{
 		shardAccess: names.shardAccess, nameService: names, deletes: deletes,
-		hasNames: make(chan struct{}, 1), needsGateway: make(chan struct{}, 1),
+		hasNames: make(chan struct{}, 1), needsGateway: make(chan struct{}, 1), hasUnrecordedCopies: make(chan struct{}, 1),
 	}
 }
 
@@ -47,6 +49,9 @@ func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTa
 		}
 	}
 	response, err := readCurrentState(ctx, s.Group, request.BlockedFileId, s.describeTakedown)
+	if request.Command != nil && response.GetMayHaveUnrecordedHolders() {
+		syncutil.Notify(s.hasUnrecordedCopies)
+	}
 	// The command's first attempt may have been another request's, and its delete still be on its way to the gateways.
 	if err == nil && len(response.Tombstones) > 0 && response.Record.Takedown.Stage == wire.Takedown_STAGE_STARTED {
 		err = s.deletes.waitForGateways(ctx)
@@ -87,6 +92,7 @@ func (s *takedownService) describeTakedown(reader pebble.Reader, fileID []byte) 
 		response.Tombstones = append(response.Tombstones, &wire.Tombstone{Epoch: wire.DeleteBoundFlag, FileId: fileID, Generation: bound.Generation})
 	}
 	response.PendingCopies = s.listPendingCopies(record)
+	response.MayHaveUnrecordedHolders = s.Shard.GetMeta().History.GetRollbackTimeMs() != 0
 	return response, err
 }
 

@@ -35,6 +35,8 @@ type Receipt struct {
 	PendingGateways []string
 	// PendingCopies are those whose holders have not confirmed their removal. A lifted takedown has none.
 	PendingCopies []*wire.Copy
+	// MayHaveUnrecordedHolders is set after an accepted loss, whose copies are on no record.
+	MayHaveUnrecordedHolders bool
 }
 
 // takedownRun is one request's view of a file's takedown.
@@ -124,7 +126,7 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 	for _, state := range r.states {
 		receipt.RemovedNameCount += state.Record.RemovedNameCount
 	}
-	receipt.PendingCopies = state.PendingCopies
+	receipt.PendingCopies, receipt.MayHaveUnrecordedHolders = state.PendingCopies, state.MayHaveUnrecordedHolders
 	if takedown.Stage != wire.Takedown_STAGE_STARTED {
 		if !state.Record.NeedsGateway {
 			return receipt, nil

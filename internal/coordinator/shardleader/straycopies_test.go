@@ -1,0 +1,54 @@
+package shardleader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func TestDestinationThatMissedItsDiscardGetsItAtItsReturn(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		volume := s.group.shard.GetVolume(file.volumeID)
+		peerID := s.listPeers(func(peer *mockPeer) bool { return volume.FindPeer(peer.id) == nil })[0]
+		s.setOnline(false, peerID)
+		// Only the first placement can have ended. The second is unknown to this leader.
+		s.editPeers(func(peer *mockPeer) {
+			for _, placement := range []uint32{volume.LastPlacement, volume.LastPlacement + 1} {
+				peer.getPack(file.volumeID).staged[placement] = volume.Live
+			}
+		}, peerID)
+		time.Sleep(time.Minute)
+		s.setOnline(true, peerID)
+		time.Sleep(time.Minute)
+		s.editPeers(func(peer *mockPeer) {
+			if staged := peer.getPack(file.volumeID).staged; len(staged) != 1 || staged[volume.LastPlacement+1].IsEmpty() {
+				s.t.Errorf("the staged placements are %v; expected only %d", staged, volume.LastPlacement+1)
+			}
+		}, peerID)
+	})
+}
+
+func TestTakedownRemovesUnrecordedCopies(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		s.uploadFiles(1, smallFileSize)
+		backup := s.saveShard()
+		lost := s.uploadFiles(2, smallFileSize)
+		absentID := s.listDiskCopies(lost[0])[0]
+		s.acceptLoss(backup, absentID)
+		time.Sleep(time.Minute)
+		leader := s.leader.Load()
+		takedown := &wire.Takedown{FileId: lost[0].id, Number: 1, Stage: wire.Takedown_STAGE_STARTED, FileShard: s.group.shard.GetMeta().Shard}
+		response, err := leader.SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: lost[0].id, Command: &wire.SetTakedown{Takedown: takedown}})
+		s.require(err)
+		if time.Sleep(time.Second); !response.MayHaveUnrecordedHolders || !slices.Equal(s.listDiskCopies(lost[0]), []uint64{absentID}) {
+			s.t.Fatalf("peers %v have copies, and the response is %v; expected only peer %d, and may_have_unrecorded_holders", s.listDiskCopies(lost[0]), response, absentID)
+		}
+		s.setOnline(true, absentID)
+		time.Sleep(time.Minute)
+		s.requireDiskCopies(lost[0])
+		s.requireReadable(3, lost[1])
+	})
+}
