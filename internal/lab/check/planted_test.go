@@ -120,7 +120,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/known.go", "s.config.Files.Confirm(ctx, [32]byte(object.Sha256))", "error(nil)"},
 	}},
 	{"PeerDoesNotSync", RuleAcknowledgement, smallCluster, cutPowerAfterUpload, []SourceEdit{
-		{"internal/peer/pack/commit.go", "err := file.Sync(); err != nil", "err := error(nil); err != nil"},
+		{"internal/peer/pack/commit.go", "err := p.syncFile(file); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"RangeStartsEarly", RuleExactRead, smallCluster, readCachedRange, []SourceEdit{
 		{"internal/gateway/cache/cache.go", "SliceBytes(offset, length int64) []byte {", "SliceBytes(offset, length int64) []byte {\noffset &^= 1"},
