@@ -92,7 +92,9 @@ type Takedown struct {
 	// The gateway's Unix time, or zero if the takedown has not reached STAGE_COMPLETE.
 	CompletedMs int64 `protobuf:"varint,8,opt,name=completed_ms,json=completedMs,proto3" json:"completed_ms,omitempty"`
 	// The file's latest lift, which precedes start unless the stage is STAGE_LIFTED.
-	Lift          *TakedownRequest `protobuf:"bytes,9,opt,name=lift,proto3" json:"lift,omitempty"`
+	Lift *TakedownRequest `protobuf:"bytes,9,opt,name=lift,proto3" json:"lift,omitempty"`
+	// The content's size, or zero if it was not stored at the start. It needs catalog version 5.
+	Size          int64 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Takedown) GetLift() *TakedownRequest {
 		return x.Lift
 	}
 	return nil
+}
+
+func (x *Takedown) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // TakedownRequest describes the client's request that started or lifted a takedown.
@@ -497,7 +506,7 @@ var File_wire_takedown_proto protoreflect.FileDescriptor
 
 const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/takedown.proto\x12\rholdfast.wire\x1a\x13wire/versions.proto\"\xa5\x03\n" +
+	"\x13wire/takedown.proto\x12\rholdfast.wire\x1a\x13wire/versions.proto\"\xb9\x03\n" +
 	"\bTakedown\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x1d\n" +
@@ -508,7 +517,9 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x124\n" +
 	"\x05start\x18\a \x01(\v2\x1e.holdfast.wire.TakedownRequestR\x05start\x12!\n" +
 	"\fcompleted_ms\x18\b \x01(\x03R\vcompletedMs\x122\n" +
-	"\x04lift\x18\t \x01(\v2\x1e.holdfast.wire.TakedownRequestR\x04lift\"W\n" +
+	"\x04lift\x18\t \x01(\v2\x1e.holdfast.wire.TakedownRequestR\x04lift\x12\x12\n" +
+	"\x04size\x18\n" +
+	" \x01(\x03R\x04size\"W\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_STARTED\x10\x01\x12\x12\n" +
