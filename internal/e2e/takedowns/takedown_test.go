@@ -164,6 +164,8 @@ func TestTakedownRemovesEveryNameAndBlocksEveryRouteUntilLifted(t *testing.T) {
 	_, err = service.CompleteMultipartUpload(ctx, wholePart)
 	c.requireS3Error("InvalidPart", err)
 	_, err = service.CompleteMultipartUpload(ctx, halves)
+	c.requireS3Error("NoSuchUpload", err)
+	_, err = service.CompleteMultipartUpload(ctx, c.uploadParts("later halves", content[:partBytes], content[partBytes:]))
 	c.requireS3Error("AccessDenied: the content was taken down", err)
 	c.WaitUntil(func() error {
 		if _, err := c.API.Stat(ctx, computeHash(content[:partBytes])); !errors.Is(err, client.ErrNotFound) {

@@ -130,9 +130,10 @@ type Store struct {
 	// knownBuckets has the buckets that existed when CheckName last asked.
 	knownBuckets sync.Map
 	// publicSnapshot is nil until the first anonymous request.
-	publicSnapshot atomic.Pointer[publicSnapshot]
-	publicScans    singleflight.Group
-	reservations   reservationTable
+	publicSnapshot      atomic.Pointer[publicSnapshot]
+	takedownCompletions singleflight.Group
+	publicScans         singleflight.Group
+	reservations        reservationTable
 	// handovers orders the writes that take over the bytes of one version. failedHandovers has the buckets in which one has failed to.
 	handovers       reservationTable
 	failedHandovers sync.Map

@@ -107,15 +107,21 @@ func (s *Store) sweepShard(ctx context.Context, shard *shard, referenceCutoff, u
 
 func (s *Store) expireUploads(ctx context.Context, shard *shard, cutoff time.Time) error {
 	return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
-		if fields := strings.Split(string(key[1:]), "\x00"); upload.ModifiedMs < cutoff.UnixMilli() {
+		if upload.ModifiedMs < cutoff.UnixMilli() {
 			// The upload may get a part after this scan.
-			abort := &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: fields[0], Key: fields[1], UploadId: fields[2], IdleBeforeMs: new(cutoff.UnixMilli())}
+			abort := newIdleUploadAbort(key, cutoff.UnixMilli())
 			if _, err := s.changeName(ctx, shard, abort, nil); !errors.Is(err, ErrNoUpload) && !errors.Is(err, ErrConditionFailed) {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// newIdleUploadAbort takes a key of the table of uploads.
+func newIdleUploadAbort(key []byte, idleBeforeMs int64) *wire.ChangeName {
+	fields := strings.Split(string(key[1:]), "\x00")
+	return &wire.ChangeName{Kind: wire.ChangeName_KIND_ABORT_UPLOAD, Bucket: fields[0], Key: fields[1], UploadId: fields[2], IdleBeforeMs: &idleBeforeMs}
 }
 
 // readReferences returns the oldest entries of a table of references.

@@ -59,7 +59,11 @@ func (s *Store) readTakedown(ctx context.Context, fileID crypt.FileID) (*takedow
 		store: s, fileID: fileID, shards: shards, fileShard: s.getFileShard(&wire.FileReference{FileId: fileID[:]}),
 		states: make([]*wire.SyncTakedownResponse, len(shards)),
 	}
-	return r, visitShards(ctx, shards, func(ctx context.Context, shard *shard) error { return r.syncShard(ctx, shard, nil, nil) })
+	return r, r.syncShards(ctx)
+}
+
+func (r *takedownRun) syncShards(ctx context.Context) error {
+	return visitShards(ctx, r.shards, func(ctx context.Context, shard *shard) error { return r.syncShard(ctx, shard, nil, nil) })
 }
 
 func (r *takedownRun) syncShard(ctx context.Context, shard *shard, command *wire.SetTakedown, deadline *wire.LeaderTime) error {
@@ -140,10 +144,10 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 	if len(receipt.PendingGateways) > 0 || receipt.PendingShardCount > 0 {
 		return receipt, nil
 	}
-	completed := proto.CloneOf(takedown)
-	completed.Stage, completed.CompletedMs = wire.Takedown_STAGE_COMPLETE, time.Now().UnixMilli()
-	if err := r.replicateState(ctx, completed); err != nil {
+	if isFinished, err := r.completeTakedown(ctx, takedown); err != nil {
 		return nil, err
+	} else if !isFinished {
+		return receipt, nil
 	}
 	return r.advanceTakedown(ctx)
 }
@@ -201,7 +205,7 @@ func (s *Store) TakeDown(ctx context.Context, sha256 [32]byte, reason string) (*
 	default:
 		err = r.commitRequest(ctx, &wire.Takedown{
 			FileId: r.fileID[:], Sha256: sha256[:], FileShard: r.fileShard.index, Number: latest.GetNumber() + 1, Stage: wire.Takedown_STAGE_STARTED,
-			Reason: reason, Start: start, Lift: latest.GetLift(),
+			Reason: reason, Start: start, Lift: latest.GetLift(), Size: s.getStoredSize(ctx, sha256),
 		}, start, "takedown", "reason", reason)
 	}
 	if err != nil {

@@ -1,0 +1,128 @@
+package names
+
+// This file ends the unfinished uploads whose parts together are content that was taken down. No shard knows their hash.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	// completionWait is how long a request awaits the reading of parts, which continues after it.
+	completionWait = 8 * time.Second
+	// completionTimeout allows for the largest file from slow peers.
+	completionTimeout = 24 * time.Hour
+)
+
+// candidateUpload is an unfinished upload whose parts have the size of a takedown's content.
+type candidateUpload struct {
+	shard *shard
+	// abort fails if the upload has got another part.
+	abort *wire.ChangeName
+	parts []*Object
+}
+
+// getStoredSize returns zero if the size is unknown. A takedown must not fail for that.
+func (s *Store) getStoredSize(ctx context.Context, hash [32]byte) int64 {
+	if !s.hasCatalogVersion5() {
+		return 0
+	}
+	size, err := s.config.Files.Stat(ctx, hash)
+	if err != nil {
+		return 0
+	}
+	return size
+}
+
+// completeTakedown takes the last step of a takedown whose names are gone, and reports whether that has ended.
+func (r *takedownRun) completeTakedown(ctx context.Context, takedown *wire.Takedown) (isFinished bool, err error) {
+	candidates, err := r.listCandidateUploads(ctx, takedown.Size)
+	if err != nil {
+		return false, err
+	} else if len(candidates) == 0 {
+		return true, r.commitCompletion(ctx, takedown)
+	}
+	s := r.store
+	results := s.takedownCompletions.DoChan(fmt.Sprintf("%x/%d", takedown.FileId, takedown.Number), func() (any, error) {
+		err := s.abortUploadsAndComplete(takedown, candidates)
+		if err != nil {
+			s.config.Logger.Warn("a takedown stays pending", "sha256", fmt.Sprintf("%x", takedown.Sha256), "error", err)
+		}
+		return nil, err
+	})
+	select {
+	case result := <-results:
+		if result.Err == nil {
+			return true, r.syncShards(ctx)
+		}
+	case <-time.After(completionWait):
+	case <-ctx.Done():
+	}
+	return false, ctx.Err()
+}
+
+func (r *takedownRun) commitCompletion(ctx context.Context, takedown *wire.Takedown) error {
+	completed := proto.CloneOf(takedown)
+	completed.Stage, completed.CompletedMs = wire.Takedown_STAGE_COMPLETE, time.Now().UnixMilli()
+	return r.replicateState(ctx, completed)
+}
+
+func (r *takedownRun) listCandidateUploads(ctx context.Context, size int64) (candidates []candidateUpload, err error) {
+	if size == 0 {
+		return nil, nil
+	}
+	var mutex sync.Mutex
+	err = visitShards(ctx, r.shards, func(ctx context.Context, shard *shard) error {
+		return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
+			candidate, remainingBytes := candidateUpload{shard: shard, abort: newIdleUploadAbort(key, upload.ModifiedMs+1)}, size
+			err := scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, candidate.abort.UploadId), func(_ []byte, part *Object) error {
+				candidate.parts, remainingBytes = append(candidate.parts, part), remainingBytes-part.Size
+				return nil
+			})
+			if remainingBytes == 0 {
+				mutex.Lock()
+				defer mutex.Unlock()
+				candidates = append(candidates, candidate)
+			}
+			return err
+		})
+	})
+	return candidates, err
+}
+
+// abortUploadsAndComplete outlasts the request that has started it.
+func (s *Store) abortUploadsAndComplete(takedown *wire.Takedown, candidates []candidateUpload) error {
+	ctx, cancel := context.WithTimeout(s.ctx, completionTimeout)
+	defer cancel()
+	var blocked []candidateUpload
+	for _, candidate := range candidates {
+		digest := sha256.New()
+		if err := s.Stream(ctx, digest, candidate.parts...); err != nil {
+			return fmt.Errorf("read the parts of upload %s: %w", candidate.abort.UploadId, err)
+		} else if bytes.Equal(digest.Sum(nil), takedown.Sha256) {
+			blocked = append(blocked, candidate)
+		}
+	}
+	// The takedown may have been lifted during the reads.
+	r, err := s.readTakedown(ctx, crypt.FileID(takedown.FileId))
+	if err != nil || r.getLatest().Follows(takedown) {
+		return err
+	}
+	for _, candidate := range blocked {
+		if _, err := s.changeName(ctx, candidate.shard, candidate.abort, nil); err != nil && !errors.Is(err, ErrNoUpload) {
+			return fmt.Errorf("abort upload %s: %w", candidate.abort.UploadId, err)
+		}
+		s.config.Logger.Info("aborted an upload of content that was taken down", "sha256", fmt.Sprintf("%x", takedown.Sha256), "upload_id", candidate.abort.UploadId)
+	}
+	return r.commitCompletion(ctx, takedown)
+}
