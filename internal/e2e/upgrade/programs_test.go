@@ -33,7 +33,7 @@ const refusalText = "runs a later release"
 // half if they remain full members.
 func startPreparedCluster(t *testing.T) (c testCluster, oldVersion uint32) {
 	c = startOldCluster(t, "--base-port=0", "--coordinators=3", "--gateways=3", "--peers=16")
-	oldVersion = mustSucceed(wire.ReadProgramVersion(t.Context(), c.GetPool().Get(c.getAddress("coordinator-0"))))(t)
+	oldVersion = c.readProgramVersion("coordinator-0")
 	upgradedCount := 12
 	if oldVersion >= wire.CatalogVersion3 {
 		upgradedCount = 8
@@ -42,6 +42,22 @@ func startPreparedCluster(t *testing.T) (c testCluster, oldVersion uint32) {
 	c.waitForService()
 	c.WaitUntil(func() error { return c.API.CreateBucket(t.Context(), upgradeBucket) })
 	return c, oldVersion
+}
+
+func (c testCluster) readProgramVersion(name string) uint32 {
+	return mustSucceed(wire.ReadProgramVersion(c.T.Context(), c.GetPool().Get(c.getAddress(name))))(c.T)
+}
+
+// isCompatible reports whether a node's program works beside this release's servers, so that the upgrade can roll.
+func (c testCluster) isCompatible(name string) bool {
+	return c.readProgramVersion(name) >= wire.MinCatalogVersion
+}
+
+// skipIfCompatible precedes any upgrade of a server.
+func (c testCluster) skipIfCompatible() {
+	if c.isCompatible("coordinator-0") {
+		c.T.Skip("this release has log stores and works beside the current one, so nothing refuses it")
+	}
 }
 
 // markAsTrial lets the peers of this one computer count as several churn groups, as the earlier release did.
@@ -90,7 +106,12 @@ func TestOldReleaseUpgradesUnderLoad(t *testing.T) {
 			c.upgradeNodes("coordinator-0")
 			load.waitForRounds()
 			c.upgradeNodes("coordinator-1")
-			c.waitForProblem("every coordinator must run this release", c.getAddress("coordinator-2"))
+			if c.isCompatible("coordinator-2") {
+				load.waitForRounds()
+				c.waitForService()
+			} else {
+				c.waitForProblem("every coordinator must run this release", c.getAddress("coordinator-2"))
+			}
 			c.upgradeNodes("coordinator-2", "gateway-0")
 			c.markAsTrial()
 			c.upgradeRemainingGateways(load)
@@ -99,7 +120,12 @@ func TestOldReleaseUpgradesUnderLoad(t *testing.T) {
 			c.upgradeNodes("gateway-0")
 			load.waitForRounds()
 			c.upgradeNodes("gateway-1", "gateway-2")
-			c.waitForLog("runs an earlier release", "gateway-2")
+			if c.isCompatible("coordinator-0") {
+				load.waitForRounds()
+				c.waitForService()
+			} else {
+				c.waitForLog("runs an earlier release", "gateway-2")
+			}
 			c.upgradeNodes(c.listCoordinators()...)
 			c.markAsTrial()
 		},
@@ -154,6 +180,7 @@ func (c testCluster) requireOldClientWorks() {
 
 func TestOldReleaseIsRefused(t *testing.T) {
 	c, _ := startPreparedCluster(t)
+	c.skipIfCompatible()
 	kept, deleted, backup := c.Upload(clustertest.MakeContent(100)), c.Upload(clustertest.MakeContent(100)), filepath.Join(t.TempDir(), backupName)
 	mustSucceed(c.runOldCommand("backup", backup))(t)
 	c.upgradeNodes(append(c.listCoordinators(), "gateway-0", "gateway-1")...)
@@ -191,6 +218,7 @@ func TestOldReleaseIsRefused(t *testing.T) {
 // The gateways keep running, so only their requests show that the disks are old.
 func TestOldReleaseGatewaysHaltUpgradeOfOldDisks(t *testing.T) {
 	c, oldVersion := startPreparedCluster(t)
+	c.skipIfCompatible()
 	if oldVersion < wire.CatalogVersion3 {
 		t.Skip("the gateways of this release keep no positions")
 	}
@@ -206,6 +234,7 @@ func TestOldReleaseGatewaysHaltUpgradeOfOldDisks(t *testing.T) {
 // The earlier coordinators elect leaders on their former disks, but reach no gateway.
 func TestOldReleaseOnEarlierDisksLosesNothing(t *testing.T) {
 	c, _ := startPreparedCluster(t)
+	c.skipIfCompatible()
 	c.ApplyToNodes(c.StopNode, c.listCoordinators()...)
 	restoreDisks := c.CopyDisks(c.listCoordinators()...)
 	c.upgradeNodes(c.ListServers()...)
@@ -237,6 +266,7 @@ func TestOldReleaseOnEarlierDisksLosesNothing(t *testing.T) {
 // No program of this release takes part in the read: the gateway and the holder that missed the delete are both of the earlier one.
 func TestOldReleaseGatewayOnEarlierDiskServesNoDeletedFile(t *testing.T) {
 	c := startOldCluster(t, "--base-port=0", "--coordinators=1", "--gateways=2", "--peers=12")
+	c.skipIfCompatible()
 	file := c.Upload(clustertest.MakeContent(100))
 	holders := c.WaitForHolders(file, "online", int(wire.NewDefaultSettings().Target))
 	c.ApplyToNodes(c.StopNode, append(holders, "gateway-1")...)
