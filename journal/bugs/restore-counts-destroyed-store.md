@@ -17,12 +17,13 @@ No seed lost an entry through that rule, the command refuses empty stores first,
 
 ## Seeds that do not converge
 
-None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has one of each kind, as expected failures.
+None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has one of each of the first two kinds, as expected failures.
 
 | Seeds | State | Remedy |
 | --- | --- | --- |
-| 2220908, 3241449, 3245136 | Every current store is destroyed, and the only other one is retired and needs a snapshot, which [it must not get](store-replacements-in-cold-starts.md). | Start a store at another address. |
-| 3184097 | The sole voter's disk is empty. A learner's log makes a second voter, but no current store has that entry, so the learners leave the start to the voter. | `restore`. The simulated operator does not run it, because it also sees a store that was still being filled. |
+| 2220908, 3241449, 3245136, 6028256 | Every current store is destroyed, and the only other one is retired and needs a snapshot, which [it must not get](store-replacements-in-cold-starts.md). | Start a store at another address. |
+| 3184097, 5011756 | The sole voter's disk is empty. A learner's log makes a second voter, but no current store has that entry, so the learners leave the start to the voter. | `restore`. The simulated operator does not run it, because it also sees a store that was still being filled. |
+| 6007133 | A restore was begun beside a destroyed store, and now waits. It converged before the fix. | `restore --accept-loss` |
 
 ## Old histories that a cold start continues
 

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,6 +80,8 @@ type Host struct {
 	cache     *blockCache
 	transport *transport
 	confirmer *replicator.Confirmer
+	// instanceID is consensuspb.StateQueryResponse.InstanceId.
+	instanceID uint64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -124,6 +127,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 	}
 	h := &Host{
 		config:     config,
+		instanceID: rand.Uint64(),
 		cache:      newBlockCache(config.CacheBytes),
 		groups:     map[uint32]*Group{},
 		tombstones: map[uint32]*logstorepb.Configuration{},

@@ -134,11 +134,12 @@ func (r *replica) describeState() *consensuspb.StateQueryResponse {
 		HasActiveLeader:    r.isLeaderActive(),
 		IsColdStarting:     r.isColdStarting.Load(),
 		IsNew:              r.recovery.origin == originSeeded,
+		InstanceId:         r.host.instanceID,
 	}
 }
 
 func (h *Host) handleStateQuery(ctx context.Context, request *consensuspb.StateQueryRequest) (answer *consensuspb.StateQueryResponse, err error) {
-	answer, group := &consensuspb.StateQueryResponse{}, h.GetGroup(request.GroupId)
+	answer, group := &consensuspb.StateQueryResponse{InstanceId: h.instanceID}, h.GetGroup(request.GroupId)
 	if group == nil && request.Ballot != 0 {
 		if group, err = h.createGroup(request.GroupId, nil); err != nil {
 			return nil, err

@@ -535,7 +535,9 @@ type StateQueryResponse struct {
 	// True while the replica runs a cold start of its own.
 	IsColdStarting bool `protobuf:"varint,104,opt,name=is_cold_starting,json=isColdStarting,proto3" json:"is_cold_starting,omitempty"`
 	// True if the running process seeded the replica, so that its disk cannot be old.
-	IsNew         bool `protobuf:"varint,105,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	IsNew bool `protobuf:"varint,105,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	// Random, and new at each start of the host, even one without a replica. Earlier releases omit it.
+	InstanceId    uint64 `protobuf:"fixed64,460,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *StateQueryResponse) GetIsNew() bool {
 		return x.IsNew
 	}
 	return false
+}
+
+func (x *StateQueryResponse) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
 }
 
 // HaltRequest passes a member's halt on.
@@ -954,7 +963,7 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"\bDecision\x121\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\x05floor\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12\x1c\n" +
-	"\tcandidate\x18\x03 \x01(\tR\tcandidate\"\xf2\x04\n" +
+	"\tcandidate\x18\x03 \x01(\tR\tcandidate\"\x94\x05\n" +
 	"\x12StateQueryResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -973,7 +982,9 @@ const file_consensus_consensus_proto_rawDesc = "" +
 	"is_queried\x18f \x01(\bR\tisQueried\x12*\n" +
 	"\x11has_active_leader\x18g \x01(\bR\x0fhasActiveLeader\x12(\n" +
 	"\x10is_cold_starting\x18h \x01(\bR\x0eisColdStarting\x12\x15\n" +
-	"\x06is_new\x18i \x01(\bR\x05isNewJ\x04\b\t\x10\n" +
+	"\x06is_new\x18i \x01(\bR\x05isNew\x12 \n" +
+	"\vinstance_id\x18\xcc\x03 \x01(\x06R\n" +
+	"instanceIdJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"y\n" +
 	"\vHaltRequest\x12\x19\n" +

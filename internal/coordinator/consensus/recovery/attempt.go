@@ -14,6 +14,7 @@ import (
 var (
 	errDeferred   = errors.New("other voters are starting or running the group")
 	errSuperseded = errors.New("another cold start has a higher ballot")
+	errRestarted  = errors.New("a voter has restarted since the possible log stores answered")
 )
 
 // Options are what a replica knows when it begins an Attempt.
@@ -319,6 +320,11 @@ func (a *Attempt) fenceStores() (calls []Call) {
 	}
 	needed := []string{a.winner.address}
 	for _, configuration := range known.listStoreConfigurations(a.winner) {
+		// The possible stores answered before the fence, so only the voters' logs can show that the group has chosen one since.
+		if o.mayHaveUnknownStores(known, configuration) && a.hasVoterRestarted() {
+			a.Err = errRestarted
+			return nil
+		}
 		needed = ListStores(configuration, needed...)
 	}
 	// A store that has excused the previous ones must do so again after the fence, even if a later entry has retired it.
@@ -337,6 +343,16 @@ func (a *Attempt) fenceStores() (calls []Call) {
 	}
 	a.finishRound, a.isFencingStores = a.installWinner, true
 	return calls
+}
+
+// hasVoterRestarted reports whether a fenced voter may have lost entries since the state query.
+func (a *Attempt) hasVoterRestarted() bool {
+	for address, answer := range a.fenced.replicas {
+		if answer.InstanceId != a.queried.replicas[address].GetInstanceId() {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *Attempt) installWinner() []Call {

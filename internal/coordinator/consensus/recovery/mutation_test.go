@@ -18,7 +18,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds, from the recorded one, in which TestSimulationFindsMutations must find each mutation")
 
 // recordedStepCount is the total number of steps of the mutations' seeds. Another one shows that their schedules have changed.
-const recordedStepCount = 194752
+const recordedStepCount = 203490
 
 // mutations weaken one rule each. journal/catalog-log.md lists three more that only the table tests detect.
 var mutations = []struct {
@@ -48,6 +48,7 @@ var mutations = []struct {
 	{19183, "a losing tail refuses votes", "member.go", "last.Term < m.Ballot && m.logFloor.IsBefore(last)", "false"},
 	{100, "fenced reports are not checked", "attempt.go", "o.checkWinner(a.fenced, a.winner)", "error(nil)"},
 	{48266, "a refused fence counts", "attempt.go", " && reply.Answer.IsFenced == a.IsColdStarting()", ""},
+	{7038115, "a voter may restart between the possible stores' answers and its fence", "attempt.go", "&& a.hasVoterRestarted()", "&& false"},
 	{19, "a failed candidate wins again", "attempt.go", "slices.Contains(o.FailedCandidates, winner.address)", "false"},
 	{20, "only one failed candidate is dropped", "attempt.go", "for !winner.isStore && winner.address != o.Address", "if !winner.isStore && winner.address != o.Address"},
 	{2756, "any incarnation takes a decision", "member.go", "!slices.Contains(decision.Incarnations, m.Incarnation)", "false"},

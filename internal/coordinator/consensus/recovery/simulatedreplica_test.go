@@ -73,7 +73,8 @@ type simulatedReplica struct {
 	world   *world
 	address string
 	replicaDisk
-	oldDisks []replicaDisk
+	oldDisks     []replicaDisk
+	restartCount uint64
 
 	// node is nil while the host has no replica.
 	node                      *raft.RawNode
@@ -156,7 +157,7 @@ func (r *simulatedReplica) listPending() (pending []*Configuration) {
 
 // restart loses everything but disk. An empty replica is deleted, with the ballot that it had synced.
 func (r *simulatedReplica) restart(disk replicaDisk) {
-	*r = simulatedReplica{world: r.world, address: r.address, oldDisks: r.oldDisks, replicaDisk: disk, incarnations: map[string]uint64{}}
+	*r = simulatedReplica{world: r.world, address: r.address, oldDisks: r.oldDisks, restartCount: r.restartCount + 1, replicaDisk: disk, incarnations: map[string]uint64{}}
 	if len(r.log) > 0 {
 		r.leaveRaft(0)
 	} else {
@@ -197,7 +198,7 @@ func (r *simulatedReplica) describeState() *Answer {
 			IsColdStarting: r.attempt != nil && r.attempt.IsColdStarting(), IsNew: r.isNew,
 		}
 	}
-	if len(r.log) == 0 {
+	if answer.InstanceId = r.restartCount; len(r.log) == 0 {
 		answer.Membership = r.tombstone
 	}
 	return answer
