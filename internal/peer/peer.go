@@ -46,7 +46,7 @@ type Config struct {
 	SendDelay time.Duration
 	// DialSocket, if not nil, is link.Options.DialSocket for those links, and replaces the environment's proxy.
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
-	// ComputerName, if not empty, replaces the host name and machine ID, so that a test can stand for several computers.
+	// ComputerName, if not empty, replaces the host name and machine ID and extends the boot ID, so that a test can stand for several computers.
 	ComputerName string
 	// SkipsUplinkMeasurement sends no padding, for a peer on loopback, where a busy CPU would look like a modem.
 	SkipsUplinkMeasurement bool
@@ -60,24 +60,24 @@ type Config struct {
 
 // daemon is the state that a peer's links share.
 type daemon struct {
-	directory     string
-	directoryInfo os.FileInfo
-	diskBytes     int64 // 0 if unknown or ignored
-	logger        *slog.Logger
-	store         *pack.Store
-	uplink        atomic.Pointer[link.Uplink]
-	bootID        uint64
-	sendDelay     time.Duration
-	dialSocket    func(ctx context.Context, address string) (net.Conn, error)
-	computerName  string
-	startTime     time.Time
-	releaser      releaser
-	traffic       trafficLimiter
-	updater       updater
-	positions     positionBuffer
-	isOnTrial     bool
-	startTotals   Totals
-	stop          context.CancelCauseFunc
+	directory                    string
+	directoryInfo                os.FileInfo
+	diskBytes                    int64 // 0 if unknown or ignored
+	logger                       *slog.Logger
+	store                        *pack.Store
+	uplink                       atomic.Pointer[link.Uplink]
+	bootID                       uint64
+	sendDelay                    time.Duration
+	dialSocket                   func(ctx context.Context, address string) (net.Conn, error)
+	computerName, computerBootID string
+	startTime                    time.Time
+	releaser                     releaser
+	traffic                      trafficLimiter
+	updater                      updater
+	positions                    positionBuffer
+	isOnTrial                    bool
+	startTotals                  Totals
+	stop                         context.CancelCauseFunc
 	// defaultReserveBytes applies while Settings.FreeSpaceReserveBytes is 0.
 	defaultReserveBytes int64
 
@@ -144,6 +144,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		sendDelay:        config.SendDelay,
 		dialSocket:       config.DialSocket,
 		computerName:     cmp.Or(config.ComputerName, getComputerName()),
+		computerBootID:   getKernelBootID() + config.ComputerName,
 		saveWakeup:       make(chan struct{}, 1),
 		specWakeup:       make(chan struct{}, 1),
 		uplinkSaveWakeup: make(chan struct{}, 1),

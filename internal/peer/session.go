@@ -120,7 +120,7 @@ func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloRes
 		ProtocolVersion:    wire.PeerProtocolVersion,
 		FormerCertificate:  stored.FormerCertificate,
 		ComputerDigest:     computeComputerDigest(stored.CAPublicKey, d.computerName),
-		ComputerBootDigest: computeComputerDigest(stored.CAPublicKey, getKernelBootID()),
+		ComputerBootDigest: computeComputerDigest(stored.CAPublicKey, d.computerBootID),
 	})
 }
 
