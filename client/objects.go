@@ -229,7 +229,10 @@ func (c *Client) copyObject(ctx context.Context, parameter string, source Object
 	if strings.Contains(source.Bucket, "/") {
 		return Object{}, fmt.Errorf("%w: bucket %q contains a slash", ErrInvalidName, source.Bucket)
 	}
-	query := url.Values{parameter: {source.String()}, "source_sha256": {source.SHA256}, "overwrite": {fmt.Sprint(options.Overwrite)}}
+	query := url.Values{parameter: {source.String()}, "overwrite": {fmt.Sprint(options.Overwrite)}}
+	if source.SHA256 != "" {
+		query.Set("source_sha256", source.SHA256)
+	}
 	err = c.callJSON(ctx, http.MethodPut, destination.makePath("objects")+"?"+query.Encode(), &object)
 	return object, err
 }

@@ -96,6 +96,13 @@ func TestMoveThatExpiresAfterItsCopyKeepsSource(t *testing.T) {
 	c.requireContent(makeObjectPath(source.Key), content)
 }
 
+func TestMoveWithEmptySourceHashIsRefused(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	c.putObject("source", content)
+	c.RequireStatus(http.StatusBadRequest, http.MethodPut, makeObjectPath("moved")+"?move_from=family/source&source_sha256=", nil)
+	c.requireContent(makeObjectPath("source"), content)
+}
+
 func TestMoveOntoEqualContentDiscardsNoMetadata(t *testing.T) {
 	c, content := startCluster(t), makeContent()
 	source := c.putObject("source", content, "Content-Type", "image/png")

@@ -129,6 +129,9 @@ func (h *Handler) serveObjectPut(current exchange) (int, error) {
 	if query.Has("source_sha256") && !isCopy {
 		return 0, newRequestError("source_sha256 needs copy_from or move_from; the header %s checks a body", client.SHA256Header)
 	}
+	if hash := query.Get("source_sha256"); query.Has("source_sha256") && !decodeHash(new([32]byte), hash) {
+		return 0, newRequestError("source_sha256 is %.100q; expected 64 hexadecimal digits", hash)
+	}
 	if err := h.config.Names.Store.CheckName(current.ctx, current.name); err != nil {
 		return 0, err
 	}
