@@ -70,7 +70,9 @@ type Config struct {
 	Peers   Peers
 	Cluster Cluster
 	// Address is this gateway's address in the directory, and GetGateway returns a caller for another's.
-	Address    string
+	Address string
+	// Resources are those with which this process registers at Address.
+	Resources  *wire.GatewayResources
 	GetGateway func(address string) link.Caller
 	// SpoolDirectory holds the bodies of large uploads. New removes the spool files that it finds there.
 	SpoolDirectory string

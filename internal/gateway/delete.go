@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/client/owner"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
@@ -154,7 +156,7 @@ func (g *Gateway) askAwaitedGateways(ctx context.Context, id crypt.FileID, delet
 	if err != nil {
 		return nil, 0, err
 	}
-	failures = g.requestConfirmations(ctx, directory.ListAwaitedGateways(), &wire.ConfirmDeleteRequest{Epoch: directory.Epoch, FileId: id[:], Tombstones: deleted})
+	failures = g.requestConfirmations(ctx, directory, &wire.ConfirmDeleteRequest{Epoch: directory.Epoch, FileId: id[:], Tombstones: deleted})
 	for _, address := range directory.GatewayAddresses {
 		if directory.HasReplacedGateway(address) {
 			failures[address] = errReplacedGateway
@@ -193,13 +195,15 @@ func (g *Gateway) readCurrentDirectory(ctx context.Context) (*wire.Directory, er
 }
 
 // requestConfirmations returns the errors of the gateways that did not confirm, by address.
-func (g *Gateway) requestConfirmations(ctx context.Context, addresses []string, request *wire.ConfirmDeleteRequest) map[string]error {
+func (g *Gateway) requestConfirmations(ctx context.Context, directory *wire.Directory, request *wire.ConfirmDeleteRequest) map[string]error {
 	ctx, cancel := context.WithTimeout(ctx, deleteConfirmationTimeout)
 	defer cancel()
 	failures := map[string]error{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, address := range addresses {
+	for _, address := range directory.ListAwaitedGateways() {
+		request := proto.CloneOf(request)
+		request.Resources = directory.GatewayIncarnations[address].GetResources()
 		calls.Go(func() {
 			if _, err := g.requestConfirmation(ctx, address, request); err != nil {
 				mutex.Lock()

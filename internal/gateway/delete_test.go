@@ -174,5 +174,11 @@ func TestDeleteAwaitsGatewayThatWasReplacedAtItsAddress(t *testing.T) {
 		expectDelete(t, g, file, true, ErrDeletePending)
 		setReplaced()
 		expectDelete(t, g, file, false, nil)
+
+		// The process at the address has yet to register.
+		c.mutex.Lock()
+		c.incarnations = map[string]*wire.GatewayIncarnation{g.address: {Id: 1, Resources: &wire.GatewayResources{DirectoryId: 1}}}
+		c.mutex.Unlock()
+		expectDelete(t, g, file, false, ErrDeletePending)
 	})
 }

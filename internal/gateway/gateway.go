@@ -34,6 +34,7 @@ type Gateway struct {
 	metrics *metrics
 
 	address    string
+	resources  *wire.GatewayResources
 	getGateway func(address string) link.Caller
 
 	// resolver is nil without a registration.
@@ -72,6 +73,7 @@ func New(config Config) (*Gateway, error) {
 		peers:      config.Peers,
 		cluster:    config.Cluster,
 		address:    config.Address,
+		resources:  config.Resources,
 		getGateway: config.GetGateway,
 		logger:     cmp.Or(config.Logger, slog.Default()),
 	}

@@ -72,6 +72,9 @@ func (g *Gateway) resolveFile(ctx context.Context, sha256 [32]byte) (*locate.Loc
 
 // confirmDelete succeeds at once without a resolver, because the loads of a later one follow the delete.
 func (g *Gateway) confirmDelete(ctx context.Context, request *wire.ConfirmDeleteRequest) (*wire.Empty, error) {
+	if request.Resources != nil && !g.resources.Overlaps(request.Resources) {
+		return nil, link.Errorf(link.CodeConflict, "%w", errReplacedGateway)
+	}
 	if resolver := g.resolver.Load(); resolver != nil {
 		return &wire.Empty{}, resolver.ConfirmDelete(ctx, request)
 	}

@@ -6,7 +6,7 @@
 
 **Fix.** An incarnation names its locked directory and its listener. A successor that holds either proves that it has ended. Otherwise it stays on record, and deletes by hash and revocations are pending until it returns or the operator confirms its end. Refusing the replacement was rejected, because that would also stop its uploads.
 
-Three cases remain: a replacement on a clone of the disk, a process that registered before catalog version 5, and a delete that a replacement confirms before it has registered.
+A request for a confirmation names the awaited resources, so a replacement that has yet to register refuses it. Two cases remain: a replacement on a clone of the disk, and of a process that registered before catalog version 5.
 
 **Test.** `TestReplacedGatewayIsAwaitedUnlessSuccessorHasItsResources`, `TestDeleteAwaitsGatewayThatWasReplacedAtItsAddress` and `TestResourcesFollowDirectoryAndListener`.
 

@@ -275,6 +275,7 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway
 	}
+	config.Resources = d.resources
 	return gateway.New(config)
 }
 

@@ -19,18 +19,17 @@ import (
 const directoryIDFileName = "directory-id"
 
 // identifyResources describes the locked data directory and the bound listener of this process. An earlier process that had
-// either has ended.
+// either has ended. With an error, the directory has an ID that ends with this process.
 func identifyResources(dataDirectory string, listenAddress net.Addr) (*wire.GatewayResources, error) {
 	path := filepath.Join(dataDirectory, directoryIDFileName)
 	directoryID, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		directoryID = []byte(rand.Text())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		err = fsutil.WriteFileAtomic(path, directoryID, 0o600)
 	}
-	resources := &wire.GatewayResources{}
-	if err == nil {
-		resources.DirectoryId = xxhash.Sum64(directoryID)
-	}
+	resources := &wire.GatewayResources{DirectoryId: xxhash.Sum64(directoryID)}
 	// Only Linux has these files.
 	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if namespace, namespaceErr := os.Readlink("/proc/self/ns/net"); bootErr == nil && namespaceErr == nil {

@@ -100,7 +100,9 @@ type ConfirmDeleteRequest struct {
 	// Empty if the catalog has no record of the file.
 	Tombstones []*Tombstone `protobuf:"bytes,2,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// A gateway that follows another epoch refuses the request.
-	Epoch         uint32 `protobuf:"varint,140,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,140,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Those of the process that is awaited at the address, if known. Another refuses the request, unless it holds one of them.
+	Resources     *GatewayResources `protobuf:"bytes,620,opt,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *ConfirmDeleteRequest) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ConfirmDeleteRequest) GetResources() *GatewayResources {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
 }
 
 // FindTombstonesRequest asks a gateway of one epoch for its tombstones of some files.
@@ -390,20 +399,21 @@ var File_wire_confirm_proto protoreflect.FileDescriptor
 
 const file_wire_confirm_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/confirm.proto\x12\rholdfast.wire\"w\n" +
+	"\x12wire/confirm.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\"w\n" +
 	"\tTombstone\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x80\x01\n" +
+	"generation\"\xc0\x01\n" +
 	"\x14ConfirmDeleteRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x128\n" +
 	"\n" +
 	"tombstones\x18\x02 \x03(\v2\x18.holdfast.wire.TombstoneR\n" +
 	"tombstones\x12\x15\n" +
-	"\x05epoch\x18\x8c\x01 \x01(\rR\x05epoch\"H\n" +
+	"\x05epoch\x18\x8c\x01 \x01(\rR\x05epoch\x12>\n" +
+	"\tresources\x18\xec\x04 \x01(\v2\x1f.holdfast.wire.GatewayResourcesR\tresources\"H\n" +
 	"\x15FindTombstonesRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
 	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"R\n" +
@@ -445,16 +455,18 @@ var file_wire_confirm_proto_goTypes = []any{
 	(*FindTombstonesResponse)(nil), // 3: holdfast.wire.FindTombstonesResponse
 	(*ListDeadCopiesRequest)(nil),  // 4: holdfast.wire.ListDeadCopiesRequest
 	(*ListDeadCopiesResponse)(nil), // 5: holdfast.wire.ListDeadCopiesResponse
+	(*GatewayResources)(nil),       // 6: holdfast.wire.GatewayResources
 }
 var file_wire_confirm_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.ConfirmDeleteRequest.tombstones:type_name -> holdfast.wire.Tombstone
-	0, // 1: holdfast.wire.FindTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
-	0, // 2: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: holdfast.wire.ConfirmDeleteRequest.resources:type_name -> holdfast.wire.GatewayResources
+	0, // 2: holdfast.wire.FindTombstonesResponse.tombstones:type_name -> holdfast.wire.Tombstone
+	0, // 3: holdfast.wire.ListDeadCopiesResponse.tombstones:type_name -> holdfast.wire.Tombstone
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_confirm_proto_init() }
@@ -462,6 +474,7 @@ func file_wire_confirm_proto_init() {
 	if File_wire_confirm_proto != nil {
 		return
 	}
+	file_wire_incarnation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

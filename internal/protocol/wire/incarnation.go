@@ -81,12 +81,14 @@ func (i *GatewayIncarnation) listSurvivors(successor *GatewayResources) []*Gatew
 	if i.GetResources() != nil && !i.IsStopped {
 		survivors = append(survivors, i.Resources)
 	}
-	survivors = slices.DeleteFunc(survivors, func(earlier *GatewayResources) bool {
-		return earlier.DirectoryId != 0 && earlier.DirectoryId == successor.GetDirectoryId() ||
-			earlier.ListenerId != 0 && earlier.ListenerId == successor.GetListenerId()
-	})
+	survivors = slices.DeleteFunc(survivors, successor.Overlaps)
 	if len(survivors) > maxReplacedGateways {
 		return []*GatewayResources{{}} // No successor has unknown resources, so only an operator ends this entry.
 	}
 	return survivors
+}
+
+// Overlaps reports whether r and other, which may be nil, share a resource, so that at most one process holds either.
+func (r *GatewayResources) Overlaps(other *GatewayResources) bool {
+	return r.GetDirectoryId() != 0 && r.DirectoryId == other.GetDirectoryId() || r.GetListenerId() != 0 && r.ListenerId == other.GetListenerId()
 }
