@@ -85,3 +85,24 @@ func testMoveTargets(p *page) {
 	p.expectObject("sorted/x"+decomposed, "equal")
 	p.expectNoScriptError()
 }
+
+func testVersionsUnderFormerNames(p *page) {
+	p.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/donated", nil)
+	p.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/donated/objects/letter", []byte("first"), "Content-Type", "text/plain")
+	p.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/donated/objects/letter", []byte("second"), "Content-Type", "text/plain")
+	p.RequireCommand(cliutil.ExitSuccess, "mv", "donated/letter", "renamed/1998/letter")
+	p.putObject("1998/letter", "text/plain", "third")
+	p.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "renamed/1998", "renamed/1999")
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, "renamed/1999/")
+	p.pressControl("letter")
+	p.waitForText(".versions", "Versions under its former name renamed/1998/letter")
+	p.pressControl("Show")
+	p.waitForText(".viewer", "second")
+	p.pressControl("Look for former names")
+	p.waitForText(".versions", "Versions under its former name donated/letter")
+	p.evaluateScript(`[...document.querySelectorAll(".version button")].at(-1).click()`)
+	p.waitForText(".viewer", "first")
+	p.expectNoScriptError()
+	limited := "Bearer " + p.createCredential("--prefix", "renamed/1999").Token
+	p.RequireStatus(http.StatusForbidden, http.MethodGet, "/files/api/former-names?root=renamed/&path=renamed/1999/letter", nil, "Authorization", limited)
+}

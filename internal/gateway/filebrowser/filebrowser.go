@@ -1,7 +1,7 @@
 // Package filebrowser serves the pages under /files/, with which people use the archive in a web browser.
 //
 // The pages call the HTTP API with their user's token. This package adds only what a page cannot do that way: tickets, which
-// let an image, a player or a download read without the token, and the entries of ZIP archives.
+// let an image, a player or a download read without the token, the entries of ZIP archives, and the former names of moved objects.
 //
 // Invariants:
 //   - No cookie or URL has the token.
@@ -64,6 +64,7 @@ func Wrap(config Config, api http.Handler) http.Handler {
 	mux.Handle("GET /files/{name}", staticpage.ServeAssets(assets))
 	mux.Handle("GET /files/api/session", h.serveJSON(h.describeSession))
 	mux.Handle("GET /files/api/content-ticket", h.serveJSON(h.issueContentTicket))
+	mux.Handle("GET /files/api/former-names", h.serveJSON(h.findFormerNames))
 	mux.Handle("GET /files/api/zip-entries", h.serveJSON(h.describeArchive))
 	mux.Handle("GET "+contentPath, h.serveTicket(h.serveContent))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

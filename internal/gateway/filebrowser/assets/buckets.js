@@ -1,4 +1,4 @@
-// The settings of buckets that decide whether a change publishes or destroys something.
+// The buckets, and their settings that decide whether a change publishes or destroys something.
 import { createHTML, formatQuantity } from "../dashboard/dom.js";
 import { callAPI, splitPath } from "./api.js";
 import { createName } from "./widgets.js";
@@ -6,6 +6,13 @@ import { createName } from "./widgets.js";
 // Returns the buckets that the credential can see, by name.
 export async function loadBuckets(options) {
   return new Map((await callAPI("GET", "/v1/buckets", options)).buckets.map((bucket) => [bucket.name, bucket]));
+}
+
+// Returns the buckets, or the prefixes to which the credential is limited.
+export async function listRoots(session, isDeleted, signal) {
+  if (session.scopes.length) return session.scopes;
+  const { buckets } = await callAPI("GET", isDeleted ? "/v1/deleted" : "/v1/buckets", { signal });
+  return buckets.map((bucket) => `${bucket.name ?? bucket}/`);
 }
 
 // A private prefix covers every spelling that looks equal, so these are in normalization form C.

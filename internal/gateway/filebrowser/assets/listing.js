@@ -1,7 +1,7 @@
 // The table of a directory's entries, of its deleted ones, or of a search's results. A view is {directory, search, isDeleted}.
 import { createHTML, formatBytes, formatCount, formatQuantity } from "../dashboard/dom.js";
-import { callAPI, listPage, splitPath } from "./api.js";
-import { isPublic, loadBuckets } from "./buckets.js";
+import { listPage, splitPath } from "./api.js";
+import { isPublic, listRoots, loadBuckets } from "./buckets.js";
 import { openPreview } from "./preview.js";
 import { createButton, createName, escapeName, formatError, formatLocalTime, getElement, showNotice } from "./widgets.js";
 
@@ -23,13 +23,6 @@ const foldText = (text) => text.normalize("NFKD").replace(/\p{Mn}/gu, "").toLowe
 
 // The keys of a listing are in the order of their code points, which is not that of UTF-16.
 const encodeSortKey = (text) => Array.from(text, (character) => character.codePointAt(0).toString(16).padStart(6, "0")).join("");
-
-// Returns the buckets, or the prefixes to which the credential is limited.
-async function listRoots(session, isDeleted, signal) {
-  if (session.scopes.length) return session.scopes;
-  const { buckets } = await callAPI("GET", isDeleted ? "/v1/deleted" : "/v1/buckets", { signal });
-  return buckets.map((bucket) => `${bucket.name ?? bucket}/`);
-}
 
 export class Listing {
   #session;

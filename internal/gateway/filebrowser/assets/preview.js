@@ -2,6 +2,7 @@
 import { createHTML, createNote, formatBytes } from "../dashboard/dom.js";
 import { callAPI, findObject, formatBucketURL, formatKeyURL, getBaseName, requestTicket, splitPath } from "./api.js";
 import { restoreVersion } from "./changes.js";
+import { findFormerNames } from "./formernames.js";
 import { createButton, createName, formatError, formatLocalTime, openDialog, openForm, reportErrors, showNotice, startDownload } from "./widgets.js";
 
 const maxTextBytes = 64 << 10;
@@ -104,27 +105,34 @@ class Preview {
     if (this.#viewer.contains(document.activeElement) || this.#versions.contains(document.activeElement)) this.#close.focus();
     this.#title.replaceChildren(createName(getBaseName(listed.path)));
     this.#versions.replaceChildren(versions);
-    this.#showPlaceholder("Loading…");
+    this.#showVersion(listed);
     showNotice(this.#message, "");
     try {
       // The listing may be old.
       const file = listed.ended_at ? listed : await findObject(listed.path);
       if (!versions.isConnected) return;
-      if (file?.version_id !== listed.version_id) dispatchEvent(new Event("fileschanged"));
-      if (file) this.#showVersion(this.#files[index] = file);
-      else this.#showPlaceholder("This file has been moved or deleted.");
-      if (file) await this.#addVersions(file, versions, {});
+      const hasChanged = file?.version_id !== listed.version_id;
+      if (hasChanged) dispatchEvent(new Event("fileschanged"));
+      if (!file) {
+        this.#showAbsence();
+        return;
+      }
+      if (hasChanged) this.#showVersion(this.#files[index] = file);
+      const own = createHTML("div", { class: "versions" }), former = createHTML("div", { class: "versions" });
+      versions.append(own, former);
+      await this.#addVersions(file, own, {});
+      await this.#addFormerVersions(file, former, false);
     } catch (error) {
       if (versions.isConnected) showNotice(this.#message, formatError(error), true);
     }
   }
 
-  #showPlaceholder(text) {
+  #showAbsence() {
     this.#shown = null;
     this.#details.replaceChildren();
     if ([this.#download, this.#link].includes(document.activeElement)) this.#close.focus();
     this.#download.hidden = this.#link.hidden = true;
-    this.#viewer.replaceChildren(createNote(text));
+    this.#viewer.replaceChildren(createNote("This file has been moved or deleted."));
   }
 
   async #showVersion(version) {
@@ -149,13 +157,29 @@ class Preview {
     showNotice(this.#message, "The download starts once the whole file is verified, which can take minutes for a large one. Your browser's list of downloads shows its outcome.");
   }
 
+  async #addFormerVersions(file, container, isThorough) {
+    const { names, isComplete } = await findFormerNames(this.#session, file.path, isThorough);
+    if (container.contains(document.activeElement)) this.#close.focus();
+    container.replaceChildren(isComplete ? "" : createButton("Look for former names", reportErrors(this.#message, () => this.#addFormerVersions(file, container, true))));
+    const button = container.firstChild;
+    for (const name of names) {
+      const section = createHTML("div", { class: "versions" });
+      button.before(section);
+      await this.#addVersions(name, section, {});
+    }
+    if (isThorough && !container.innerText) container.append(createNote("It has no versions under a former name."));
+  }
+
+  // file is an object, a deleted version or a former name.
   async #addVersions(file, container, position) {
     const { bucket, key } = splitPath(file.path);
     const page = await callAPI("GET", formatBucketURL(bucket, "/versions"), { query: { key, limit: versionPageSize, ...position } });
-    if (!container.hasChildNodes() && page.versions.length) {
-      container.append(createHTML("h3", {}, "Versions"), ...file.ended_at ? [] : [this.#createVersionRow(file, "Current")]);
+    const versions = page.versions.filter((version) => !file.moved_at || Date.parse(version.ended_at) <= Date.parse(file.moved_at));
+    if (!container.hasChildNodes() && versions.length) {
+      container.append(createHTML("h3", {}, "Versions", file.moved_at ? [" under its former name ", createName(file.path)] : []));
+      if (!file.ended_at && !file.moved_at) container.append(this.#createVersionRow(file, "Current"));
     }
-    for (const version of page.versions) {
+    for (const version of versions) {
       const label = `${version.deleted ? "Deleted" : "Replaced"} ${formatLocalTime(version.ended_at)}, kept until ${formatLocalTime(version.expires_at)}`;
       container.append(this.#createVersionRow({ ...version, path: file.path }, label));
     }
@@ -176,7 +200,7 @@ class Preview {
       showNotice(this.#message, "The version is restored.");
       dispatchEvent(new Event("fileschanged"));
     }));
-    const mayRestore = version.ended_at && (replacesObject ? this.#session.may_delete : this.#session.may_write);
+    const mayRestore = version.ended_at && version.path === this.#files[index].path && (replacesObject ? this.#session.may_delete : this.#session.may_write);
     return createHTML("div", { class: "toolbar version" }, createHTML("span", {}, `${label} · ${formatBytes(version.size)}`),
       createButton("Show", () => { this.#showVersion(version); this.#viewer.scrollIntoView({ block: "nearest" }); }), mayRestore ? restore : []);
   }
