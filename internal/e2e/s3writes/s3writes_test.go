@@ -67,6 +67,8 @@ func TestCopyOntoItsSourceNeedsAChange(t *testing.T) {
 	c, content := startCluster(t), clustertest.MakeContent(1000)
 	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/objects/photo", content)
 	hashHeader := addHeader("X-Holdfast-Sha256", fmt.Sprintf("%x", sha256.Sum256(content)))
+	replacement := s3.CopyObjectInput{MetadataDirective: "REPLACE", ContentType: new("image/jpeg")}
+	awsCLI := []func(*s3.Options){s3.WithAPIOptions(smithyhttp.SetHeaderValue("User-Agent", "aws-cli/1.45.11"))}
 	for _, test := range []struct {
 		name, key, expectedCode string
 		input                   s3.CopyObjectInput
@@ -77,6 +79,9 @@ func TestCopyOntoItsSourceNeedsAChange(t *testing.T) {
 		{name: "a new checksum", key: "photo", input: s3.CopyObjectInput{ChecksumAlgorithm: "SHA1"}},
 		{name: "the same checksum", key: "photo", expectedCode: "InvalidRequest", input: s3.CopyObjectInput{ChecksumAlgorithm: "SHA1"}},
 		{name: "REPLACE, as s3cmd sends it", key: "photo", input: s3.CopyObjectInput{MetadataDirective: "REPLACE"}, options: []func(*s3.Options){hashHeader}},
+		{name: "REPLACE with the stored headers", key: "photo", input: s3.CopyObjectInput{MetadataDirective: "REPLACE"}},
+		{name: "a new type from the aws CLI", key: "photo", input: replacement, options: awsCLI},
+		{name: "the stored type from the aws CLI", key: "photo", expectedCode: "InvalidRequest", input: replacement, options: awsCLI},
 		{name: "another hash", key: "other", expectedCode: "BadDigest", options: []func(*s3.Options){addHeader("X-Holdfast-Sha256", strings.Repeat("0", 64))}},
 		{name: "another key, as the aws CLI sends it", key: "other", options: []func(*s3.Options){addHeader("X-Amz-Object-Annotation-Directive", "EXCLUDE")}},
 	} {

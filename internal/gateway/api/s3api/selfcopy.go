@@ -18,6 +18,10 @@ func newSelfCopyError(name names.Name) error {
 		"to replace its content type or metadata, send one CopyObject with the directive REPLACE, as aws s3api copy-object does at any size", name)
 }
 
+// mayMoveOntoSource reports whether a client's copy with the directive REPLACE can be the first step of a move onto the same key.
+// Others, such as rclone's touch, send the stored headers again, and fail if that is refused.
+func mayMoveOntoSource(userAgent string) bool { return strings.HasPrefix(userAgent, "aws-cli/") }
+
 // hasNewHeader reports whether the headers of a multipart upload have a value that a response for object lacks. A move
 // may send fewer headers than the object has, so an omitted one shows no wish to remove it.
 func hasNewHeader(headers []*wire.ObjectHeader, object *names.Object, userAgent string) bool {

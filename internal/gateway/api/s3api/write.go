@@ -215,13 +215,15 @@ func (h *Handler) copyObject(e *exchange) error {
 		if err := cmp.Or(checkSourceConditions(header, object), checkExpectedHash(e.expectedHash, object.Sha256)); err != nil {
 			return err
 		}
+		before := &names.Object{Sha256: object.Sha256, Headers: object.Headers, Tags: object.Tags}
 		if original = object; replacesTags {
 			object.Tags = tags
 		}
 		hasNewChecksum := algorithm != "" && algorithm != object.Checksum.GetAlgorithm()
 		if replacesHeaders {
 			object.Headers = headers
-		} else if source == e.name && object.Retention == nil && !hasNewChecksum {
+		}
+		if source == e.name && object.Retention == nil && !hasNewChecksum && (!replacesHeaders || mayMoveOntoSource(e.request.UserAgent()) && before.IsEquivalent(object)) {
 			return newSelfCopyError(source)
 		}
 		if !hasNewChecksum {
