@@ -166,7 +166,7 @@ func (d *daemon) changeSettings(change Change) error {
 		return err
 	}
 	if settings.QuotaBytes != previous.QuotaBytes || settings.getSustainedUplink() != previous.getSustainedUplink() ||
-		settings.DeclinesUpdates != previous.DeclinesUpdates {
+		settings.DeclinesUpdates != previous.DeclinesUpdates || settings.Leaving != previous.Leaving {
 		syncutil.Notify(d.specWakeup)
 	}
 	return nil

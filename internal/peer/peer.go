@@ -321,7 +321,7 @@ func (d *daemon) getSpec() *wire.PeerSpec {
 	status := newStatus(*d.settings.Load(), d.enrollment.Load(), d.diskBytes)
 	return &wire.PeerSpec{
 		Name: status.Name, TimeZoneMinutes: status.TimeZoneMinutes, Network: status.Network,
-		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.getSustainedUplink(),
+		QuotaBytes: status.QuotaBytes, UplinkBytesPerSecond: status.getSustainedUplink(), IsLeaving: status.Leaving,
 		ProgramVersion: buildinfo.GetVersion(), Platform: buildinfo.GetPlatform(), AcceptsUpdates: d.updater.Updates != nil && !status.DeclinesUpdates,
 		IsOnTrial: d.isOnTrial,
 	}

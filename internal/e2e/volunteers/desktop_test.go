@@ -160,6 +160,16 @@ func (d *desktop) waitForText(text string) {
 	d.WaitUntil(func() error { return d.checkText(text) })
 }
 
+func (d *desktop) waitForScript(expression string) {
+	d.T.Helper()
+	d.WaitUntil(func() error {
+		if result, err := d.evaluateScript(expression); result != "true" {
+			return errors.Join(err, fmt.Errorf("%s is %s; expected true", expression, result))
+		}
+		return nil
+	})
+}
+
 // openPage opens the link file until the page shows text. An update replaces that file.
 func (d *desktop) openPage(text string) {
 	d.T.Helper()

@@ -108,6 +108,12 @@ func (d *desktop) leaveArchive(directory string) {
 	if d.runLoginItem() == nil {
 		d.T.Error("the login item outlasted the leave")
 	}
+	d.WaitUntil(func() error {
+		if body := d.WaitForAnswer(0, http.MethodGet, "/dashboard/api/overview", nil).Body; !strings.Contains(string(body), `"left":1`) {
+			return fmt.Errorf("the dashboard's overview is %s; expected one peer that has left", body)
+		}
+		return nil
+	})
 }
 
 func TestNewUserJoinsUpdatesAndLeaves(t *testing.T) {
@@ -197,6 +203,12 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 		}
 	}
 
+	// The drive is removed while the peer runs.
+	d.Require(os.Rename(destination, destination+".away"))
+	d.waitForText("The copies cannot be found")
+	d.Require(os.Rename(destination+".away", destination))
+	d.waitForText("All is well")
+
 	// The drive is missing at the next login.
 	d.stopProgram()
 	d.Require(errors.Join(os.Rename(destination, destination+".away"), d.runLoginItem()))
@@ -213,7 +225,11 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d.pressKeys("#leave-button", kb.Enter)
 	d.waitForText("no suitable peer is online")
 	d.takeScreenshot("leaving")
+	d.pressKeys("#pause-button", kb.Enter)
+	d.waitForText("Paused, and leaving the archive")
 	d.pressKeys("#stay", kb.Enter)
+	d.waitForScript(`document.getElementById("headline").textContent === "Paused"`)
+	d.pressKeys("#resume", kb.Enter)
 	d.waitForText("All is well")
 	d.Require(d.StartNode(other))
 	d.leaveArchive(destination)

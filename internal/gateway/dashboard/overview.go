@@ -64,7 +64,7 @@ type StabilityClass struct {
 	ReadCount   int64 `json:"read_count"`
 }
 
-// Capacity sums the disks of all peers except expired and revoked ones.
+// Capacity sums the disks of all peers except expired and revoked ones. The quota of a leaving peer does not count.
 type Capacity struct {
 	QuotaBytes  int64 `json:"quota_bytes"`
 	StoredBytes int64 `json:"stored_bytes"`
@@ -133,11 +133,11 @@ func (s *snapshot) describeRisks(risks []*wire.VolumeAtRisk) {
 
 func (s *snapshot) summarizePeers() {
 	o, churnGroups := &s.overview, map[string]bool{}
-	o.PeerCount, o.PeersByState = len(s.peers), map[string]int{"online": 0, "departed": 0, "expired": 0, "unknown": 0, "revoked": 0}
+	o.PeerCount, o.PeersByState = len(s.peers), map[string]int{"online": 0, "departed": 0, "expired": 0, "unknown": 0, "revoked": 0, "left": 0}
 	o.PeersByVersion = map[string]int{}
 	for _, peer := range s.peers {
 		o.PeersByState[peer.State]++
-		if peer.State == "expired" || peer.State == "revoked" {
+		if peer.State == "expired" || peer.State == "revoked" || peer.State == "left" {
 			continue
 		}
 		churnGroups[peer.ChurnGroup] = true
@@ -146,10 +146,12 @@ func (s *snapshot) summarizePeers() {
 		class.PeerCount++
 		class.StoredBytes += peer.StoredBytes
 		class.ReadCount += peer.ReadCount
+		if o.Capacity.StoredBytes += peer.StoredBytes; peer.isLeaving {
+			continue
+		}
 		if o.Capacity.QuotaBytes += peer.QuotaBytes; peer.QuotaBytes == 0 {
 			o.Capacity.UnlimitedPeerCount++
 		}
-		o.Capacity.StoredBytes += peer.StoredBytes
 		o.Capacity.FreeBytes += max(0, peer.QuotaBytes-peer.QuotaBytes/wire.RepairReserveDivisor-peer.StoredBytes)
 	}
 	o.ChurnGroupCount = len(churnGroups)

@@ -44,7 +44,8 @@ type Peer struct {
 	LacksShards   bool `json:"lacks_shards,omitempty"`
 	LacksGateways bool `json:"lacks_gateways,omitempty"`
 
-	id uint64
+	id        uint64
+	isLeaving bool
 	// searchText is the lower-case text that a search matches.
 	searchText string
 }
@@ -139,7 +140,7 @@ func convertRow(row *wire.PeerTableRow) *Peer {
 		id: row.PeerId, ID: formatID(row.PeerId), State: row.State, ChurnGroup: row.ChurnGroup, TimeZone: undeclaredLabel,
 		Network: cmp.Or(row.Spec.GetNetwork(), undeclaredLabel), Availability: row.Availability, QuotaBytes: row.Spec.GetQuotaBytes(),
 	}
-	peer.UplinkBytesPerSecond = row.Spec.GetKnownUplink()
+	peer.UplinkBytesPerSecond, peer.isLeaving = row.Spec.GetKnownUplink(), row.Spec.GetIsLeaving()
 	peer.Version, peer.Platform = row.Spec.GetProgramVersion(), row.Spec.GetPlatform()
 	peer.Name = cmp.Or(row.Spec.GetName(), peer.ID)
 	if row.Spec != nil && row.Spec.TimeZoneMinutes != nil {
@@ -151,7 +152,7 @@ func convertRow(row *wire.PeerTableRow) *Peer {
 
 func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-// addLoad adds the stored bytes and reads to the peers. Elements of shards that did not answer are nil.
+// addLoad adds the stored bytes and reads to the peers, which shows those that have left. Elements of shards that did not answer are nil.
 func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads *peerReads) {
 	for _, shard := range shards {
 		for peerID, storedBytes := range shard.GetStoredBytes() {
@@ -163,6 +164,9 @@ func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads *peerReads) {
 	for _, peer := range s.peers {
 		peer.ReadCount, peer.ReadBytes = reads.counts[peer.id], reads.bytes[peer.id]
 		peer.LacksShards, peer.LacksGateways = len(s.overview.MissingShards) > 0, len(reads.missingGateways) > 0
+		if peer.isLeaving && peer.StoredBytes == 0 && !peer.LacksShards && (peer.State == "departed" || peer.State == "expired") {
+			peer.State = "left"
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ func normalizeSpec(spec *wire.PeerSpec, remoteAddress net.Addr) (*wire.PeerSpec,
 		Network:              strings.TrimSpace(spec.Network),
 		QuotaBytes:           spec.QuotaBytes,
 		UplinkBytesPerSecond: spec.UplinkBytesPerSecond,
+		IsLeaving:            spec.IsLeaving,
 	}
 	// A program that cannot describe itself still serves its copies.
 	if len(spec.ProgramVersion) <= wire.MaxVersionBytes && len(spec.Platform) <= wire.MaxPlatformBytes &&

@@ -66,6 +66,9 @@ func (a *api) getView(ctx context.Context) view {
 		if status, err := peer.Control(ctx, current.DataDirectory, peer.Change{}); err == nil && status.Running {
 			current.Status = &status
 			a.editSnapshot(func(next *snapshot) { next.Problem, next.IsDirectoryMissing = "", false })
+		} else if errors.Is(err, peer.ErrNotEnrolled) && current.Problem == "" {
+			// A peer whose directory has gone keeps running, so the supervisor sees no error.
+			current.IsDirectoryMissing = true
 		}
 	}
 	return current

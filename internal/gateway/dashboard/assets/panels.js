@@ -40,7 +40,7 @@ function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, fre
 
 export function renderTiles(overview, repair) {
   const states = overview.peers_by_state;
-  const absent = ["departed", "expired", "unknown", "revoked"].filter((state) => states[state]).map((state) => `${formatCount(states[state])} ${state}`);
+  const absent = ["departed", "expired", "unknown", "revoked", "left"].filter((state) => states[state]).map((state) => `${formatCount(states[state])} ${state}`);
   const tiles = [createTile(`Peers online, of ${formatCount(overview.peer_count)}`, formatCount(states.online), absent.join(" · "))];
   if (isCatalogDown(overview)) return [tiles, createTile("Files", "–", "No catalog shard answered")];
   tiles.push(

@@ -18,21 +18,28 @@ function describeLeave({ release, leave_start_bytes: startBytes }) {
   const waiting = release?.wait_reason ? ` Holdfast is waiting, and continues by itself. Details: ${formatSentence(release.wait_reason)}` : "";
   return {
     tone: "neutral", headline: "Leaving the archive", explanation: "Each copy is deleted once enough other volunteers have it. Keep Holdfast running if you can.",
-    fraction: startBytes ? Math.max(0, 1 - remainingBytes / startBytes) : 0, progressText: `${formatBytes(remainingBytes)} to go.${waiting}`, action: "stay",
+    fraction: startBytes ? Math.max(0, 1 - remainingBytes / startBytes) : 0, progressText: `${formatBytes(remainingBytes)} to go.${waiting}`, actions: ["stay"],
   };
 }
 
 function describeRunningPeer(status) {
   const { restriction } = status;
   if (!status.serving) return { tone: "critical", headline: "The disk is not answering", explanation: "Check that it is connected. Holdfast continues when it works again." };
-  if (restriction === "paused") return { tone: "neutral", headline: "Paused", explanation: `Holdfast is offline until ${formatTime(status.paused_until_ms)}.`, action: "resume" };
+  const pause = restriction === "paused" ? `Holdfast is offline until ${formatTime(status.paused_until_ms)}.` : "";
+  if (pause && status.leaving) {
+    return { tone: "warning", headline: "Paused, and leaving the archive", explanation: `${pause} It then leaves, and deletes all its copies.`, actions: ["resume", "stay"] };
+  }
+  if (pause) return { tone: "neutral", headline: "Paused", explanation: pause, actions: ["resume"] };
   if (status.leaving) return describeLeave(status);
   if (restriction === "quiet_hours") return { tone: "neutral", headline: "Quiet hours", explanation: `Holdfast is offline every day at ${status.quiet_hours}.` };
   if (restriction === "offline") return { tone: "neutral", headline: "Resting to stay within your monthly cap", explanation: "Holdfast reconnects within a few hours." };
   if (!status.connected_gateways.length) {
     return { tone: "warning", headline: "Connecting to the archive", explanation: "If this lasts, check your internet connection. Your copies are safe." };
   }
-  if (status.release) return { tone: "good", headline: "Making room", explanation: `${formatBytes(status.release.remaining_bytes)} of copies will be deleted to fit your limit.` };
+  if (status.release) {
+    const amount = status.release.remaining_bytes ? `${formatBytes(status.release.remaining_bytes)} of` : "Some";
+    return { tone: "good", headline: "Making room", explanation: `${amount} copies will be deleted to fit your limit.` };
+  }
   const headline = "All is well";
   if (restriction) return { tone: "good", headline, explanation: "Holdfast is connected, and has slowed down to stay within your monthly cap." };
   if (!status.accepting && !status.loading) {
@@ -41,20 +48,20 @@ function describeRunningPeer(status) {
   return { tone: "good", headline, explanation: status.file_count ? "Holdfast is connected, and serves its copies." : "Holdfast is connected. Copies arrive as the archive grows." };
 }
 
-// Returns {tone, headline, explanation}, and optionally a progress and the ID of a button to offer. view is null without a connection.
+// Returns {tone, headline, explanation}, and optionally a progress and the IDs of the buttons to offer. view is null without a connection.
 export function describeHealth(view) {
   if (!view) return { tone: "neutral", headline: "This page is not connected", explanation: "Holdfast has stopped or restarted. Start it to open a new page." };
   if (view.has_left) return { tone: "good", headline: "You have left the archive", explanation: "Your copies are deleted, and Holdfast no longer starts at login. Thank you for your help." };
   if (!view.data_directory) return null;
   if (view.status) return describeRunningPeer(view.status);
   if (view.is_directory_missing) {
-    return { tone: "critical", headline: "The copies cannot be found", explanation: `Connect the disk that has ${view.data_directory}. Holdfast then continues by itself.`, action: "start-over" };
+    return { tone: "critical", headline: "The copies cannot be found", explanation: `Connect the disk that has ${view.data_directory}. Holdfast then continues by itself.`, actions: view.problem ? ["start-over"] : [] };
   }
-  if (view.problem) return { tone: "critical", headline: "Holdfast cannot run", explanation: formatSentence(view.problem), action: "start-over" };
+  if (view.problem) return { tone: "critical", headline: "Holdfast cannot run", explanation: formatSentence(view.problem), actions: ["start-over"] };
   if (!view.move) return { tone: "neutral", headline: "Starting", explanation: "" };
   return {
     tone: "neutral", headline: "Moving the copies", explanation: `To ${view.move.destination}. If the computer shuts down, the move starts again, and nothing is lost.`,
-    fraction: view.move_fraction, progressText: `${Math.floor(100 * view.move_fraction)}% done.`, action: "cancel-move",
+    fraction: view.move_fraction, progressText: `${Math.floor(100 * view.move_fraction)}% done.`, actions: ["cancel-move"],
   };
 }
 

@@ -81,7 +81,7 @@ function showHealth(health) {
   getElement("progress").hidden = getElement("progress-text").hidden = !health.progressText;
   getElement("progress").value = health.fraction ?? 0;
   setText("progress-text", health.progressText ?? "");
-  for (const button of getElement("health-actions").elements) button.hidden = button.id !== health.action;
+  for (const button of getElement("health-actions").elements) button.hidden = !health.actions?.includes(button.id);
 }
 
 function showPeer(status) {
@@ -179,7 +179,10 @@ getElement("limits").addEventListener("input", () => {
   enableLimitInputs();
   setText("saved", "");
 });
-getElement("settings-panel").addEventListener("toggle", ({ target }) => target.open && fillLimits(view));
+getElement("settings-panel").addEventListener("toggle", ({ target }) => {
+  setText("saved", "");
+  if (target.open) fillLimits(view);
+});
 getElement("move-panel").addEventListener("toggle", ({ target }) => target.open && showDisks("move-disks", getElement("destination")));
 
 // A hidden tab does not poll, so that it wakes neither the program nor its disk.
