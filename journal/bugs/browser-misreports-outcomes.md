@@ -14,4 +14,6 @@
 
 **Fix.** The API layer marks the error of a change that any attempt may have applied, and jobs count those separately. A delete that needed no version had no object. The dialog of a file reads its name again, and finds former names in the history records. A download first reads its last byte. An archive stops at its first failure, and checks each blob. A reload of the listing loads as far as the selection.
 
+**Still open.** In a private window of Chromium, a real archive of 2.5 GB now stops at 2.1 GB with the right message. A small one that follows fails in the same way until a reload, although the page drops its blobs: nothing lets it free one. The message says to reload. A worker that holds the blobs and is then terminated was not tried.
+
 **Test.** `outcomes`, `stale`, `renamed`, `downloads`, `keyboard` and `zip64` of `TestFileBrowser`. The full storage and the absent holders are simulated in the page. Opening a file costs three more requests, one of which scans up to 1,000 history records.

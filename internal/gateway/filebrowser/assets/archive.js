@@ -15,7 +15,7 @@ const maxUnavailableCount = 6;
 // A browser reports that its storage is full only when such a blob is read.
 async function storeBytes(bytes) {
   const blob = new Blob([bytes]);
-  await blob.slice(-1).arrayBuffer().catch(() => { throw new Error("the archive is too large for this browser's storage; download the folders inside, or use holdfast get"); });
+  await blob.slice(-1).arrayBuffer().catch(() => { throw new Error("the archive is too large for this browser's storage; reload this page to free that, and download the folders inside, or use holdfast get"); });
   return blob;
 }
 
@@ -45,7 +45,7 @@ export async function downloadArchive(directory) {
   const fileName = `${entries[0].name.split("/")[0]}.zip`;
   const job = createJob(`Download ${escapeName(fileName)}`, { totalBytes: entries.reduce((sum, { size }) => sum + size, 0), needsEveryTask: true });
   const archive = await job.runTasks(entries.values(), (entry) => collectFile(job, entry)) && buildArchive(entries);
-  // The stack traces of the job's errors refer to the entries, whose blobs would keep the browser's storage full.
+  // The browser frees the storage only when it collects the blobs, to which the job's errors could still refer.
   for (const entry of entries) entry.blobs = [];
   if (!archive) throw new Error(`the archive ${escapeName(fileName)} was not saved, because it would lack files`);
   const url = URL.createObjectURL(archive);
