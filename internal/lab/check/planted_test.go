@@ -135,7 +135,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/locate/lookup.go", "r.config.Metrics.UnconfirmedLookups.Inc()", "if err != nil {\nreturn resolution{}, ErrNotFound\n}"},
 	}},
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
-		{"internal/gateway/names/purge.go", "s.countUsedReferences(ctx, shards, fileID)\n\tif err != nil || referenceCount == 0 {", "int64(0), error(nil)\nif true {"},
+		{"internal/gateway/names/filedelete.go", "d.beginDelete(ctx)", "false, error(nil)"},
 		{"internal/gateway/delete.go", "answer, err := wire.DeleteFile.Call(", "request.Deadline, request.RequestKey = nil, nil\nanswer, err := wire.DeleteFile.Call("},
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
 		{"internal/gateway/delete.go", "wire.GetNames.Call(ctx, shard.GetLeader(), &wire.GetNamesRequest{Shard: shard.Index})", "&wire.GetNamesResponse{LeaderTime: &wire.LeaderTime{}}, error(nil)"},
@@ -145,7 +145,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/fence.go", "used, err := s.prepareAttempt(ctx, shard, guard)", "used, err := &fence{}, error(nil)"},
 		{"internal/coordinator/catalog/names.go", "if t.read(outcomeKey, result) && (", "if false && ("},
 		{"internal/gateway/names/commit.go", "attempt, &sequence, deadline, 0", "attempt, nil, nil, 0"},
-		{"internal/gateway/names/commit.go", "change.RequestKey = changeguard", "_ = changeguard"},
+		{"internal/gateway/names/access.go", "change.RequestKey = computeChangeKey", "_ = computeChangeKey"},
 	}},
 	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
 	{"RetriedDeleteAppliesTwice", RuleNotFound, smallCluster, retryFileChanges, ignoredIdempotencyKeyEdits},
