@@ -10,7 +10,7 @@ LINK_FLAGS = -X $(BUILD_PACKAGE).version=$(VERSION) -X $(BUILD_PACKAGE).updateKe
 PEER_PACKAGES = ./internal/peer/... ./internal/base/fsutil ./internal/base/pebbleutil ./internal/protocol/link/... ./internal/protocol/release
 SIMULATION_PACKAGE = internal/coordinator/shardleader
 
-.PHONY: build demo test test-race test-race-packages test-race-simulation test-windows test-arm check check-planted-bugs check-upgrade lint vet-platforms generate release clean
+.PHONY: build demo test test-race test-race-packages test-race-simulation test-windows test-arm check check-known-issues check-planted-bugs check-upgrade lint vet-platforms generate release clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/holdfast ./cmd/holdfast-peer ./cmd/holdfast-lab
@@ -46,6 +46,10 @@ test-arm:
 # At least 10 million requests over 21 seeds of faults. Needs Linux. As root, add CHECK_FLAGS='--loop-disks --read-errors'.
 check: build
 	bin/holdfast-lab check --seeds 21 --duration 150s --operations 500000 --read-rate 30000 --write-rate 150 --clock-skew-source . $(CHECK_FLAGS)
+
+# The expected failures that need a cluster under load. Needs Linux and Python 3, and for some of them root.
+check-known-issues: build
+	python3 -B tools/known-issues/run.py
 
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs
