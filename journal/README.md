@@ -7,6 +7,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 - [Placement and repair: a quarter of Carbonite's traffic](policy.md)
 - [Durability in the repair decision](durability.md)
+- [Hard limits on the wait for a repair, and their cost](repair-safety-rules.md)
 - [Evaluation of the policy that replaces lost copies](policy-evaluation.md)
 - [First version of the placement and repair policy](policy-first-version.md)
 - [Learning churn groups, and placing across them](churn-groups.md)
@@ -139,6 +140,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [The regression scripts after the catalog log](regressions-after-catalog-log.md)
 - [Second reading of the changed tests](second-reading-of-tests.md)
 - [Failures of `make test-race` at a load average of 100 to 140](race-failures.md)
+- [Repeating a run of a shard simulation](repeatable-simulation.md)
 - [The time that CI takes](ci-time.md)
 
 ## Replaced by the catalog log

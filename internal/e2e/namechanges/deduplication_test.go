@@ -3,11 +3,13 @@
 package namechanges
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
@@ -36,4 +38,26 @@ func TestRefusalForOfflineHoldersRevealsOnlyThatContentIsStored(t *testing.T) {
 	for _, forbiddenPath := range []string{"/v1/files/" + private.Hash, "/v1/files/" + private.Hash + "/copies", privatePath} {
 		c.RequireStatus(http.StatusForbidden, http.MethodGet, forbiddenPath, nil, "Authorization", curator)
 	}
+}
+
+func TestWriterCannotTellStoredContentFromNewContent(t *testing.T) {
+	c := testCluster{clustertest.Start(t, func(options *localcluster.Options) { options.Settings.Target, options.Settings.Spare = 3, 0 })}
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/gallery", nil)
+	curator, _ := c.createCredential("curator", "--bucket=gallery")
+	stored := c.Upload(makeContent())
+	c.ApplyToNodes(c.KillNode, c.WaitForHolders(stored, "online", 3)...)
+	c.WaitForPeersOnline(len(c.Options.Peers) - 3)
+	const path = "/v1/buckets/gallery/objects/guess"
+	c.RequireStatus(http.StatusOK, http.MethodPut, path, makeContent(), "Authorization", curator)
+	response, err := c.SendRequest(0, http.MethodPut, path, stored.Content, "Authorization", curator)
+	c.Require(err)
+	var symptom error
+	switch response.StatusCode {
+	case http.StatusOK:
+	case http.StatusServiceUnavailable:
+		symptom = errors.New("stored content has status 503, and new content 200")
+	default:
+		t.Fatalf("the upload of stored content has status %d; expected 200 or 503", response.StatusCode)
+	}
+	testutil.ExpectFailure(t, "a writer can learn that content is stored", symptom)
 }
