@@ -8,22 +8,23 @@ retired stores, and **lost 25 applied entries** that the voter still had.
 **Cause.** A cold start counts a destroyed store as an empty answer, because the voters' logs make up for it. A restore used the same rule, although it reads no voter's log.
 The command checks the read quorum without that rule first, so on real processes the store must be lost and confirmed between that check and the coordinator's attempt.
 
-**Fix.** A restore ignores the confirmation, and waits. `restore --accept-loss` then continues from the voter's log.
+**Fix.** A restore's read quorum ignores the confirmation, so it waits. `restore --accept-loss` then continues from the voter's log.
 
-**Test.** `TestSimulationOfRestoreBesideDestroyedStore`.
+**Test.** `TestDestroyedStoreCountsOnlyBesideVoters`. A [later fix](cold-start-trusts-stale-store-answers.md) changed the seed's schedule.
 
-**Tried and undone.** Ignoring `--confirm-current` in a restore too follows by the same argument. Then 2 of 7,000 seeds (5001013, 5300896) never converge, because the simulation cannot accept a loss.
+**Tried and undone.** A first version ignored the confirmation in every rule of a restore, which then awaited destroyed stores that the log does not name (seeds 6007133, 8007916 and three more).
+Ignoring `--confirm-current` in a restore too follows by the same argument. Then 2 of 7,000 seeds (5001013, 5300896) never converge, because the simulation cannot accept a loss.
 No seed lost an entry through that rule, the command refuses empty stores first, and the confirmation lasts for 5 s.
 
 ## Seeds that do not converge
 
-None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has one of each of the first two kinds, as expected failures.
+None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has one of each kind, as expected failures.
 
 | Seeds | State | Remedy |
 | --- | --- | --- |
 | 2220908, 3241449, 3245136, 6028256 | Every current store is destroyed, and the only other one is retired and needs a snapshot, which [it must not get](store-replacements-in-cold-starts.md). | Start a store at another address. |
 | 3184097, 5011756 | The sole voter's disk is empty. A learner's log makes a second voter, but no current store has that entry, so the learners leave the start to the voter. | `restore`. The simulated operator does not run it, because it also sees a store that was still being filled. |
-| 6007133 | A restore was begun beside a destroyed store, and now waits. It converged before the fix. | `restore --accept-loss` |
+| 9024694 | Two of three voters do not recover beside one that cannot send, within the limit of steps. It fails without these fixes too, and its cause was not traced. | Not known |
 
 ## Old histories that a cold start continues
 

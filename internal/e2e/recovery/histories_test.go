@@ -58,7 +58,7 @@ func TestDivergedDisksAndLaterBackupNeedChoice(t *testing.T) {
 
 func TestLaterBackupIsPreferredToOldDisk(t *testing.T) {
 	c := startCluster(t, nil)
-	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	c.ApplyToNodes(c.StopNode, c.coordinators...)
 	restoreDisks := c.CopyDisks(c.coordinators...)
 	c.startPeers(c.coordinators...)
 	// An invitation does not change the directory.

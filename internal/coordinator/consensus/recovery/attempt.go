@@ -107,10 +107,6 @@ type Attempt struct {
 
 // Start begins an attempt and returns its first calls.
 func Start(options Options) (*Attempt, []Call) {
-	// Only the voters' logs make up for a destroyed store, and a restore reads none.
-	if options.isRestore() {
-		options.Destroyed = nil
-	}
 	a := &Attempt{options: options, fenced: newReports()}
 	return a, a.advance(a.beginStateQuery(0))
 }

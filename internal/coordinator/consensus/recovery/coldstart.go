@@ -237,6 +237,10 @@ func (o Options) checkReadQuorum(r reports, stores []string) error {
 	if r.hasFilledQuorum(stores) {
 		return nil
 	}
+	// Only the voters' logs make up for a destroyed store, and a restore reads none.
+	if o.isRestore() {
+		o.Destroyed = nil
+	}
 	quorum := logstore.GetReadQuorum(len(stores))
 	if silent := o.listSilentStores(r, stores); len(silent) > 0 {
 		return fmt.Errorf("%d of the log stores %v must answer with a log, but %v did not answer", quorum, stores, silent)

@@ -228,3 +228,13 @@ func TestFailedCandidateIsDroppedOnlyIfOtherAnswersSuffice(t *testing.T) {
 		}
 	}
 }
+
+func TestDestroyedStoreCountsOnlyBesideVoters(t *testing.T) {
+	stores := []string{"s0:2"}
+	if err := (Options{Destroyed: stores}).checkReadQuorum(newReports(), stores); err != nil {
+		t.Errorf("a cold start returned %v; expected it to count the destroyed store", err)
+	}
+	if err := (Options{Destroyed: stores, RestoreStores: []string{"s1:2"}}).checkReadQuorum(newReports(), stores); err == nil {
+		t.Error("a restore counted the destroyed store; expected it to wait")
+	}
+}
