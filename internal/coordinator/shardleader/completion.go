@@ -20,7 +20,7 @@ const (
 )
 
 // startCompletion delivers the initial copies that have been undelivered for longer than a gateway needs. A copy stays undelivered
-// until it is delivered: to its holder, or to another peer if that holder has no slot and cannot take it.
+// until it is delivered: to its holder, or to another peer if that holder cannot take it.
 func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeState, undelivered seqset.Set) {
 	volume, work := state.volume, state.work
 	undelivered = undelivered.Subtract(r.listDeferredFiles(state))
@@ -57,7 +57,7 @@ func (r *repairScheduler) startCompletion(ctx context.Context, state *volumeStat
 func (r *repairScheduler) deliverUndelivered(ctx context.Context, state *volumeState, holder *catalog.Holder, files seqset.Set) bool {
 	volume, slot := state.volume, &state.work.completion
 	cancellation := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID}
-	unreserved := files.Intersect(holder.Unreserved)
+	redirectable := files.Intersect(holder.Unreserved)
 	// A late write to a replacement holder, or a repair, may have completed the file.
 	if complete := files.Intersect(state.counted.listAtLeast(int(r.Settings.Target))); !complete.IsEmpty() {
 		cancellation.Cancelled = []byte(complete)
@@ -65,21 +65,27 @@ func (r *repairScheduler) deliverUndelivered(ctx context.Context, state *volumeS
 	}
 	job := &copyJob{volumeID: volume.ID, files: files.Intersect(r.index.listReceivableFiles(volume, holder)), destination: *holder}
 	if !r.index.peers[holder.PeerID].Accepting {
-		job.files = job.files.Subtract(unreserved)
+		job.files = job.files.Subtract(redirectable)
+	}
+	// A read-only disk cannot fence its slots, so those copies go to spare ones.
+	if state.isFailedDestination(holder.PeerID) {
+		if redirectable = redirectable.Union(files.Intersect(state.failedDestinations[holder.PeerID].refusedFiles)); !r.index.peers[holder.PeerID].Accepting {
+			redirectable = files
+		}
 	}
 	if job.files.IsEmpty() || state.isFailedDestination(holder.PeerID) {
-		if job = r.transfers.planAdditionalCopies(state, unreserved); job == nil {
+		if job = r.transfers.planAdditionalCopies(state, redirectable); job == nil {
 			return false
 		}
 	}
 	if job.destination.PeerID != holder.PeerID {
 		// A copy that was also undelivered to its destination counts only for that holder.
-		unreserved = unreserved.Subtract(job.destination.Undelivered)
+		redirectable = redirectable.Subtract(job.destination.Undelivered)
 	}
 	job.sourcePeerIDs = r.index.listSources(volume, job.files, job.destination.PeerID)
 	return r.transfers.startTransfer(ctx, taskCompletion, state, slot, job, func(ctx context.Context) error {
 		err := r.writer.writeCopies(ctx, job)
-		cancellation.Cancelled = []byte(job.copied.Intersect(unreserved))
+		cancellation.Cancelled = []byte(job.copied.Intersect(redirectable))
 		r.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress(), cancellation}, CompletionBytes: job.transferredBytes})
 		return err
 	}, nil)

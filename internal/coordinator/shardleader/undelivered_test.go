@@ -60,3 +60,17 @@ func TestInitialCopyBehindUnconfirmedRemovalPostponesNoRepair(t *testing.T) {
 		s.waitForCondition("the file is at floor", time.Minute, func() bool { return len(s.listDiskCopies(file)) >= int(s.settings.Floor) })
 	})
 }
+
+func TestInitialCopiesOfReadOnlyHoldersGoToSpareSlots(t *testing.T) {
+	for name, isReported := range map[string]bool{"reported": true, "unreported": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{14, 14, 8, 4}, func(s *simulation) {
+				file := s.uploadBesideFailingHolders(func(peer *mockPeer) {
+					peer.refusesWrites, peer.isNotAccepting, peer.blockedMethods = true, isReported, []uint16{wire.Remove.ID}
+				})
+				time.Sleep(30 * time.Minute)
+				s.requireTargetCopies(file)
+			})
+		})
+	}
+}
