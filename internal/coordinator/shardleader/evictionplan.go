@@ -116,11 +116,22 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 		slot.hasCopy && !slices.ContainsFunc(others, fileSlot.canJustifyEviction) {
 		return false
 	}
+	if j.isForRelease {
+		return isDuplicateCopy(table, slot, others)
+	}
 	if !j.isForUpload {
 		return !slot.isReadable || len(filterSlots(slots, fileSlot.mayBeFilled)) > j.slotCount
 	}
 	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
 	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slot, slots, others))
+}
+
+// isDuplicateCopy reports whether others has three readable copies, and one of them stays and is in the churn group of slot's.
+func isDuplicateCopy(table *peertable.Table, slot fileSlot, others []fileSlot) bool {
+	readable := filterSlots(others, fileSlot.canJustifyEviction)
+	return slot.isReadable && !slot.peer.Releasing && len(readable) >= wire.AcknowledgementGroups && slices.ContainsFunc(readable, func(other fileSlot) bool {
+		return !other.peer.Releasing && !other.isSuspect && table.Population.GetFactors(other.peer.Index).Group == table.Population.GetFactors(slot.peer.Index).Group
+	})
 }
 
 func (s fileSlot) canJustifyEviction() bool { return s.isReadable && !s.isUnknown }

@@ -50,6 +50,6 @@ func newMaintenance(access *shardAccess, p sharedParts) *maintenance {
 	m.repairs = &repairScheduler{shardAccess: access, placer: p.placer, copier: p.copier, writer: p.writer, runner: runner, index: index, transfers: transfers, candidates: map[*volumeState]struct{}{}}
 	m.readBacks = &readBackScheduler{shardAccess: access, reconciler: p.reconciler, runner: runner, index: index}
 	m.cleanups = &cleanupScheduler{access, p.slots, p.remover, p.trimmer, runner, index}
-	m.releaser = &releaseScheduler{access, p.copier, p.guard, p.remover, p.writer, runner, index, transfers, m.applyChanges}
+	m.releaser = &releaseScheduler{access, p.copier, p.guard, p.remover, p.writer, p.trimmer, runner, index, transfers, m.applyChanges}
 	return m
 }

@@ -53,6 +53,7 @@ type releaseScheduler struct {
 	guard     *removalGuard
 	remover   *remover
 	writer    *copyWriter
+	trimmer   *trimmer
 	runner    *taskRunner
 	index     *stateIndex
 	transfers *transferScheduler
@@ -167,9 +168,9 @@ func (r *releaseScheduler) startReleaseStep(ctx context.Context, state *volumeSt
 		if progress.blocker = err; step.job != nil {
 			// The next step must not repeat the copy because its record is missing.
 			progress.task.retryTime = time.Now().Add(max(minRetryDelay, time.Until(progress.task.retryTime)))
-			if link.GetCode(err) == link.CodeFull {
-				progress.blocker = fmt.Errorf("no room for another copy, until other holders return or expire: %w", err)
-			}
+		}
+		if link.GetCode(err) == link.CodeFull {
+			progress.blocker = fmt.Errorf("no room for another copy, until other holders return or expire, or the operators raise --spare: %w", err)
 		}
 		if step.finish != nil {
 			step.finish(err)

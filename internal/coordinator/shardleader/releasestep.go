@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -111,7 +112,18 @@ func (r *releaseScheduler) planReleaseStep(state *volumeState, leaving *catalog.
 	if alternative, err := r.planStepWithHolders(state, leaving, progress, others); err == nil && alternative.job == nil {
 		return alternative, nil
 	}
-	return step, state.findDestinationError()
+	return r.planDuplicateEviction(volume.ID, step.job.files), state.findDestinationError()
+}
+
+// planDuplicateEviction returns the step that frees a slot of each of files that has two copies in one churn group.
+func (r *releaseScheduler) planDuplicateEviction(volumeID uint64, files seqset.Set) releaseStep {
+	job := &trimJob{trimmer: r.trimmer, volumeID: volumeID, files: files, slotCount: r.Settings.GetCopyLimit() - 1, isForRelease: true}
+	return releaseStep{run: func(ctx context.Context) error {
+		if err := job.run(ctx); !errors.Is(err, errNoSurplusCopy) {
+			return err
+		}
+		return r.newLimitError(volumeID)
+	}}
 }
 
 // lacksSlot reports whether step copies to a new holder, for which none of its files has a slot.

@@ -51,6 +51,8 @@ type trimJob struct {
 	// isForRepair evicts only obstructingSlots, which is keyed by peer ID, and only while the peer is distrusted or the copy damaged.
 	isForRepair      bool
 	obstructingSlots map[uint64]seqset.Set
+	// isForRelease evicts only copies whose churn group has another, to make room for the replacement of a leaving holder's.
+	isForRelease bool
 
 	// unresponsivePeerIDs failed a request of this job.
 	unresponsivePeerIDs []uint64
@@ -127,7 +129,7 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		holder := &volume.Holders[index]
 		switch slots := volume.ListSlots(holder).Intersect(excess); {
 		case slots.IsEmpty():
-		case holder.State == catalog.HolderStaged && !j.isForRepair:
+		case holder.State == catalog.HolderStaged && !j.isForRepair && !j.isForRelease:
 			err := j.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE)
 			if err == nil {
 				j.background.Go(func() { j.slots.discardStagedFiles(ctx, holder.PeerID, makePlacementRequest(volume, holder)) })
