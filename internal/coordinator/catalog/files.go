@@ -89,6 +89,7 @@ func (t *shardTransaction) issueGeneration(command *catalogpb.BeginUpload, file 
 	volumeID := command.VolumeId
 	// previousPeerIDs are the holders that have yet to remove the content's last generation.
 	var previousPeerIDs []uint64
+	var keepsOfflineSlots bool
 	previous := t.getVolume(file.VolumeId)
 	isExcluded, err := IsExcludedFromVolume(t.batch, t.meta, previous, command.FileId, file)
 	switch t.fail(err); {
@@ -99,13 +100,15 @@ func (t *shardTransaction) issueGeneration(command *catalogpb.BeginUpload, file 
 			return reject(link.CodeUnavailable,
 				"%d peers may have copies of this content from before the catalog's rollback; run holdfast recover when they are online", len(previousPeerIDs))
 		}
-	case previous.countUnremoved(file.Generation) > 0:
-		volumeID = file.VolumeId
+	case t.hasCatalogVersion5() || previous.countUnremoved(file.Generation) > 0:
+		// An expired holder keeps the content in its volume too, so that its bytes stay readable and on record for the file.
 		for _, holder := range previous.Holders {
 			if holder.Unremoved.Contains(file.Generation) {
-				previousPeerIDs = append(previousPeerIDs, holder.PeerID)
+				volumeID, previousPeerIDs = file.VolumeId, append(previousPeerIDs, holder.PeerID)
 			}
 		}
+		// A write to such a holder replaces its earlier generation.
+		keepsOfflineSlots = t.hasCatalogVersion5() && len(copyPeerIDs) == 0
 	}
 	if t.getVolume(volumeID) == nil {
 		if result := t.createVolume(volumeID, command.PeerIds); result.Err != nil {
@@ -122,7 +125,7 @@ func (t *shardTransaction) issueGeneration(command *catalogpb.BeginUpload, file 
 	t.skipEarlierGenerations(volume)
 	volume.LastGeneration++
 	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
-	t.assignSlots(volume, previousPeerIDs, command)
+	t.assignSlots(volume, previousPeerIDs, keepsOfflineSlots, command)
 	file = &catalogpb.FileRecord{
 		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,
 		Generation: volume.LastGeneration, SealedSize: command.SealedSize,

@@ -87,8 +87,9 @@ func (v *Volume) giveSlots(holder *Holder, files seqset.Set) {
 }
 
 // assignSlots distributes the slots of a volume's last generation. previousPeerIDs have yet to remove
-// an earlier generation of the same content, so they have a copy already.
-func (t *shardTransaction) assignSlots(volume *Volume, previousPeerIDs []uint64, command *catalogpb.BeginUpload) {
+// an earlier generation of the same content, so they have a copy already. Unless keepsOfflineSlots is set, the
+// slots of the offline ones only count that copy, and are evicted from the start.
+func (t *shardTransaction) assignSlots(volume *Volume, previousPeerIDs []uint64, keepsOfflineSlots bool, command *catalogpb.BeginUpload) {
 	freeCount, targetCount := int(t.meta.CopyLimit), int(cmp.Or(command.TargetCount, t.meta.CopyLimit))
 	for _, hasContent := range [...]bool{true, false} {
 		for index := range volume.Holders {
@@ -97,8 +98,10 @@ func (t *shardTransaction) assignSlots(volume *Volume, previousPeerIDs []uint64,
 			case slices.Contains(previousPeerIDs, holder.PeerID) != hasContent:
 			case holder.State == HolderExpired && command.TargetCount == 0:
 			case hasContent && (!isOnline || holder.State == HolderExpired):
-				// The slot only counts the old copy, so it is evicted from the start. That order removes earlier generations too.
-				if holder.Unremoved = holder.Unremoved.Union(seqset.Of(volume.LastGeneration)); holder.State != HolderExpired {
+				if !keepsOfflineSlots {
+					holder.Unremoved = holder.Unremoved.Union(seqset.Of(volume.LastGeneration))
+				}
+				if holder.State != HolderExpired {
 					freeCount--
 				}
 			case hasContent, isOnline && holder.State != HolderExpired && min(freeCount, targetCount) > 0:

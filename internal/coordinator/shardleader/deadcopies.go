@@ -57,6 +57,9 @@ func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uin
 		if err != nil {
 			return err
 		}
+		if files, err = r.omitNeededDeadFiles(peerID, files); err != nil {
+			return err
+		}
 		for batch := range slices.Chunk(files, maxRemovalFiles) {
 			if _, err := wire.Remove.Call(ctx, r.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch}); err != nil {
 				return err

@@ -34,6 +34,8 @@ type reconciler struct {
 
 	// failedRechecks maps peer IDs to a failedRecheck.
 	failedRechecks sync.Map
+	// peersWithKeptFiles has the IDs of the peers whose running inventory has kept a dead generation.
+	peersWithKeptFiles sync.Map
 }
 
 // readBacks is the copies that a peer lists, and that count only once it has returned them.

@@ -135,7 +135,12 @@ type removalVerdict struct {
 }
 
 // guardRemoval decides which of files the holder key may be asked to remove now.
-func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (verdict removalVerdict, err error) {
+func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files seqset.Set) (removalVerdict, error) {
+	return g.guardBytes(ctx, key, files, "")
+}
+
+// guardBytes is guardRemoval for a request that removes only the earlier generations of those of files that are in spared.
+func (g *removalGuard) guardBytes(ctx context.Context, key holderKey, files, spared seqset.Set) (verdict removalVerdict, err error) {
 	// stored is the files of which the holder may have bytes.
 	stored := files.Intersect(g.getVolume(key.volumeID).Live)
 	if !stored.Subtract(g.listRedundantFiles(key, renewalAge)).IsEmpty() {
@@ -143,7 +148,11 @@ func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files se
 		if err != nil {
 			return verdict, err
 		}
-		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged))
+		succeeding, err := g.peerClient.listStoredSuccessors(ctx, key, intact.Union(damaged))
+		if err != nil {
+			return verdict, fmt.Errorf("list the dead files of volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errPeerRequestFailed, err)
+		}
+		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged).Subtract(spared).Union(succeeding))
 		g.verifyRemainingCopies(ctx, key, stored)
 	}
 	if verdict.fencingToken, err = g.peerClient.fetchFencingToken(ctx, key); err != nil {

@@ -315,7 +315,7 @@ func (m *maintenance) startInventories(ctx context.Context) {
 				return
 			}
 			peer.isInventoried, peer.inventory = true, nil
-			peer.nextInventory = m.index.getUptime() + inventoryInterval/2 + time.Duration(m.random.Int64N(int64(inventoryInterval)))
+			peer.nextInventory = m.index.getUptime() + m.reconciler.chooseInventoryDelay(peerID)
 			m.index.markVolumesDirty(peer)
 		})
 	}

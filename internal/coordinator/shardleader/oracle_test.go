@@ -46,8 +46,8 @@ type content struct {
 	fileID []byte
 	size   int64
 	state  contentState
-	// location is the acknowledged generation.
-	location generationKey
+	// location is the acknowledged generation, and lookupResult the last lookup's.
+	location, lookupResult generationKey
 	// isBusy reports that a client's request is in progress.
 	isBusy bool
 
@@ -244,7 +244,8 @@ func (o *oracle) checkCopyLimit(file *content) {
 // checkRemoval requires a freshly verified copy that no request has removed.
 func (o *oracle) checkRemoval(removed *diskCopy) {
 	file := o.owners[removed.generationKey]
-	if file.state != contentPresent || removed.generationKey != file.location {
+	// A read returns any generation of the file's volume.
+	if file.state != contentPresent || removed.volumeID != file.location.volumeID {
 		return
 	}
 	// A peer that denies a copy has lost it, as far as anybody else can tell.
@@ -275,9 +276,11 @@ func (o *oracle) advanceTime(isServing bool) {
 		}
 	}
 	for _, file := range o.contents {
-		reachableCount := countCopiesIf(file, (*diskCopy).isReachable)
 		for _, stored := range file.copies {
-			hasOtherCopy := reachableCount > 1 || reachableCount == 1 && !stored.isReachable()
+			// Only a copy of the live generation, if there is one, can justify a removal.
+			hasOtherCopy := slices.ContainsFunc(file.copies, func(other *diskCopy) bool {
+				return other != stored && other.isReachable() && (file.lookupResult == generationKey{} || other.generationKey == file.lookupResult)
+			})
 			// A copy that its peer denies returns only when the peer reveals it.
 			if stored.isCounted || !isServing || !stored.disk.isOnline || stored.disk.hidesCopies || time.Since(stored.disk.lastSeen) < oracleInterval {
 				stored.rejoinTime = 0
@@ -319,6 +322,7 @@ func (o *oracle) checkAcknowledgement(file *content, key generationKey, groupCou
 // checkLookup checks the answer to a lookup, which is the zero key for an absent file.
 func (o *oracle) checkLookup(file *content, key generationKey, holderIDs []uint64) {
 	isFound := key != generationKey{}
+	file.lookupResult = key
 	switch {
 	case isFound && (file.state == contentAbsent || o.owners[key] != file):
 		o.reportViolation(ruleExactRead, file, "is found at %x/%d, which is deleted or another file", key.volumeID, key.generation)
@@ -370,13 +374,18 @@ func (o *oracle) checkRefusal(file *content, onlineGroupCount int, refusal error
 }
 
 // checkConvergence requires that online peers have no dead generation, and floor copies of each file that has one.
-func (o *oracle) checkConvergence(getFloor func(*content) int) {
+func (o *oracle) checkConvergence(configuredFloor int, getFloor func(*content) int) {
 	for _, file := range o.contents {
 		floor := getFloor(file)
 		isLive := func(stored *diskCopy) bool {
 			return file.state == contentPresent && stored.generationKey == file.location
 		}
-		if count := countCopiesIf(file, func(stored *diskCopy) bool { return stored.disk.isOnline && !isLive(stored) }); count > 0 {
+		// Below floor, a dead generation in the live one's volume is a readable copy.
+		isBelowFloor := file.state == contentPresent &&
+			countCopiesIf(file, func(stored *diskCopy) bool { return isLive(stored) && stored.isReachable() }) < configuredFloor
+		if count := countCopiesIf(file, func(stored *diskCopy) bool {
+			return stored.disk.isOnline && !isLive(stored) && (!isBelowFloor || stored.volumeID != file.location.volumeID)
+		}); count > 0 {
 			o.reportViolation(ruleConvergence, file, "has %d copies of dead generations on online peers", count)
 		}
 		// A blocking peer whose copy is reachable takes no slot away from the reachable copies.

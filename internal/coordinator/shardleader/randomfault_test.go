@@ -213,11 +213,11 @@ func (r *faultRun) checkConvergence() {
 	for _, file := range r.oracle.contents {
 		r.logSlots(file)
 	}
-	r.withLock(func() { r.oracle.checkConvergence(r.getFloorWhileWaiting) })
+	r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor), r.getFloorWhileWaiting) })
 	// A file with three reachable copies may wait for an absent holder for up to four departure timeouts.
 	if r.settings.Floor > requiredGroupCount {
 		time.Sleep(3 * departureTimeout)
-		r.withLock(func() { r.oracle.checkConvergence(r.getFloor) })
+		r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor), r.getFloor) })
 	}
 
 	r.editPeers(r.healPeer, r.faultyPeerIDs...)
@@ -230,7 +230,7 @@ func (r *faultRun) checkConvergence() {
 	for _, file := range r.oracle.contents {
 		r.checkRecords(file)
 	}
-	r.withLock(func() { r.oracle.checkConvergence(r.getFloor) })
+	r.withLock(func() { r.oracle.checkConvergence(int(r.settings.Floor), r.getFloor) })
 	if laterBytes := r.getCopiedBytes() - copiedBytes; laterBytes > 0 && !r.hasViolation() {
 		r.t.Errorf("%d bytes were copied two days after the last fault; expected none", laterBytes)
 	}

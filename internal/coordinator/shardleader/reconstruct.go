@@ -30,9 +30,9 @@ type reconstruction struct {
 }
 
 // listUncountedBytes returns the live files of which a holder may have bytes that are no copy on record: damaged
-// ones, and those that the guard of removals has kept.
+// ones, those that the guard of removals has kept, and those of an earlier generation.
 func listUncountedBytes(volume *catalog.Volume, holder *catalog.Holder) seqset.Set {
-	files := holder.Corrupt.Union(holder.Unremoved.Intersect(volume.Live))
+	files := holder.Corrupt.Union(holder.Unremoved.Union(listPossibleSuccessors(volume, holder)).Intersect(volume.Live))
 	if holder.Dropping {
 		files = files.Union(listDroppedFiles(volume, holder))
 	}

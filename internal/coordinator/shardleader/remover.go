@@ -38,20 +38,31 @@ func (r *remover) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume
 	return err
 }
 
-// removeFiles asks a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
-func (r *remover) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+// sendRemovals asks a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
+// kept is the dead generations whose bytes a live file needs.
+func (r *remover) sendRemovals(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (kept seqset.Set, err error) {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
-	deadErr := r.sendRemoval(ctx, volume, holder, holder.Unremoved.Subtract(evicted), nil)
-	return errors.Join(deadErr, r.removeEvictedCopies(ctx, volume, holder, evicted))
+	kept, deadErr := r.removeDeadGenerations(ctx, volume, holder, holder.Unremoved.Subtract(evicted))
+	return kept, errors.Join(deadErr, r.removeEvictedCopies(ctx, volume, holder, evicted))
 }
 
-// removeFilesInBackground is removeFiles for maintenance. The holders of a deleted file then confirm their removals in one entry.
+// removeFiles is sendRemovals for a caller that needs the evicted slots, or the tombstones of deleted files.
+func (r *remover) removeFiles(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	_, err := r.sendRemovals(ctx, volume, holder)
+	return err
+}
+
+// removeFilesInBackground is sendRemovals for maintenance, which repeats it while it fails. The holders of a deleted file then confirm their removals in one entry.
 func (r *remover) removeFilesInBackground(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
 	// A repair may be waiting for the slot of an evicted copy, and a long list takes one commit for each request.
 	if holder.Unremoved.Intersect(volume.ListFiles()).IsEmpty() && holder.Unremoved.Count() <= maxRemovalFiles {
 		ctx = consensus.WithBackground(ctx)
 	}
-	return r.removeFiles(ctx, volume, holder)
+	kept, err := r.sendRemovals(ctx, volume, holder)
+	if err == nil && !kept.IsEmpty() {
+		return newNeededBytesError(makeHolderKey(volume, holder), kept)
+	}
+	return err
 }
 
 // removeEvictedCopies sends requests for those of the evicted files that pass the guard, which decides each request by itself.
@@ -63,7 +74,10 @@ func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volum
 		batch := seqset.Of(generations...)
 		verdict, err := r.guard.guardRemoval(ctx, key, batch)
 		if permitted := batch.Subtract(verdict.needed); err == nil && !permitted.IsEmpty() {
-			err = r.sendRemoval(ctx, volume, holder, permitted, &verdict)
+			request := &wire.RemoveRequest{VolumeId: volume.ID, Surplus: true, FencingToken: verdict.fencingToken}
+			if request.Files, _, err = r.readManifest(volume.ID, permitted, maxRemovalFiles, unlimitedBytes); err == nil {
+				err = r.sendRemoval(ctx, holder, request)
+			}
 			r.guard.evidence.noteRequestResult(key, err)
 		}
 		if err != nil {
@@ -77,27 +91,84 @@ func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volum
 	return nil
 }
 
-// sendRemoval requests the removal of evicted copies that have passed the guard with verdict or, if that is nil, of dead generations.
-func (r *remover) sendRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, generations seqset.Set, verdict *removalVerdict) error {
-	for !generations.IsEmpty() {
-		files, batch, err := r.readManifest(volume.ID, generations, maxRemovalFiles, unlimitedBytes)
-		if err != nil || len(files) == 0 {
-			return err
+// removeDeadGenerations sends requests for dead generations. One whose content is live again stays while its bytes are needed.
+func (r *remover) removeDeadGenerations(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, dead seqset.Set) (kept seqset.Set, failure error) {
+	var superseded []*wire.FileEntry
+	for generations := range slices.Chunk(slices.Collect(dead.All()), maxRemovalFiles) {
+		files, _, err := r.readManifest(volume.ID, seqset.Of(generations...), maxRemovalFiles, unlimitedBytes)
+		if err != nil {
+			return "", err
 		}
-		request := &wire.RemoveRequest{VolumeId: volume.ID, Files: files, Placement: holder.Placement}
-		if verdict != nil {
-			request.Surplus, request.FencingToken = true, verdict.fencingToken
+		found, err := r.findSuccessors(files)
+		if err != nil {
+			return "", err
 		}
-		callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
-		_, err = wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), request)
-		if cancel(); err != nil {
-			return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(files), volume.ID, holder.PeerID, errPeerRequestFailed, err)
+		var deleted []*wire.FileEntry
+		for _, file := range files {
+			if _, isLive := found[file.Generation]; isLive {
+				superseded = append(superseded, file)
+			} else {
+				deleted = append(deleted, file)
+			}
 		}
-		update := &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(batch)}
-		if err := r.updateHolder(ctx, update); err != nil {
-			return err
+		if failure = r.sendRemoval(ctx, holder, &wire.RemoveRequest{VolumeId: volume.ID, Files: deleted}); failure != nil {
+			break
 		}
-		generations = generations.Subtract(batch)
 	}
-	return nil
+	for files := range slices.Chunk(superseded, maxRemovalFiles) {
+		remaining, err := r.removeSupersededFiles(ctx, makeHolderKey(volume, holder), holder, files)
+		if kept = kept.Union(remaining); err != nil {
+			return kept, errors.Join(failure, err)
+		}
+	}
+	return kept, failure
+}
+
+// removeSupersededFiles sends one request for those of the dead files whose bytes the live generations do not need, and returns the others.
+func (r *remover) removeSupersededFiles(ctx context.Context, key holderKey, holder *catalog.Holder, files []*wire.FileEntry) (seqset.Set, error) {
+	found, err := r.findSuccessors(files)
+	if err != nil {
+		return "", err
+	}
+	volume, live := r.getVolume(key.volumeID), found.listLiveFiles(key.volumeID)
+	// Below floor, the bytes stay readable until a repair replaces them in their slot.
+	belowFloor := countCopies(volume, r.getClass, classServing).listBelow(int(r.Settings.Floor))
+	kept, err := r.peerClient.subtractAbsentFiles(ctx, key, holder.SelectReserved(holder.Missing).Intersect(live).Intersect(belowFloor))
+	if err != nil {
+		return "", err
+	}
+	var verdict removalVerdict
+	if guarded := live.Subtract(kept); !guarded.IsEmpty() {
+		if verdict, err = r.guard.guardBytes(ctx, key, guarded, guarded); err != nil {
+			return "", err
+		}
+	}
+	kept, all := kept.Union(verdict.needed), wire.ListGenerations(files)
+	files = slices.DeleteFunc(files, func(file *wire.FileEntry) bool {
+		successor := found[file.Generation]
+		if successor.volumeID != key.volumeID {
+			return r.isUnreachable(successor)
+		}
+		return kept.Contains(successor.generation)
+	})
+	if len(files) > 0 {
+		err = r.sendRemoval(ctx, holder, &wire.RemoveRequest{VolumeId: key.volumeID, Files: files, FencingToken: verdict.fencingToken})
+		r.guard.evidence.noteRequestResult(key, err)
+	}
+	return all.Subtract(wire.ListGenerations(files)), err
+}
+
+// sendRemoval sends request under holder's placement number, unless it has no files, and records the confirmation.
+func (r *remover) sendRemoval(ctx context.Context, holder *catalog.Holder, request *wire.RemoveRequest) error {
+	if len(request.Files) == 0 {
+		return nil
+	}
+	request.Placement = holder.Placement
+	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	_, err := wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), request)
+	if cancel(); err != nil {
+		return fmt.Errorf("remove %d files of volume %016x on peer %016x: %w: %w", len(request.Files), request.VolumeId, holder.PeerID, errPeerRequestFailed, err)
+	}
+	removed := wire.ListGenerations(request.Files)
+	return r.updateHolder(ctx, &catalogpb.CopyUpdate{VolumeId: request.VolumeId, PeerId: holder.PeerID, Placement: holder.Placement, Removed: []byte(removed)})
 }

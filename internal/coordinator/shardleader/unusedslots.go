@@ -33,7 +33,9 @@ func (c *cleanupScheduler) listUnusedSlots(state *volumeState, holder *catalog.H
 	if state.work != nil && state.work.waitUntil > 0 || !volume.Inherited.IsEmpty() {
 		minReachableCount = 1
 	}
-	unused = unused.Union(state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(c.Settings.Target))).Subtract(holder.Undelivered))
+	unneeded := state.reachable.listAtLeast(minReachableCount).Union(state.counted.listAtLeast(int(c.Settings.Target)))
+	superseded := listPossibleSuccessors(volume, holder).Intersect(state.reachable.listBelow(int(c.Settings.Floor)))
+	unused = unused.Union(unneeded.Subtract(holder.Undelivered).Subtract(superseded))
 	// The policy keeps a file's last slot in reserve, so a repair can need two.
 	if !c.index.peers[holder.PeerID].Accepting && state.work != nil {
 		lacking := state.work.atRisk.Union(state.work.reconstruction.files)

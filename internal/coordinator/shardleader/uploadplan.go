@@ -61,7 +61,9 @@ func (u *uploadService) planUpload(table *peertable.Table, file *catalogpb.FileR
 		if isKnown && holder.HasFile(file.Generation) {
 			class = classCounted
 		}
-		if getClass(holder).includes(class) && holder.CanStore(file.Generation) {
+		// The slot of an absent holder's earlier generation fills no vacancy.
+		isSuperseded := !getClass(holder).includes(classReachable) && listPossibleSuccessors(volume, holder).Contains(file.Generation)
+		if getClass(holder).includes(class) && holder.CanStore(file.Generation) && !isSuperseded {
 			candidates = append(candidates, holder)
 		}
 	}
