@@ -12,7 +12,9 @@
 | `fsck --report` continued a `.partial` file of any age and cluster. | Its name depended only on the selection. | It also depends on the cluster, and rows are dropped after a pause of 24 hours. |
 | An invitation before other text was "truncated or mistyped". `cluster.json` with a byte order mark was invalid. | The words were joined before the check. The file was read as bytes. | The error names the other text. The file is read like the other texts. |
 
-**Tests.** `TestReadFileAppliesDeclarationToEveryManifest`, `FuzzParseDeclaration`, the subtest `verify` of `internal/e2e/collections`, `TestJobOutlastsOutageOfGateways`,
+A model tester then found that the joined manifests reported a file as missing if they spelled its path differently. Each algorithm now pairs its entries by itself.
+
+**Tests.** `TestPairObjectsAcceptsOneSpellingForEachAlgorithm`, `TestReadFileAppliesDeclarationToEveryManifest`, `FuzzParseDeclaration`, the subtest `verify` of `internal/e2e/collections`, `TestJobOutlastsOutageOfGateways`,
 `TestFixityReportContinuesOnlyRecentRowsOfItsCluster`, `TestInvalidInvitations` and `TestManifestMayHaveByteOrderMark`.
 
 **Cost.** A bag with a SHA-512 or SHA-1 manifest beside its SHA-256 one is now downloaded, once for each such manifest. Passing `manifest-sha256.txt` checks only that one, as before.

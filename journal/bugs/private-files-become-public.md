@@ -12,6 +12,8 @@
 | A used personal invitation admitted a second computer. | Uses were counted by peer ID, which such an invitation derives from its name. | They are counted by the computer's key. |
 | `revoke invitation` exited with 0 for a mistyped ID, and, like `revoke peer`, while a gateway had not confirmed. | Neither was an error. | An ID that is not on record needs `--confirm`. An unconfirmed revocation exits with 4. |
 
+A model tester then broke two of these fixes. A gateway's snapshot omitted deleted buckets, so `--public-read` served a private key for up to 2 s after an `undelete` had created its bucket again. It now has their private prefixes. And the filter compared bytes, which hid a prefix from a credential with the other Unicode spelling, so the file browser did not ask before it published. It now compares normalized text.
+
 **Tests.** `TestPrivatePrefixStaysPrivate` in `internal/e2e/credentials`. `TestPersonalInvitationCountsComputers` and `TestRevocationOfInvitationSucceedsOnlyIfEnforced` in `internal/e2e/invitations`.
 
 **Cost.** At a gateway with `--public-read`, a read by name now needs the leader of shard 0, as one of a public bucket does.

@@ -123,6 +123,22 @@ func TestPairObjectsPrefersExactPaths(t *testing.T) {
 	}
 }
 
+func TestPairObjectsAcceptsOneSpellingForEachAlgorithm(t *testing.T) {
+	manifest := Manifest{Entries: []Entry{{Path: "\u00e9", Hash: crypto.SHA256}, {Path: "e\u0301", Hash: crypto.MD5}}}
+	objects := func(yield func(client.Object, error) bool) {
+		yield(client.Object{Name: client.Name{Key: "\u00e9"}}, nil)
+	}
+	pairCount := 0
+	for pair, err := range manifest.PairObjects(objects, func(object client.Object) string { return object.Key }) {
+		if pairCount++; err != nil || pair.Entry == nil || pair.Object == nil {
+			t.Errorf("a pair is %+v (%v); expected an entry with its object", pair, err)
+		}
+	}
+	if pairCount != len(manifest.Entries) {
+		t.Errorf("there are %d pairs; expected %d", pairCount, len(manifest.Entries))
+	}
+}
+
 func TestReadFileAppliesDeclarationToEveryManifest(t *testing.T) {
 	for _, test := range []struct{ declaration, otherName, expected string }{
 		{"BagIt-Version: 0.97\r\nTag-File-Character-Encoding: iso-8859-1\r\n", "Manifest-SHA256.txt", `"data/b" "data/M\u00c3\u00bc%25"`},

@@ -1,7 +1,9 @@
 package checksums
 
 import (
+	"crypto"
 	"iter"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -21,8 +23,14 @@ type Pair struct {
 	Object *client.Object
 }
 
+// candidate is an object with the algorithms for which it has an entry.
+type candidate struct {
+	object *client.Object
+	hashes []crypto.Hash
+}
+
 // PairObjects finds each entry's object among objects, for which getPath returns the path in the manifest. An entry takes the object
-// with exactly its path, or else one whose normalized path is equal and that no other path has taken. It ends after an error.
+// with exactly its path, or else one whose normalized path is equal and that has no entry of its algorithm. It ends after an error.
 func (m Manifest) PairObjects(objects iter.Seq2[client.Object, error], getPath func(client.Object) string) iter.Seq2[Pair, error] {
 	return func(yield func(Pair, error) bool) {
 		unpaired := map[string][]*Entry{}
@@ -31,46 +39,38 @@ func (m Manifest) PairObjects(objects iter.Seq2[client.Object, error], getPath f
 			unpaired[normal] = append(unpaired[normal], &m.Entries[index])
 		}
 		isPaired := map[*Entry]bool{}
-		// pairEntries pairs an object with every entry of one path. There is one for each algorithm.
-		pairEntries := func(object *client.Object, path string) (isFound, shouldContinue bool) {
+		var lookAlikes []candidate
+		// pairEntries returns false to end the iteration. With isExact, it postpones a candidate that other spellings may need.
+		pairEntries := func(c candidate, isExact bool) bool {
+			path := getPath(*c.object)
 			normal := normalizePath(path)
 			var remaining []*Entry
 			for _, entry := range unpaired[normal] {
-				if entry.Path != path {
+				if isExact && entry.Path != path || slices.Contains(c.hashes, entry.Hash) {
 					remaining = append(remaining, entry)
-				} else if isFound, isPaired[entry] = true, true; !yield(Pair{entry, object}, nil) {
-					return true, false
+				} else if c.hashes, isPaired[entry] = append(c.hashes, entry.Hash), true; !yield(Pair{entry, c.object}, nil) {
+					return false
 				}
 			}
 			if unpaired[normal] = remaining; len(remaining) == 0 {
 				delete(unpaired, normal)
+			} else if isExact {
+				lookAlikes = append(lookAlikes, c)
+				return true
 			}
-			return isFound, true
+			return len(c.hashes) > 0 || yield(Pair{Object: c.object}, nil)
 		}
-		var lookAlikes []*client.Object
 		for object, err := range objects {
 			if err != nil {
 				yield(Pair{}, err)
 				return
 			}
-			switch isFound, shouldContinue := pairEntries(&object, getPath(object)); {
-			case !shouldContinue:
-				return
-			case isFound:
-			case len(unpaired[normalizePath(getPath(object))]) > 0:
-				lookAlikes = append(lookAlikes, &object)
-			case !yield(Pair{Object: &object}, nil):
+			if !pairEntries(candidate{object: &object}, true) {
 				return
 			}
 		}
-		for _, object := range lookAlikes {
-			var shouldContinue bool
-			if entries := unpaired[normalizePath(getPath(*object))]; len(entries) > 0 {
-				_, shouldContinue = pairEntries(object, entries[0].Path)
-			} else {
-				shouldContinue = yield(Pair{Object: object}, nil)
-			}
-			if !shouldContinue {
+		for _, c := range lookAlikes {
+			if !pairEntries(c, false) {
 				return
 			}
 		}

@@ -83,10 +83,12 @@ func TestPrivatePrefixStaysPrivate(t *testing.T) {
 	})}
 	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/gifts", nil)
 	c.RequireCommand(cliutil.ExitUsage, "bucket", "set", "gifts", "--private-prefix", "drafts,smith")
-	c.RequireCommand(cliutil.ExitSuccess, "bucket", "set", "gifts", "--private-prefix", "drafts", "--private-prefix", "smith")
+	c.RequireCommand(cliutil.ExitSuccess, "bucket", "set", "gifts", "--private-prefix", "drafts", "--private-prefix", "smith", "--private-prefix", "caf\u00e9")
 	c.putObject("gifts/drafts/photo", []byte("private"))
 	c.RequireCommand(cliutil.ExitSuccess, "rm", "gifts/drafts/photo")
 	c.RequireCommand(cliutil.ExitSuccess, "bucket", "delete", "gifts")
+	// A gateway's settings from this time can outlast the undelete.
+	c.RequireStatus(http.StatusUnauthorized, http.MethodGet, makeObjectPath("gifts/drafts/photo"), nil, "Authorization", "")
 	c.RequireCommand(cliutil.ExitSuccess, "undelete", "gifts/drafts/photo")
 	c.putObject("gifts/photo", []byte("public"))
 	for _, isPublic := range []bool{false, true} {
@@ -101,7 +103,7 @@ func TestPrivatePrefixStaysPrivate(t *testing.T) {
 			t.Errorf("an anonymous GetObject has status %d; expected 403", response.StatusCode)
 		}
 	}
-	limited, err := client.New(client.Options{Gateways: c.Manifest().Gateways, Token: c.createCredential("--write-only", "--prefix", "gifts/smith/1998").Token})
+	limited, err := client.New(client.Options{Gateways: c.Manifest().Gateways, Token: c.createCredential("--write-only", "--prefix", "gifts/smith/1998", "--prefix", "gifts/cafe\u0301").Token})
 	c.Require(err)
 	defer limited.Close()
 	var buckets []client.Bucket
@@ -109,8 +111,8 @@ func TestPrivatePrefixStaysPrivate(t *testing.T) {
 		buckets, err = limited.ListBuckets(t.Context())
 		return err
 	})
-	if prefixes := buckets[0].PrivatePrefixes; !slices.Equal(prefixes, []string{"smith/"}) {
-		t.Errorf("a limited credential sees the private prefixes %q; expected only smith/", prefixes)
+	if prefixes := buckets[0].PrivatePrefixes; !slices.Equal(prefixes, []string{"smith/", "caf\u00e9/"}) {
+		t.Errorf("a limited credential sees the private prefixes %q; expected only smith/ and caf\u00e9/", prefixes)
 	}
 }
 

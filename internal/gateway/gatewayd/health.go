@@ -49,7 +49,7 @@ func (d *daemon) routeHealthChecks(handler, api http.Handler, isHealthCheck func
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		d.drain.probes.recordProbe(request, isS3, d.isServing(), d.drain.isStopping.Load())
+		d.drain.probes.recordProbe(request, isS3, d.drain.isStopping.Load())
 		api.ServeHTTP(writer, request)
 	})
 }

@@ -15,8 +15,10 @@ const (
 	maxProbeInterval     = 30 * time.Second
 	// probeMargin covers a late probe, and the requests that a balancer assigned before its last one.
 	probeMargin = 100 * time.Millisecond
-	// maxBalancerStall is how long a balancer, or this gateway, may lack CPU time without the balancer counting as gone.
-	maxBalancerStall = 5 * time.Second
+	// A balancer, or this gateway, may lack CPU time for maxMissedProbeCount intervals, up to maxBalancerStall. A script
+	// that polls quickly and then ends so delays a stop only briefly.
+	maxMissedProbeCount = 8
+	maxBalancerStall    = 5 * time.Second
 	// maxProberCount bounds the table, because /healthz needs no credential.
 	maxProberCount = 1024
 )
@@ -35,8 +37,8 @@ type proberKey struct {
 type prober struct {
 	// times are those of the latest probes, newest first, or zero.
 	times [4]time.Time
-	// refusalCount counts the probes since the gateway began to stop, and servingCount those while it served.
-	refusalCount, servingCount int
+	// refusalCount counts the probes since the gateway began to stop.
+	refusalCount int
 }
 
 // getInterval returns the median of the latest intervals, or the shorter of two. It is zero for fewer, or for a rare prober.
@@ -58,16 +60,12 @@ func (p *prober) mayRoute(now time.Time) bool {
 	if p.refusalCount >= requiredRefusalCount {
 		return interval > 0 && idleTime < probeMargin
 	}
-	timeout := 2 * interval
-	// A script that awaits the start stops probing at its first success.
-	if p.servingCount >= requiredRefusalCount {
-		timeout = max(timeout, maxBalancerStall)
-	}
+	timeout := max(2*interval, min(maxMissedProbeCount*interval, maxBalancerStall))
 	return interval > 0 && idleTime < timeout+probeMargin
 }
 
 // recordProbe ignores HEAD, which the Go client sends, and the requests that a balancer has passed on.
-func (t *probeTracker) recordProbe(request *http.Request, isS3, isServing, isStopping bool) {
+func (t *probeTracker) recordProbe(request *http.Request, isS3, isStopping bool) {
 	if request.Method != http.MethodGet || request.Header["X-Forwarded-For"] != nil {
 		return
 	}
@@ -92,9 +90,6 @@ func (t *probeTracker) recordProbe(request *http.Request, isS3, isServing, isSto
 	switch {
 	case !isStopping:
 		p.times = [...]time.Time{now, p.times[0], p.times[1], p.times[2]}
-		if isServing {
-			p.servingCount++
-		}
 	case p.refusalCount < requiredRefusalCount && p.mayRoute(now):
 		// The intervals stay as they were, because a balancer may probe sooner after a failure.
 		p.refusalCount++

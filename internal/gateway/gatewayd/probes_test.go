@@ -30,7 +30,7 @@ func TestDrainPeriodFollowsProbes(t *testing.T) {
 		"RareProber":      {"GET", []time.Duration{0, time.Minute, time.Minute, 0}, nil, 0},
 		"Balancer":        {"GET", []time.Duration{0, 2 * second, 2 * second, second}, []time.Duration{second, 2 * second, 2 * second, 2 * second}, 5*second + probeMargin},
 		"FasterAfterFail": {"GET", []time.Duration{0, 2 * second, 2 * second, 0}, []time.Duration{2 * second, second / 10, 2 * second}, 4100*time.Millisecond + probeMargin},
-		"SilentBalancer":  {"GET", []time.Duration{0, second, second, 0}, nil, maxBalancerStall + probeMargin},
+		"SilentBalancer":  {"GET", []time.Duration{0, second, second, 0}, nil, 5*second + probeMargin},
 		"StalledBalancer": {"GET", []time.Duration{0, second / 2, second / 2, 0}, []time.Duration{3 * second, second / 2, second / 2}, 4*second + probeMargin},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +39,7 @@ func TestDrainPeriodFollowsProbes(t *testing.T) {
 				sendProbes := func(delays []time.Duration) {
 					for _, delay := range delays {
 						time.Sleep(delay)
-						state.probes.recordProbe(newProbe(t, test.method, "192.0.2.1"), false, name != "StartupScript", state.isStopping.Load())
+						state.probes.recordProbe(newProbe(t, test.method, "192.0.2.1"), false, state.isStopping.Load())
 					}
 				}
 				sendProbes(test.delays[:len(test.delays)-1])
@@ -63,10 +63,10 @@ func TestManyProbersDoNotDisplaceBalancer(t *testing.T) {
 		var tracker probeTracker
 		for range 3 {
 			time.Sleep(time.Second)
-			tracker.recordProbe(newProbe(t, "GET", "192.0.2.1"), false, true, false)
+			tracker.recordProbe(newProbe(t, "GET", "192.0.2.1"), false, false)
 		}
 		for index := range 3 * maxProberCount {
-			tracker.recordProbe(newProbe(t, "GET", fmt.Sprintf("[2001:db8::%x]", index)), false, true, false)
+			tracker.recordProbe(newProbe(t, "GET", fmt.Sprintf("[2001:db8::%x]", index)), false, false)
 		}
 		if len(tracker.probers) > maxProberCount || !tracker.hasRoutingBalancer() {
 			t.Errorf("the table has %d probers, and hasRoutingBalancer is %t; expected at most %d and true", len(tracker.probers), tracker.hasRoutingBalancer(), maxProberCount)

@@ -309,15 +309,22 @@ func (s *Store) checkBucketEmpty(ctx context.Context, bucket string) error {
 
 // ListBuckets returns every bucket in ascending order of name.
 func (s *Store) ListBuckets(ctx context.Context) (buckets []Bucket, err error) {
-	shards, err := s.listShards(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = scanRecords(ctx, shards[0], wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
+	err = s.scanBuckets(ctx, func(bucket string, record *wire.BucketRecord) {
 		if isExisting(record) {
-			buckets = append(buckets, s.describeBucket(string(key[1:]), record))
+			buckets = append(buckets, s.describeBucket(bucket, record))
 		}
-		return nil
 	})
 	return buckets, err
+}
+
+// scanBuckets visits the authoritative record of every bucket, deleted ones included.
+func (s *Store) scanBuckets(ctx context.Context, visit func(bucket string, record *wire.BucketRecord)) error {
+	shards, err := s.listShards(ctx)
+	if err != nil {
+		return err
+	}
+	return scanRecords(ctx, shards[0], wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
+		visit(string(key[1:]), record)
+		return nil
+	})
 }

@@ -52,6 +52,22 @@ type publicSnapshot struct {
 	isRefreshing atomic.Bool
 }
 
+func (p *publicSnapshot) addBucket(bucket string, record *wire.BucketRecord) {
+	// A deleted bucket can be created again during the snapshot's lifetime, and then inherits its private prefixes.
+	for _, prefix := range record.Settings.GetPrivatePrefixes() {
+		p.privatePrefixes[bucket] = append(p.privatePrefixes[bucket], norm.NFC.String(prefix))
+	}
+	if !isExisting(record) {
+		return
+	}
+	if rules := record.Settings.GetCorsRules(); len(rules) > 0 {
+		p.corsRules[bucket] = rules
+	}
+	if p.buckets[bucket] = nil; record.Settings.GetPublicRead() {
+		p.buckets[bucket] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", record.Settings.MaxAgeS)}}
+	}
+}
+
 func (p *publicSnapshot) hasPrivatePrefix(name Name) bool {
 	prefixes := p.privatePrefixes[name.Bucket]
 	if len(prefixes) == 0 {
@@ -124,20 +140,8 @@ func (s *Store) startPublicScan() <-chan singleflight.Result {
 			buckets: map[string]*PublicBucket{}, corsRules: map[string][]*wire.CorsRule{}, privatePrefixes: map[string][]string{}, scannedAt: time.Now(),
 		}
 		snapshot.lease.Renew(snapshot.scannedAt.Add(snapshotLifetime))
-		buckets, err := s.ListBuckets(s.ctx)
-		if err != nil {
+		if err := s.scanBuckets(s.ctx, snapshot.addBucket); err != nil {
 			return nil, err
-		}
-		for _, bucket := range buckets {
-			if rules := bucket.Settings.GetCorsRules(); len(rules) > 0 {
-				snapshot.corsRules[bucket.Name] = rules
-			}
-			if snapshot.buckets[bucket.Name] = nil; bucket.Settings.GetPublicRead() {
-				snapshot.buckets[bucket.Name] = &PublicBucket{[]string{fmt.Sprintf("public, max-age=%d, must-revalidate", bucket.Settings.MaxAgeS)}}
-			}
-			for _, prefix := range bucket.Settings.GetPrivatePrefixes() {
-				snapshot.privatePrefixes[bucket.Name] = append(snapshot.privatePrefixes[bucket.Name], norm.NFC.String(prefix))
-			}
 		}
 		s.publicSnapshot.Store(snapshot)
 		return snapshot, nil

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/cors"
@@ -169,9 +171,14 @@ func (h *Handler) serveBucketList(current exchange) (int, error) {
 
 // listVisiblePrivatePrefixes omits each prefix under which the credential has no key.
 func listVisiblePrivatePrefixes(credential *auth.Credential, bucket names.Bucket) []string {
+	scopes := credential.ListScopes()
 	return slices.DeleteFunc(slices.Clone(bucket.Settings.GetPrivatePrefixes()), func(prefix string) bool {
-		return !credential.Allows(auth.ActionDiscover, auth.Prefix(bucket.Name, prefix)) &&
-			!slices.ContainsFunc(credential.ListScopes(), func(scope string) bool { return strings.HasPrefix(scope, bucket.Name+"/"+prefix) })
+		// A private prefix covers every Unicode spelling.
+		private := norm.NFC.String(bucket.Name + "/" + prefix)
+		return len(scopes) > 0 && !slices.ContainsFunc(scopes, func(scope string) bool {
+			scope = norm.NFC.String(scope)
+			return strings.HasPrefix(scope, private) || strings.HasPrefix(private, scope)
+		})
 	})
 }
 
