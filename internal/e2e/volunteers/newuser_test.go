@@ -156,6 +156,26 @@ func TestNewUserJoinsUpdatesAndLeaves(t *testing.T) {
 	d.Require(d.CheckRead(file))
 }
 
+func TestJoinWithCopiedDirectoryKeepsItsSettings(t *testing.T) {
+	d, _ := startWithRelease(t)
+	directory := filepath.Join(t.TempDir(), "copies")
+	d.pressKeys("#updates", " ")
+	d.joinArchive(directory)
+
+	// Another computer has the directory, and no state of the page.
+	d.stopProgram()
+	d.Require(errors.Join(os.Remove(d.getProfilePath("desktop.json")), d.runLoginItem()))
+	d.openPage("Join the archive")
+	d.pressKeys("#directory", d.formatPath(directory))
+	d.pressKeys("#has-cap", " ")
+	d.pressKeys("#cap", "900"+kb.Enter)
+	d.waitForText("Your cap is 900 GB a month")
+	d.Require(d.checkText("of 2 GB"))
+	if settings, err := os.ReadFile(filepath.Join(directory, "holdfast-peer.json")); !strings.Contains(string(settings), `"declines_updates": true`) {
+		t.Errorf("the settings are %s, %v; expected declines_updates to stay true", settings, err)
+	}
+}
+
 func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d, _ := startWithRelease(t)
 	d.checkIsolation()

@@ -88,14 +88,17 @@ func (p Profile) parseDirectory(text string) (string, error) {
 
 type joinParameters struct {
 	// Invitation may be empty for a directory that has a peer.
-	Invitation    string      `json:"invitation"`
-	Directory     string      `json:"directory"`
-	Name          string      `json:"name"`
+	Invitation string `json:"invitation"`
+	Directory  string `json:"directory"`
+	Name       string `json:"name"`
+	// Defaults are all of the form's values, which a directory that has a peer ignores. Change has those that the volunteer chose.
+	Defaults      peer.Change `json:"defaults"`
 	Change        peer.Change `json:"change"`
 	StartsAtLogin bool        `json:"starts_at_login"`
 }
 
 func (j *joinParameters) applySettings(settings *peer.Settings) {
+	j.Defaults.Apply(settings)
 	if j.Change.Apply(settings); j.Name != "" {
 		settings.Name = j.Name
 	}
@@ -121,6 +124,9 @@ func (a *api) joinArchive(request *http.Request, parameters joinParameters) (any
 	directory, err := a.profile.parseDirectory(parameters.Directory)
 	if err = errors.Join(err, parameters.validate()); err != nil {
 		return nil, err
+	}
+	if peer.HasIdentity(directory) {
+		parameters.Defaults = peer.Change{}
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), joinTimeout)
 	defer cancel()

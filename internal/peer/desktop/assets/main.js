@@ -32,6 +32,8 @@ function readLimits() {
   };
 }
 
+const selectChangedLimits = (limits) => Object.fromEntries(Object.entries(limits).filter(([name, value]) => value !== savedLimits[name]));
+
 function enableLimitInputs() {
   getElement("cap").disabled = !getElement("has-cap").checked;
   getElement("quiet-start").disabled = getElement("quiet-end").disabled = !getElement("has-quiet").checked;
@@ -67,6 +69,7 @@ async function showDisks(containerID, input) {
 async function prepareJoin() {
   getElement("settings-panel").open = false;
   getElement("join-limits").append(getElement("limits"));
+  savedLimits = readLimits();
   enableLimitInputs();
   const [home] = await showDisks("join-disks", getElement("directory"));
   getElement("directory").value ||= home?.directory ?? "";
@@ -142,9 +145,11 @@ function handleSubmit(formID, action) {
 
 handleSubmit("join", async (button) => {
   button.textContent = "Joining…";
+  // The form has no default for the cap, so that is always the volunteer's choice.
+  const limits = readLimits(), change = { ...selectChangedLimits(limits), monthly_traffic_bytes: limits.monthly_traffic_bytes };
   await callAPI("join", {
     invitation: getElement("invitation").value, name: getElement("name").value, directory: getElement("directory").value,
-    change: readLimits(), starts_at_login: getElement("login").checked,
+    defaults: limits, change, starts_at_login: getElement("login").checked,
   }).finally(() => { button.textContent = "Join"; });
   getElement("invitation").value = "";
 });
@@ -152,7 +157,7 @@ handleSubmit("join", async (button) => {
 handleSubmit("settings", async () => {
   const limits = readLimits();
   // Only changes are sent, so that the form does not undo what it cannot show.
-  await callAPI("change", Object.fromEntries(Object.entries(limits).filter(([name, value]) => value !== savedLimits[name])));
+  await callAPI("change", selectChangedLimits(limits));
   savedLimits = limits;
   await callAPI("login-item", getElement("login").checked);
   setText("saved", "Saved.");
