@@ -1,12 +1,14 @@
 package shardleader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -90,4 +92,33 @@ func TestFileWhoseDeleteWasLostCanBeUploadedToOtherPeers(t *testing.T) {
 		s.require(s.commitFile(file))
 		s.requireReadable(3, file)
 	})
+}
+
+func TestUnrecordedCopyOutlastsIncompleteInventory(t *testing.T) {
+	runSimulation(t, layout{24, 6, 4, 1}, func(s *simulation) {
+		recorded := s.uploadFiles(1, smallFileSize)[0]
+		var backup []byte
+		s.require(s.group.View(func(pebble.Reader) error { backup = slices.Clone(s.group.batch.Repr()); return nil }))
+		lost, holderID := s.uploadFiles(1, smallFileSize)[0], s.listDiskCopies(recorded)[0]
+		s.editPeers(func(peer *mockPeer) { peer.hasReadErrors = true }, holderID)
+		s.acceptLoss(backup)
+		s.setLeaving(true, holderID)
+		if time.Sleep(policyDay); !slices.Contains(s.listDiskCopies(lost), holderID) {
+			s.t.Errorf("peer %d dropped the unrecorded copy that its incomplete inventory omitted", holderID)
+		}
+	})
+}
+
+func TestRepairRestoresCopiesOnOnlyPeersThatHaveTombstones(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, 2, 3)
+		s.acceptLoss(s.saveShard())
+		time.Sleep(2 * policyDay)
+		if s.requireReadable(1, file); len(s.listReadableCopies(file)) < 3 {
+			symptom = fmt.Errorf("after two days the file is on peers %v; expected all 3", s.listReadableCopies(file))
+		}
+	})
+	testutil.ExpectFailure(t, "peers that removed a file in the lost time refuse a new copy of it", symptom)
 }

@@ -143,7 +143,7 @@ func (c *checkService) CompareInventory(ctx context.Context, request *wire.Compa
 	return response, nil
 }
 
-// CountDependentFiles counts the files that could not be read without the request's peers.
+// CountDependentFiles counts the files that could not be read without the request's peers. A holder that fails audits is no substitute.
 func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.DependentFilesRequest) (*wire.DependentFilesResponse, error) {
 	if err := c.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.De
 			case isRevoked:
 			case isSelected:
 				held = held.Union(volume.ListCopies(&holder))
-			case c.getClass(&holder).includes(classOnline):
+			case c.getClass(&holder).includes(classReachable):
 				reachableElsewhere = reachableElsewhere.Union(volume.ListCopies(&holder))
 			}
 		}
@@ -246,7 +246,7 @@ type volumeCheck struct {
 	holders  []holderCheck
 }
 
-// holderCheck divides the copies of a holder that was online. Without a verification all count as good.
+// holderCheck divides the copies of a holder that was online. Without a verification all count as good, unless it fails audits.
 type holderCheck struct {
 	// class is fixed before the verification, so that a holder that returns meanwhile does not count as verified.
 	class holderClass
@@ -275,7 +275,7 @@ func (c *checkService) inspectVolume(ctx context.Context, volume *catalog.Volume
 		case !check.class.includes(classOnline):
 		case shouldVerify:
 			jobs.Go(func() { c.verifyHolder(ctx, volume, holder, check) })
-		default:
+		case check.class.includes(classTrusted):
 			check.good = volume.ListCopies(holder)
 		}
 	}

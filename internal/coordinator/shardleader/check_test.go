@@ -66,3 +66,28 @@ func TestHolderThatReturnsDuringVerificationDoesNotCount(t *testing.T) {
 		s.requireFinding(s.verifyFile(file, func() { s.setOnline(true, 2, 3) }), 1, 0, 2, wire.ProblemBelowFloor)
 	})
 }
+
+func TestCopyOfDistrustedHolderCountsOnlyIfVerified(t *testing.T) {
+	runSimulation(t, layout{3, 3, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		defer s.peerTable.Distrust(1)()
+		defer s.peerTable.Distrust(2)()
+		checked, err := s.leader.Load().CheckFiles(s.t.Context(), &wire.CheckFilesRequest{FileIds: [][]byte{file.id}})
+		s.require(err)
+		s.requireFinding(checked.Findings[0], 1, 0, 2, wire.ProblemBelowFloor)
+		s.requireFinding(s.verifyFile(file, nil), 3, 0, 0)
+	})
+}
+
+func TestFileDependsOnItsOnlyTrustedHolder(t *testing.T) {
+	runSimulation(t, layout{3, 3, 3, 0}, func(s *simulation) {
+		s.uploadFiles(1, smallFileSize)
+		for expected, distrustedID := range []uint64{1, 2} {
+			defer s.peerTable.Distrust(distrustedID)()
+			response, err := s.leader.Load().CountDependentFiles(s.t.Context(), &wire.DependentFilesRequest{PeerIds: []uint64{3}})
+			if s.require(err); response.FileCount != int64(expected) {
+				s.t.Errorf("with %d distrusted holders, %d files depend on peer 3; expected %d", distrustedID, response.FileCount, expected)
+			}
+		}
+	})
+}

@@ -130,6 +130,8 @@ type mockPeer struct {
 	downlink int64
 	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and applies requests.
 	hidesCopies bool
+	// hasReadErrors makes the peer omit its copies from its listings, and mark those as incomplete.
+	hasReadErrors bool
 	// keepsClaims fails each removal that names a generation in claims, once the real copies are removed.
 	keepsClaims bool
 	// blockedMethods are never answered. blocksCopies does the same to batches whose first source is this peer.
@@ -148,7 +150,7 @@ func (p *mockPeer) getPack(volumeID uint64) *mockPack {
 
 // listGenerations returns the generations of a volume that the peer reports.
 func (p *mockPeer) listGenerations(volumeID uint64) seqset.Set {
-	if p.hidesCopies {
+	if p.hidesCopies || p.hasReadErrors {
 		return p.claims[volumeID]
 	}
 	return p.getPack(volumeID).files.Subtract(p.getPack(volumeID).marked).Union(p.claims[volumeID])
@@ -527,7 +529,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
 	})
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
-		response := &wire.InventoryResponse{}
+		response := &wire.InventoryResponse{IsIncomplete: peer.hasReadErrors}
 		for volumeID := range peer.claims {
 			peer.getPack(volumeID)
 		}
@@ -552,7 +554,8 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 			return files
 		}
 		listed := peer.listGenerations(request.VolumeId)
-		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(peer.getPack(request.VolumeId).removed.Subtract(listed))}, nil
+		removed := peer.getPack(request.VolumeId).removed.Subtract(listed)
+		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(removed), IsIncomplete: peer.hasReadErrors}, nil
 	})
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
 		if err := checkMockToken(request.FencingToken); err != nil {

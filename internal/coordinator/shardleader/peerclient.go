@@ -47,6 +47,13 @@ func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.V
 	if err != nil {
 		return err
 	}
+	key := holderKey{volume.ID, holder.PeerID}
+	// The inventory does not say which volume it omits, so the holder's other packs do not delay this drop.
+	if response.IsIncomplete {
+		if err := c.checkListingIsComplete(ctx, key, unknown); err != nil {
+			return err
+		}
+	}
 	for _, inventory := range response.Volumes {
 		if inventory.VolumeId != volume.ID {
 			continue
@@ -58,13 +65,22 @@ func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.V
 	if volume.Inherited.IsEmpty() {
 		return nil
 	}
-	key := holderKey{volume.ID, holder.PeerID}
 	return c.visitListedFiles(ctx, key, func(files []*wire.FileEntry) error {
 		recorded, err := c.selectRecordedFiles(key, files)
 		if err == nil && len(recorded) < len(files) {
 			return fmt.Errorf("peer %016x has other files than the catalog under generations of volume %016x", key.peerID, key.volumeID)
 		}
 		return err
+	})
+}
+
+// checkListingIsComplete fails unless a holder lists all its copies in a volume, and none has a generation in unknown.
+func (c *peerClient) checkListingIsComplete(ctx context.Context, key holderKey, unknown seqset.Set) error {
+	return c.visitRequestedPages(ctx, key.peerID, &wire.ListFilesRequest{VolumeId: key.volumeID}, func(page *wire.ListFilesResponse) error {
+		if page.IsIncomplete || slices.ContainsFunc(page.Files, func(file *wire.FileEntry) bool { return unknown.Contains(file.Generation) }) {
+			return fmt.Errorf("peer %016x may have files of volume %016x that holdfast recover has not recorded", key.peerID, key.volumeID)
+		}
+		return nil
 	})
 }
 
