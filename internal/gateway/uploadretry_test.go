@@ -150,3 +150,19 @@ func TestObjectThatContinuesAbandonedPartGetsAllCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestRetryAtAnotherGatewayContinuesUpload(t *testing.T) {
+	var symptom error
+	runSlowUpload(t, func(t *testing.T, c *mockCluster, _ *Gateway, file testFile) {
+		time.Sleep(3 * time.Minute)
+		for _, peer := range c.peers {
+			if peer.getCopy(file.id) == nil {
+				t.Fatal("the writes did not continue")
+			}
+		}
+		if symptom = attemptUpload(t.Context(), t, c.startGateway(t, withoutCache), file); symptom != nil && !errors.Is(symptom, ErrRefused) {
+			t.Fatalf("the retry returned %v; expected success or %v", symptom, ErrRefused)
+		}
+	})
+	testutil.ExpectFailure(t, "an upload that outlasts its client's timeout continues only at the same gateway", symptom)
+}

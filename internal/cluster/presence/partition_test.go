@@ -2,6 +2,7 @@ package presence
 
 import (
 	"crypto/tls"
+	"errors"
 	"math"
 	"net"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -276,4 +278,19 @@ func TestWatcherEndsPartitionOfGatewayThatRefusesConnections(t *testing.T) {
 			t.Fatal("the partition outlasted a minute of refused connections")
 		}
 	}
+}
+
+// The leaders repair the files of offline peers, but not those of unknown ones.
+func TestPartitionOfAnHourMakesNoPeerOffline(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		test := newPartitionTest(t)
+		test.cutOffPeers(20)
+		test.requireState(Unknown, 1, 20)
+		test.passTime(time.Hour)
+		if state, _ := test.view.GetPeer(1); state == Offline {
+			symptom = errors.New("a peer behind the partition is offline")
+		}
+	})
+	testutil.ExpectFailure(t, "a partition of over 10 minutes starts repairs", symptom)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -52,9 +53,8 @@ func TestMoveKeepsContentWhoseDestinationIsPurgedLate(t *testing.T) {
 	}
 }
 
-func TestInterruptedMovesExceedQuotaOnlyOnce(t *testing.T) {
-	c := startCluster(t)
-	source := names.Name(c.putObject("source", makeContent()).Name)
+func (c testCluster) setQuotaOfOneObject() {
+	c.T.Helper()
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", bucket, "1000B")
 	c.WaitUntil(func() error {
 		if c.Client().GetDirectory().GetQuota(bucket) == nil {
@@ -62,6 +62,12 @@ func TestInterruptedMovesExceedQuotaOnlyOnce(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestInterruptedMovesExceedQuotaOnlyOnce(t *testing.T) {
+	c := startCluster(t)
+	source := names.Name(c.putObject("source", makeContent()).Name)
+	c.setQuotaOfOneObject()
 	store := c.interceptChange(wire.ChangeName_KIND_DELETE, func(func() (link.Response, error)) (link.Response, error) {
 		return link.Response{}, errPartitioned
 	})
@@ -90,4 +96,22 @@ func TestSweepKeepsUploadThatGetsPartAfterItsScan(t *testing.T) {
 	})
 	c.Require(store.Sweep(t.Context(), time.Now().Add(-time.Hour), cutoff))
 	c.Require(upload.sendCompletion())
+}
+
+func TestInterruptedMoveStaysWithinQuota(t *testing.T) {
+	c := startCluster(t)
+	source := names.Name(c.putObject("source", makeContent()).Name)
+	c.setQuotaOfOneObject()
+	store := c.interceptChange(wire.ChangeName_KIND_DELETE, func(func() (link.Response, error)) (link.Response, error) {
+		return link.Response{}, errPartitioned
+	})
+	if _, err := store.Transfer(t.Context(), source, names.Name{Bucket: bucket, Key: "moved"}, moveOptions); err == nil {
+		t.Fatal("the move succeeded without the delete of its source")
+	}
+	c.statObject("source")
+	var symptom error
+	if c.WaitForAnswer(0, http.MethodHead, makeObjectPath("moved"), nil).StatusCode == http.StatusOK {
+		symptom = errors.New("the bucket has two objects of 1,000 bytes under a quota of 1,000 bytes")
+	}
+	testutil.ExpectFailure(t, "an interrupted move leaves its bucket above its quota", symptom)
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
@@ -130,4 +131,18 @@ func TestChangeOfLongSilentClientKeepsLaterUpload(t *testing.T) {
 		t.Errorf("the delete has status %d: %s; expected 503 for the silence", status, body)
 	}
 	c.requireContent(makeObjectPath("photo"), content)
+}
+
+// The upload usually begins before the gateway counts the client as silent.
+func TestChangeOfSilentClientKeepsImmediateUpload(t *testing.T) {
+	c := startCluster(t)
+	status, body := c.sendOvertakenRequest(overtakenRequests["delete"].line, makeContent(), 0, c.dropProbes)
+	if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
+		t.Fatalf("the delete has status %d: %s; expected 204 or 503", status, body)
+	}
+	var symptom error
+	if c.WaitForAnswer(0, http.MethodHead, makeObjectPath("photo"), nil).StatusCode == http.StatusNotFound {
+		symptom = fmt.Errorf("the earlier delete has status %d, and removed the upload", status)
+	}
+	testutil.ExpectIntermittentFailure(t, "a silent client's late change undoes a write that began within 250 ms of its request", symptom)
 }

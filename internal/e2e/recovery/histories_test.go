@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -207,4 +209,31 @@ func TestRecoverFindsFilesOfUnacceptedLoss(t *testing.T) {
 		return nil
 	})
 	c.requireFiles(forgotten)
+}
+
+// The coordinator's copy of the destination's shard stands for a server that lagged behind the move.
+func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	source, destination, content := findKey(0).Key, findKey(1).Key, clustertest.MakeContent(1000)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), content)
+	groupDirectory := filepath.Join(c.GetNode(c.coordinators[0]).DataDirectory, "groups", fmt.Sprintf("group-%d", wire.GetShardGroup(1)))
+	laggingDirectory := filepath.Join(t.TempDir(), "group")
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	c.Require(os.CopyFS(laggingDirectory, os.DirFS(groupDirectory)))
+	c.startPeers(c.coordinators...)
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil, "Idempotency-Key", "move")
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	c.Require(errors.Join(os.RemoveAll(groupDirectory), os.CopyFS(groupDirectory, os.DirFS(laggingDirectory))))
+	c.loseLogStores()
+
+	c.requireSources(c.AcceptLoss(), operator.SourceCoordinator)
+	c.startPeers()
+	symptom := errors.New("the object has neither its former nor its new name")
+	for _, key := range []string{source, destination} {
+		if c.WaitForAnswer(0, http.MethodHead, getObjectPath(key), nil).StatusCode != http.StatusNotFound {
+			symptom = nil
+		}
+	}
+	testutil.ExpectIntermittentFailure(t, "an accepted loss without a backup can lose both names of a moved object", symptom)
 }

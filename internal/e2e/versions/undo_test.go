@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
@@ -146,4 +147,22 @@ func TestRerunOfInterruptedMoveKeepsLookAlikesApart(t *testing.T) {
 	for key, content := range contents {
 		c.requireContent("family/out/"+key, content)
 	}
+}
+
+func TestMoveIsUndoneInFullBucketWhileItsDestinationExists(t *testing.T) {
+	c := startCluster(t, nil)
+	content := c.putNewContent("family/source")
+	c.setQuota("family", 1000)
+	asOf := markTime()
+	c.RequireStatus(http.StatusOK, http.MethodPut, makePath("objects", "family/moved")+"?move_from=family/source", nil)
+	var symptom error
+	switch result := c.RunCommand("undelete", "-r", "--as-of", asOf, "family"); result.ExitCode {
+	case cliutil.ExitSuccess:
+		c.requireContent("family/source", content)
+	case cliutil.ExitDenied:
+		symptom = fmt.Errorf("undelete was refused: %s", result.Log)
+	default:
+		t.Fatalf("undelete exited with %d: %s", result.ExitCode, result.Log)
+	}
+	testutil.ExpectFailure(t, "in a full bucket, undelete does not undo a move whose destination exists", symptom)
 }

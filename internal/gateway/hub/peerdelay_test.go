@@ -1,11 +1,13 @@
 package hub
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/liveness/livenesstest"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -72,4 +74,35 @@ func TestSlowGatewayOfTwoReportsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestGatewayOfTwoThatWasSlowFromItsStartReportsIt(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // Delayed writes outlast their connections.
+		const delay = int64(50 * time.Millisecond)
+		c := startClusterOn(t, new(livenesstest.PipeNetwork), 2, 5*time.Second)
+		for _, g := range c.gateways {
+			g.network.delay.Store(delay)
+		}
+		for peerIndex := range 6 {
+			p, slowNetwork := c.newPeer(fmt.Sprint("peer-", peerIndex)), &delayNetwork{Network: c.network}
+			slowNetwork.delay.Store(delay)
+			p.connectThrough(slowNetwork, c.gateways[0])
+			p.connectThrough(&delayNetwork{Network: c.network}, c.gateways[1])
+		}
+		for range 10 {
+			for _, g := range c.gateways {
+				g.view.RecordActivity()
+			}
+			time.Sleep(3 * time.Second)
+		}
+		if c.gateways[1].IsSlow() {
+			t.Fatal("the gateway with fast links reports that it is slow")
+		}
+		if !c.gateways[0].IsSlow() {
+			symptom = errors.New("IsSlow is false after 30 s, although every link of the gateway is delayed")
+		}
+	})
+	testutil.ExpectFailure(t, "a gateway that was slow from its start stays healthy", symptom)
 }

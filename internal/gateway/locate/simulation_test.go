@@ -53,8 +53,15 @@ func (g *simulatedGateway) GetPolledCoordinator(string, bool) link.Caller { retu
 func (g *simulatedGateway) ListReplicas(uint32) []link.Caller {
 	return []link.Caller{g.leader, g.replica}
 }
-func (g *simulatedGateway) Route(uint64) link.Caller  { return g.holder }
-func (g *simulatedGateway) ListOnlinePeers() []uint64 { return []uint64{1} }
+
+func (g *simulatedGateway) Route(peerID uint64) link.Caller {
+	if slices.Contains(g.simulation.holderIDs, peerID) {
+		return g.holder
+	}
+	return link.CallerFunc(func(context.Context, link.Request) (link.Response, error) { return link.Response{}, nil })
+}
+
+func (g *simulatedGateway) ListOnlinePeers() []uint64 { return *g.simulation.onlinePeerIDs.Load() }
 
 // outcomeCounts shows that the seeds reach the cases that the rule is about.
 type outcomeCounts struct{ confirmedDeletes, servedWithoutLease, hiddenWithoutLease atomic.Int64 }
@@ -67,6 +74,9 @@ type simulation struct {
 	directory atomic.Pointer[wire.Directory]
 	gateways  map[string]*simulatedGateway
 	tasks     sync.WaitGroup
+	// The peers in holderIDs have the model's copies. The catalog lists only peer 1.
+	holderIDs     []uint64
+	onlinePeerIDs atomic.Pointer[[]uint64]
 	// These are fields of each Config.
 	cacheBytes, indexBytes int64
 }
@@ -222,6 +232,8 @@ func runSimulation(t *testing.T, seed uint64, counts *outcomeCounts, run func(*s
 		ctx, cancel := context.WithCancel(t.Context())
 		s := &simulation{model: newModel(seed), t: t, ctx: ctx, counts: counts, gateways: map[string]*simulatedGateway{}, cacheBytes: 64 * locationEntryBytes}
 		s.directory.Store(&wire.Directory{Epoch: modelEpoch, CoordinatorAddresses: []string{"leader"}})
+		s.holderIDs = []uint64{1}
+		s.onlinePeerIDs.Store(&[]uint64{1})
 		run(s)
 		cancel()
 		s.tasks.Wait()

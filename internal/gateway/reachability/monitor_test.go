@@ -2,6 +2,7 @@ package reachability
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -148,4 +150,16 @@ func TestSomeGatewayAlwaysStays(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The second gateway has peers, of which none forwards its question.
+func TestGatewayThatReachesOnlyPeersReportsIt(t *testing.T) {
+	rounds := findDeficits(t, []gatewayState{{shardCount: testShardCount, peerCount: 100}, {side: 1, peerCount: 3}}, peerIsOutdated, peerIsOutdated, peerIsOutdated)
+	var symptom error
+	if deficits := rounds[len(rounds)-1]; deficits[0] != DeficitNone {
+		t.Fatalf("the deficits are %v; expected none of the first gateway", deficits)
+	} else if deficits[1] == DeficitNone {
+		symptom = errors.New("a gateway with no shard and 3 of 100 peers has no deficit")
+	}
+	testutil.ExpectFailure(t, "a cut-off gateway stays healthy unless it reaches a healthier one", symptom)
 }

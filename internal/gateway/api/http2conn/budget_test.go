@@ -1,6 +1,7 @@
 package http2conn
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 var zeroWindow = http2.Setting{ID: http2.SettingInitialWindowSize}
@@ -72,4 +75,35 @@ func TestResponseWithoutDeadlineStopsWaitingForWindow(t *testing.T) {
 		time.Sleep(time.Second)
 		client.expectEvents("1 reset INTERNAL_ERROR")
 	})
+}
+
+func TestClientThatNeverReadsGetsNoOtherRequestsRefused(t *testing.T) {
+	const requestCount = 20
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(1<<20, 0)
+		countRefusals := func() int {
+			client := dialRawWithBudget(t, func(writer http.ResponseWriter, request *http.Request) {
+				time.Sleep(time.Millisecond)
+				writeText(writer, request)
+			}, budget).startReading()
+			for index := range uint32(requestCount) {
+				client.sendRequest(2*index+1, http.MethodGet, "/")
+			}
+			time.Sleep(time.Second)
+			return strings.Count(client.takeEvents(), "REFUSED_STREAM")
+		}
+		if count := countRefusals(); count > 0 {
+			t.Fatalf("an idle server refused %d requests; expected none", count)
+		}
+		blocked := dialRawWithBudget(t, writeText, budget, zeroWindow).startReading()
+		for index := range uint32(maxStreamCount) {
+			blocked.sendRequest(2*index+1, http.MethodGet, "/")
+		}
+		blocked.takeEvents()
+		if count := countRefusals(); count > 0 {
+			symptom = fmt.Errorf("%d of another client's %d requests were refused", count, requestCount)
+		}
+	})
+	testutil.ExpectFailure(t, "HTTP/2 connections that never read get other clients' requests refused", symptom)
 }

@@ -1,0 +1,87 @@
+package locate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+// setOnlinePeers connects holderIDs, and emptyCount peers that have no copy.
+func (s *simulation) setOnlinePeers(emptyCount int, holderIDs ...uint64) {
+	peerIDs := slices.Clone(holderIDs)
+	for index := range uint64(emptyCount) {
+		peerIDs = append(peerIDs, 100+index)
+	}
+	s.onlinePeerIDs.Store(&peerIDs)
+}
+
+// readAfterReturn fails one read, connects a holder that the catalog does not list, and returns the result of the next read.
+func readAfterReturn(t *testing.T, emptyPeerCount int) (err error) {
+	const expiredID = 2
+	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
+		g, file := s.addGateway("first"), newSimulatedFile(0)
+		s.holderIDs = []uint64{expiredID}
+		s.setOnlinePeers(emptyPeerCount)
+		s.restartGateway(g)
+		s.uploadFile(file)
+		time.Sleep(settlingTime)
+		readFile := func() error {
+			location, err := g.resolver.Load().Resolve(s.ctx, file.sha256)
+			testutil.RequireNoError(s.t, err)
+			return location.ReadWithRetries(s.ctx, func(location *Location) error {
+				if !slices.Contains(location.Holders, expiredID) {
+					return ErrUnavailable
+				}
+				return nil
+			})
+		}
+		if err := readFile(); !errors.Is(err, ErrUnavailable) {
+			s.t.Fatalf("the read without a holder returned %v; expected %v", err, ErrUnavailable)
+		}
+		s.setOnlinePeers(emptyPeerCount, expiredID)
+		err = readFile()
+	})
+	return err
+}
+
+func TestReadFindsExpiredHolderAtItsReturnInLargeCluster(t *testing.T) {
+	testutil.RequireNoError(t, readAfterReturn(t, 100))
+	symptom := readAfterReturn(t, 9000)
+	if symptom != nil && !errors.Is(symptom, ErrUnavailable) {
+		t.Fatal(symptom)
+	}
+	testutil.ExpectFailure(t, "in a large cluster, a file gets 503 just after its only holder returns from expiry", symptom)
+}
+
+// A search asks the peers in a random order, so each read can succeed.
+func TestSearchFindsOnlyHolderInLargeCluster(t *testing.T) {
+	var symptom error
+	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
+		g := s.addGateway("first")
+		s.restartGateway(g)
+		time.Sleep(settlingTime)
+		g.isLeaderCutOff.Store(true)
+		g.isReplicaCutOff.Store(true)
+		time.Sleep(2 * modelLease)
+		resolveNewFile := func(number byte) error {
+			file := newSimulatedFile(number)
+			s.uploadFile(file)
+			_, err := g.resolver.Load().Resolve(s.ctx, file.sha256)
+			return err
+		}
+		testutil.RequireNoError(s.t, resolveNewFile(0))
+		s.setOnlinePeers(30_000, 1)
+		for number := byte(1); number <= 20 && symptom == nil; number++ {
+			if err := resolveNewFile(number); errors.Is(err, ErrUnavailable) {
+				symptom = fmt.Errorf("read %d failed although the holder is online: %w", number, err)
+			} else {
+				testutil.RequireNoError(s.t, err)
+			}
+		}
+	})
+	testutil.ExpectIntermittentFailure(t, "without a catalog or an index, a search of over 10,000 peers can miss an online holder", symptom)
+}
