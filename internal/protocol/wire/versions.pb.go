@@ -109,8 +109,10 @@ type VersionRetention struct {
 	// True if an equivalent object replaced the version.
 	IsRepeated bool `protobuf:"varint,261,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	// Set only in NAME_TABLE_HISTORY: the record's ID, from the sequence of version IDs, and the version that took over its content.
-	HistoryId     uint64       `protobuf:"fixed64,500,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	Successor     *VersionName `protobuf:"bytes,501,opt,name=successor,proto3" json:"successor,omitempty"`
+	HistoryId uint64       `protobuf:"fixed64,500,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Successor *VersionName `protobuf:"bytes,501,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Set only in a history record, from ConsumeVersion.keeps_order.
+	KeepsOrder    bool `protobuf:"varint,502,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *VersionRetention) GetSuccessor() *VersionName {
 		return x.Successor
 	}
 	return nil
+}
+
+func (x *VersionRetention) GetKeepsOrder() bool {
+	if x != nil {
+		return x.KeepsOrder
+	}
+	return false
 }
 
 // DeleteMarker is what S3 clients see of a delete. Its ID is from the sequence of version IDs.
@@ -443,7 +452,9 @@ type ConsumeVersion struct {
 	// Without it, no history record is written.
 	Successor *VersionName `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	// As in ChangeName.
-	RequestKey    []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	RequestKey []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// True if the history record keeps the version's position: its key stays listed as deleted, and it can be the latest version.
+	KeepsOrder    bool `protobuf:"varint,5,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +515,13 @@ func (x *ConsumeVersion) GetRequestKey() []byte {
 		return x.RequestKey
 	}
 	return nil
+}
+
+func (x *ConsumeVersion) GetKeepsOrder() bool {
+	if x != nil {
+		return x.KeepsOrder
+	}
+	return false
 }
 
 // PurgeVersions removes those of the retained versions that exist, and releases their references.
@@ -748,7 +766,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x03 \x01(\x06R\tversionId\x12\x1d\n" +
 	"\n" +
-	"is_history\x18\x04 \x01(\bR\tisHistory\"\xd9\x02\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\"\xfb\x02\n" +
 	"\x10VersionRetention\x12\x19\n" +
 	"\bended_ms\x18\x01 \x01(\x03R\aendedMs\x12\x1d\n" +
 	"\n" +
@@ -760,7 +778,9 @@ const file_wire_versions_proto_rawDesc = "" +
 	"isRepeated\x12\x1e\n" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x129\n" +
-	"\tsuccessor\x18\xf5\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\"m\n" +
+	"\tsuccessor\x18\xf5\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12 \n" +
+	"\vkeeps_order\x18\xf6\x03 \x01(\bR\n" +
+	"keepsOrder\"m\n" +
 	"\fDeleteMarker\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1d\n" +
@@ -783,13 +803,15 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
 	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
-	"isConsumed\"\xa2\x01\n" +
+	"isConsumed\"\xc3\x01\n" +
 	"\x0eConsumeVersion\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
 	"\tsuccessor\x18\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12\x1f\n" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
-	"requestKey\"G\n" +
+	"requestKey\x12\x1f\n" +
+	"\vkeeps_order\x18\x05 \x01(\bR\n" +
+	"keepsOrder\"G\n" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
