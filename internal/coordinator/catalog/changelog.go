@@ -138,7 +138,7 @@ func (l *changeLog) isChangedInSilence(key []byte, change *wire.ChangeName, curr
 func (l *changeLog) stampVersion(key []byte, change *wire.ChangeName) {
 	next, recent := change.Object, l.readRecentChange(key)
 	earlierMs := recent.ModifiedMs
-	next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = max(followMarker(next.ModifiedMs, recent.MarkerMs), earlierMs+1), 0, 0
+	next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = max(followMarker(next.ModifiedMs, recent.MarkerMs, change.ProposedMs), earlierMs+1), 0, 0
 	if earlierMs > 0 && change.ProposedMs/1000 > next.ModifiedMs/1000 {
 		next.CommittedMs = change.ProposedMs
 	}
@@ -147,11 +147,12 @@ func (l *changeLog) stampVersion(key []byte, change *wire.ChangeName) {
 	}
 }
 
-// followMarker raises a date above markerMs, which may be zero. One from an earlier second skips the marker's second, in which the deleted
-// version was still served: a client's own time from then would pass for the new Last-Modified.
-func followMarker(dateMs, markerMs int64) int64 {
-	if dateMs/1000 < markerMs/1000 {
-		return (markerMs/1000 + 1) * 1000
+// followMarker raises a date above markerMs, which may be zero. One from an earlier second skips the delete's second, in which the deleted
+// version was still served: a client's own time from then would pass for the new Last-Modified. The delete preceded proposedMs even if
+// its marker is dated later, so the skips of consecutive changes do not add up.
+func followMarker(dateMs, markerMs, proposedMs int64) int64 {
+	if deletedMs := min(markerMs, proposedMs); dateMs/1000 < deletedMs/1000 {
+		dateMs = (deletedMs/1000 + 1) * 1000
 	}
 	return max(dateMs, markerMs+1)
 }

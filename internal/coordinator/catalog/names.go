@@ -250,7 +250,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 	}
 	if isObjectChange {
 		if upload.MarkerMs > 0 && change.Object != nil && !change.Condition.GetIsEqual() {
-			change.Object.ModifiedMs = followMarker(change.Object.ModifiedMs, upload.MarkerMs)
+			change.Object.ModifiedMs = followMarker(change.Object.ModifiedMs, upload.MarkerMs, change.ProposedMs)
 		}
 		if status := t.changeVersion(makeObjectKey(change), change, upload.DeletedModifiedMs, log, result); status != wire.NameResult_STATUS_OK {
 			return status

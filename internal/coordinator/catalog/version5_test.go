@@ -155,6 +155,21 @@ func TestObjectsAndDeleteMarkersAreDatedInOrder(t *testing.T) {
 	}
 }
 
+func TestDeleteCyclesPostdateObjectByAtMostOneSecond(t *testing.T) {
+	shard := openVersion5Shard(t)
+	shard.changeAt(9000, 1, nil)
+	shard.changeAt(20_000, 0, nil)
+	shard.changeAt(20_010, 2, func(change *wire.ChangeName) { change.Object.ModifiedMs = 11_000 })
+	for timeMs := int64(20_020); timeMs < 23_000; timeMs += 20 {
+		shard.changeAt(timeMs, 0, nil)
+		markerMs := shard.listMarkers()[0].CreatedMs
+		dateMs := shard.changeAt(timeMs+10, 1, func(change *wire.ChangeName) { change.Object.ModifiedMs = timeMs + 5 }).ModifiedMs
+		if dateMs <= markerMs || dateMs > timeMs+1010 {
+			t.Fatalf("the upload at %d is dated %d; expected a date after the marker's %d, and at most a second ahead", timeMs+10, dateMs, markerMs)
+		}
+	}
+}
+
 func (s *fencedShard) listMarkers() []*wire.DeleteMarker {
 	deleted := &wire.ObjectRecord{}
 	s.readInto(makeDeletedKey("bucket", "key"), deleted)
