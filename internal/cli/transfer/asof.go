@@ -83,10 +83,6 @@ func (b *Batch) listChangedKeys(ctx context.Context, name, prefix client.Name, a
 			break
 		}
 	}
-	// A deleted bucket has no feed. It is created again with its first restored key.
-	if errors.Is(err, client.ErrNotFound) {
-		err = nil
-	}
 	return func(yield func(string) bool) {
 		for key, row := range hashes.Scan("") {
 			if earlier, latest, _ := strings.Cut(string(row), " "); earlier != "" && earlier != latest && !yield(key) {

@@ -69,9 +69,12 @@ func (s *Store) decodeCursor(options FeedOptions, shardCount int) ([]uint64, err
 // ReadFeed returns the changes after a cursor. It fails with ErrCursorExpired if it could omit any.
 func (s *Store) ReadFeed(ctx context.Context, options FeedOptions) (page FeedPage, err error) {
 	shards, err := s.listShards(ctx)
-	// A cursor outlasts its bucket, so that the last deletes can be read.
 	if err == nil && options.Bucket != "" && len(options.Cursor) == 0 {
-		_, _, err = s.readBucket(ctx, options.Bucket)
+		var record *wire.BucketRecord
+		// A feed outlasts its bucket, as versions do, so that the last deletes can be read.
+		if record, _, err = s.readBucket(ctx, options.Bucket); errors.Is(err, ErrNoBucket) && record.Version > 0 {
+			err = nil
+		}
 	}
 	if err != nil {
 		return page, err
