@@ -6,8 +6,10 @@
 
 **Fix.** A takedown records the content's size. Before it is complete, a gateway hashes each unfinished upload of that size, and aborts those that match. That can outlast the request, and the receipt is pending meanwhile.
 
-**Still open.** The size of content that was never stored is unknown. Hashing every unfinished upload instead would read all of them from the volunteers for each such takedown. No fix exists for an upload that has only some of the parts, or gets them later: a hash says nothing about a piece of its content.
+**The first fix was too narrow.** It skipped the uploads if the size was unknown, to save their reads. A second model tester showed that this also held after a purge or a lifted takedown, and the receipt still said `complete`. Without a size, a takedown now hashes every upload of several parts.
 
-**Test.** `TestTakedownAbortsOnlyUploadsWhosePartsAreItsContent`. `TestTakedownAbortsUploadOfContentThatWasNeverStored` is an expected failure.
+**Still open.** No fix exists for an upload that has only some of the parts, or gets them later: a hash says nothing about a piece of its content.
 
-**Cost.** A takedown lists all unfinished uploads and their parts. It stays pending while a part of an upload of the same size is unreadable.
+**Test.** `TestTakedownAbortsOnlyUploadsWhosePartsAreItsContent` and `TestTakedownAbortsUploadOfContentThatWasNeverStored`.
+
+**Cost.** A takedown lists all unfinished uploads and their parts. For content that the archive does not have, it reads all those parts from the volunteers. It stays pending while a part that it must read is unreadable.

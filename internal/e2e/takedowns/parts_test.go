@@ -3,7 +3,6 @@
 package takedowns
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
@@ -49,11 +47,8 @@ func TestTakedownAbortsOnlyUploadsWhosePartsAreItsContent(t *testing.T) {
 func TestTakedownAbortsUploadOfContentThatWasNeverStored(t *testing.T) {
 	c, content := startCluster(t, 1), clustertest.MakeContent(firstPartBytes+1000)
 	upload := c.uploadParts("blocked", content[:firstPartBytes], content[firstPartBytes:])
+	unrelated := c.uploadParts("unrelated", content[:firstPartBytes], content[:1000])
 	c.completeTakedown(computeHash(content))
-	symptom := errors.New("the upload still has its parts")
-	if err := c.listParts(upload); err != nil {
-		c.requireS3Error("NoSuchUpload", err)
-		symptom = nil
-	}
-	testutil.ExpectFailure(t, "a takedown misses the parts of content that was never stored", symptom)
+	c.requireS3Error("NoSuchUpload", c.listParts(upload))
+	c.Require(c.listParts(unrelated))
 }

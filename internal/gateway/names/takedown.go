@@ -5,6 +5,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -205,7 +206,7 @@ func (s *Store) TakeDown(ctx context.Context, sha256 [32]byte, reason string) (*
 	default:
 		err = r.commitRequest(ctx, &wire.Takedown{
 			FileId: r.fileID[:], Sha256: sha256[:], FileShard: r.fileShard.index, Number: latest.GetNumber() + 1, Stage: wire.Takedown_STAGE_STARTED,
-			Reason: reason, Start: start, Lift: latest.GetLift(), Size: s.getStoredSize(ctx, sha256),
+			Reason: reason, Start: start, Lift: latest.GetLift(), Size: cmp.Or(latest.GetSize(), s.getStoredSize(ctx, sha256)),
 		}, start, "takedown", "reason", reason)
 	}
 	if err != nil {

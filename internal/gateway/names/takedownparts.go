@@ -24,7 +24,7 @@ const (
 	completionTimeout = 24 * time.Hour
 )
 
-// candidateUpload is an unfinished upload whose parts have the size of a takedown's content.
+// candidateUpload is an unfinished upload whose parts may be a takedown's content.
 type candidateUpload struct {
 	shard *shard
 	// abort fails if the upload has got another part.
@@ -32,7 +32,7 @@ type candidateUpload struct {
 	parts []*Object
 }
 
-// getStoredSize returns zero if the size is unknown. A takedown must not fail for that.
+// getStoredSize returns zero if the size is unknown. A takedown must not fail for that, and then reads uploads of every size.
 func (s *Store) getStoredSize(ctx context.Context, hash [32]byte) int64 {
 	if !s.hasCatalogVersion5() {
 		return 0
@@ -77,8 +77,10 @@ func (r *takedownRun) commitCompletion(ctx context.Context, takedown *wire.Taked
 	return r.replicateState(ctx, completed)
 }
 
+// listCandidateUploads returns the uploads whose parts have size bytes. If size is zero, which means unknown, it returns all that have
+// several parts. An upload's only part is found by its hash.
 func (r *takedownRun) listCandidateUploads(ctx context.Context, size int64) (candidates []candidateUpload, err error) {
-	if size == 0 {
+	if !r.store.hasCatalogVersion5() {
 		return nil, nil
 	}
 	var mutex sync.Mutex
@@ -89,7 +91,7 @@ func (r *takedownRun) listCandidateUploads(ctx context.Context, size int64) (can
 				candidate.parts, remainingBytes = append(candidate.parts, part), remainingBytes-part.Size
 				return nil
 			})
-			if remainingBytes == 0 {
+			if len(candidate.parts) > 1 && (size == 0 || remainingBytes == 0) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				candidates = append(candidates, candidate)
@@ -108,6 +110,11 @@ func (s *Store) abortUploadsAndComplete(takedown *wire.Takedown, candidates []ca
 	for _, candidate := range candidates {
 		digest := sha256.New()
 		if err := s.Stream(ctx, digest, candidate.parts...); err != nil {
+			// Other clients keep completing and aborting their uploads, which removes the parts.
+			key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, candidate.abort.Bucket, candidate.abort.Key, candidate.abort.UploadId)
+			if isFound, readErr := candidate.shard.readRecord(ctx, key, &Upload{}); readErr == nil && !isFound {
+				continue
+			}
 			return fmt.Errorf("read the parts of upload %s: %w", candidate.abort.UploadId, err)
 		} else if bytes.Equal(digest.Sum(nil), takedown.Sha256) {
 			blocked = append(blocked, candidate)
