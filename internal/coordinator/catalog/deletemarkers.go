@@ -107,6 +107,7 @@ func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
 	case len(version.Retention.DeleteMarkers) == 0:
 		name := &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
 		if t.dropVersion(name, version); t.hasCatalogVersion5() {
+			t.remove(makeDeletedKey(change.Bucket, change.Key)) // The row may be a later history record.
 			// The version was not current in between.
 			t.writeHistory(name, version, name)
 			version.CurrentSinceMs = change.ProposedMs

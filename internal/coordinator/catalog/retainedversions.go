@@ -60,12 +60,12 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 	case next != nil:
 		result.VersionId = t.chooseVersionID(change, current)
 		next.VersionId, next.CurrentSinceMs = result.VersionId, change.ProposedMs
-		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.Count > 0 && t.readObject(deletedKey) != nil {
+		if deletedKey := makeDeletedKey(change.Bucket, change.Key); current == nil && state.HasExpiries() && t.readObject(deletedKey) != nil {
 			t.remove(deletedKey)
 		}
 		if t.consumesVersion(change) {
 			t.consumeVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: change.Restored.VersionId},
-				&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: next.VersionId}, result)
+				&wire.ConsumeVersion{Successor: &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: next.VersionId}}, result)
 		}
 	}
 	if current == nil {
@@ -153,10 +153,11 @@ func (t *shardTransaction) hasRestoredVersion(change *wire.ChangeName) bool {
 		return true
 	}
 	restored := change.Restored
+	key := wire.MakeVersionKey(change.Bucket, change.Key, restored.VersionId)
 	if restored.HistoryId != 0 && t.hasCatalogVersion5() {
-		return t.readObject(wire.MakeHistoryKey(change.Bucket, change.Key, restored.HistoryId)) != nil
+		key = wire.MakeHistoryKey(change.Bucket, change.Key, restored.HistoryId)
 	}
-	return t.readObject(wire.MakeVersionKey(change.Bucket, change.Key, restored.VersionId)) != nil &&
+	return t.readObject(key) != nil &&
 		(!restored.IsLatest || t.findVersion(change.Bucket, change.Key, math.MaxUint64).GetVersionId() <= max(restored.VersionId, restored.SkippedVersionId))
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// writeHistory records the period of a retained version of name's key.
-func (t *shardTransaction) writeHistory(name *wire.VersionName, version *wire.ObjectRecord, successor *wire.VersionName) {
+// writeHistory records the period of a retained version of name's key, and returns the record.
+func (t *shardTransaction) writeHistory(name *wire.VersionName, version *wire.ObjectRecord, successor *wire.VersionName) *wire.ObjectRecord {
 	record, id := proto.CloneOf(version), t.issueVersionID(0)
 	record.Reference, record.Retention.DeleteMarkers, record.Retention.HistoryId, record.Retention.Successor = nil, nil, id, successor
 	t.write(wire.MakeHistoryKey(name.Bucket, name.Key, id), record)
@@ -21,12 +21,23 @@ func (t *shardTransaction) writeHistory(name *wire.VersionName, version *wire.Ob
 	t.write(binary.BigEndian.AppendUint64(makeKey(prefixExpiry, uint64(record.Retention.ExpiryClockMs)), id),
 		&wire.VersionName{Bucket: name.Bucket, Key: name.Key, VersionId: id, IsHistory: true})
 	t.meta.Versions.HistoryCount++
+	return record
+}
+
+// unlistHistory removes a key's row among the deleted keys if that is a history record which hasEnded accepts. The row passes to an
+// earlier version with the delete marker.
+func (t *shardTransaction) unlistHistory(bucket, key string, hasEnded func(*wire.ObjectRecord) bool) {
+	if deleted := t.readObject(makeDeletedKey(bucket, key)); deleted.GetRetention().GetHistoryId() != 0 && hasEnded(deleted) {
+		t.remove(makeDeletedKey(bucket, key))
+		t.listDeletedKey(bucket, key)
+	}
 }
 
 // expireHistory takes an entry of the index by expiry, whose record may have been purged.
 func (t *shardTransaction) expireHistory(expiryKey []byte, name *wire.VersionName) {
 	t.remove(expiryKey)
 	t.remove(wire.MakeHistoryKey(name.Bucket, name.Key, name.VersionId))
+	t.unlistHistory(name.Bucket, name.Key, func(record *wire.ObjectRecord) bool { return record.Retention.HistoryId == name.VersionId })
 	t.meta.Versions.HistoryCount--
 }
 
@@ -35,6 +46,7 @@ func (t *shardTransaction) purgeHistory(bucket, key string, versionID *uint64) {
 	if t.meta.Versions.GetHistoryCount() == 0 {
 		return
 	}
+	t.unlistHistory(bucket, key, func(record *wire.ObjectRecord) bool { return versionID == nil || record.VersionId == *versionID })
 	request := &wire.ScanNamesRequest{Prefix: wire.MakeHistoryPrefix(bucket, key), Limit: maxScanEntries}
 	for isTruncated := true; isTruncated && t.err == nil; {
 		page, err := ScanNames(t.batch, request)
@@ -53,13 +65,22 @@ func (t *shardTransaction) purgeHistory(bucket, key string, versionID *uint64) {
 	}
 }
 
-// consumeVersion replaces an existing retained version by a history record, or by nothing if successor is nil.
-func (t *shardTransaction) consumeVersion(name, successor *wire.VersionName, result *wire.NameResult) {
-	version := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
-	if successor != nil {
-		t.writeHistory(name, version, successor)
+// consumeVersion replaces an existing retained version by a history record, or by nothing if command.Successor is nil.
+func (t *shardTransaction) consumeVersion(name *wire.VersionName, command *wire.ConsumeVersion, result *wire.NameResult) {
+	version, deletedKey := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId)), makeDeletedKey(name.Bucket, name.Key)
+	deleted := t.readObject(deletedKey)
+	staysListed := command.KeepsOrder && deleted != nil && deleted.VersionId == version.VersionId
+	if markers := version.Retention.DeleteMarkers; staysListed && len(markers) > 0 {
+		markers[0].IsDeletion = true // An earlier release has not set it.
 	}
-	t.endVersion(name, version, result)
+	var record *wire.ObjectRecord
+	if command.Successor != nil {
+		version.Retention.KeepsOrder = command.KeepsOrder
+		record = t.writeHistory(name, version, command.Successor)
+	}
+	if t.endVersion(name, version, result); staysListed && record != nil {
+		t.write(deletedKey, record)
+	}
 }
 
 func (t *shardTransaction) consumeVersionOnce(command *wire.ConsumeVersion) *wire.NameResult {
@@ -70,7 +91,7 @@ func (t *shardTransaction) consumeVersionOnce(command *wire.ConsumeVersion) *wir
 	log.recordRequest(command.RequestKey, &wire.NameResult{})
 	result, name := &wire.NameResult{}, &wire.VersionName{}
 	if t.read(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, command.FileId, command.Reference), name) {
-		t.consumeVersion(name, command.Successor, result)
+		t.consumeVersion(name, command, result)
 	}
 	return result
 }

@@ -65,6 +65,59 @@ func TestDeletesAndMovesAreUndoneInFullBucket(t *testing.T) {
 	requireContents()
 }
 
+// undoMoveOfDeletedKey restores family/inbox after it was moved onto family/album, which was then deleted. It returns the moved content.
+func (c testCluster) undoMoveOfDeletedKey(quotaBytes int) []byte {
+	c.T.Helper()
+	c.putNewContent("family/album")
+	content := c.putNewContent("family/inbox")
+	c.setQuota("family", quotaBytes)
+	asOf := markTime()
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "--overwrite", "family/inbox", "family/album")
+	c.deleteObject("family/album")
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "--as-of", asOf, "family/inbox")
+	return content
+}
+
+func TestUndeleteThatFitsConsumesNoVersionOfOtherKey(t *testing.T) {
+	c := startCluster(t, nil)
+	content := c.undoMoveOfDeletedKey(3000)
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "family/inbox")
+	c.requireSummary(1, 0, "undelete", "-r", "family")
+	c.requireContent("family/album", content)
+}
+
+func TestKeyStaysRestorableAfterUndeleteConsumedItsVersion(t *testing.T) {
+	c := startCluster(t, nil)
+	content := c.undoMoveOfDeletedKey(2000)
+	c.requireUsage("family", 2000)
+	c.RequireCommand(cliutil.ExitDenied, "undelete", "-r", "family")
+	c.RequireCommand(cliutil.ExitDenied, "undelete", "family/album")
+	c.setQuota("family", 3000)
+	c.requireSummary(1, 0, "undelete", "-r", "family")
+	c.requireContent("family/album", content)
+	c.requireSummary(0, 0, "undelete", "-r", "family")
+}
+
+func TestPurgeUnlistsKeyWhoseVersionWasConsumed(t *testing.T) {
+	c := startCluster(t, nil)
+	c.undoMoveOfDeletedKey(2000)
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "family/album")
+	c.requireSummary(0, 0, "undelete", "-r", "family")
+}
+
+func TestUndeleteAsOfNamesPurgedKeyOfDeletedBucket(t *testing.T) {
+	c := startCluster(t, nil)
+	kept := c.putNewContent("family/kept")
+	c.putNewContent("family/purged")
+	asOf := markTime()
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "family/purged")
+	c.deleteObject("family/kept")
+	c.Require(c.API.DeleteBucket(t.Context(), "family"))
+	c.RequireCommand(cliutil.ExitNotFound, "undelete", "-r", "--as-of", asOf, "--dry-run", "family")
+	c.RequireCommand(cliutil.ExitNotFound, "undelete", "-r", "--as-of", asOf, "family")
+	c.requireContent("family/kept", kept)
+}
+
 func TestUndeleteAsOfNamesKeysThatItCannotRestore(t *testing.T) {
 	c := startCluster(t, nil)
 	moved := c.putNewContent("family/moved")

@@ -12,8 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// ListDeleted is ListObjects for the keys whose latest change was a delete, with the version that it retained. The bucket
-// need not exist.
+// ListDeleted is ListObjects for the keys whose latest change was a delete, with the version that it retained or that version's
+// history record. The bucket need not exist.
 func (s *Store) ListDeleted(ctx context.Context, bucket string, options ListOptions) (Page, error) {
 	if err := ValidateBucket(bucket); err != nil {
 		return Page{}, err

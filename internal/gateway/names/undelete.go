@@ -118,7 +118,7 @@ type selection struct {
 
 // selectVersion fails with ErrNoVersion unless options select a version.
 func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, options UndeleteOptions) (selected selection, err error) {
-	selected.version, err = shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), func(version *Object) bool {
+	isSelected := func(version *Object) bool {
 		if version.Retention == nil {
 			selected.current = version
 		}
@@ -128,12 +128,24 @@ func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, opti
 			return false
 		}
 		return options.selectsVersion(version)
-	})
+	}
+	selected.version, err = shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), isSelected)
 	// A version only ever moves from the first table to the second, so this order misses none.
-	if selected.version == nil && err == nil && !options.selectsLatest() {
-		if selected.version, err = s.findHistory(ctx, shard, name, options.selectsVersion); selected.version != nil {
-			err = s.checkHistoryContent(ctx, name, selected.version)
-		}
+	switch {
+	case err != nil:
+	case options.selectsLatest():
+		// History records are not in the order of their versions, so the scan visits all.
+		_, err = s.findHistory(ctx, shard, name, func(record *Object) bool {
+			if record.Retention.KeepsOrder && (selected.version == nil || record.VersionId > selected.version.VersionId) && isSelected(record) {
+				selected.version = record
+			}
+			return false
+		})
+	case selected.version == nil:
+		selected.version, err = s.findHistory(ctx, shard, name, isSelected)
+	}
+	if err == nil && selected.version.GetRetention().GetHistoryId() != 0 {
+		err = s.checkHistoryContent(ctx, name, selected.version)
 	}
 	if selected.version == nil && err == nil {
 		err = fmt.Errorf("%w %s", ErrNoVersion, options.describeSelection(name))
@@ -208,8 +220,19 @@ func (s *Store) checkUndeleteFit(ctx context.Context, shard *shard, write object
 	return s.checkFit(ctx, shard, write)
 }
 
-// commitUndelete commits write. If that restores a history record under a quota, it consumes the retained version that has its content.
+// commitUndelete commits write. Only if that restores a history record and exceeds the quota, it tries a handover.
 func (s *Store) commitUndelete(ctx context.Context, write objectWrite, selected selection) (*wire.NameResult, error) {
+	handover := write
+	handover.change = proto.CloneOf(write.change)
+	_, result, err := s.writeObject(ctx, write)
+	if errors.Is(err, ErrQuotaExceeded) && selected.version.Retention.GetSuccessor() != nil {
+		return s.commitUndeleteHandover(ctx, handover, selected)
+	}
+	return result, err
+}
+
+// commitUndeleteHandover commits write, which restores a history record, and consumes the retained version that has its content, if any.
+func (s *Store) commitUndeleteHandover(ctx context.Context, write objectWrite, selected selection) (*wire.NameResult, error) {
 	bucket, version := write.change.Bucket, selected.version
 	isExempt, release, err := s.beginHandover(ctx, bucket, "file "+string(version.FileId))
 	defer release()
@@ -227,7 +250,8 @@ func (s *Store) commitUndelete(ctx context.Context, write objectWrite, selected 
 	if write.isHandover && err == nil && !result.IsRepeated {
 		// The name is restored, whatever the outcome of this.
 		isConsumed, _ = s.consumeVersion(context.WithoutCancel(ctx), holderName, &wire.ConsumeVersion{
-			FileId: holder.FileId, Reference: holder.Reference, Successor: &wire.VersionName{Bucket: bucket, Key: write.change.Key, VersionId: object.VersionId},
+			FileId: holder.FileId, Reference: holder.Reference, KeepsOrder: true,
+			Successor: &wire.VersionName{Bucket: bucket, Key: write.change.Key, VersionId: object.VersionId},
 		})
 	}
 	if write.isHandover && !isConsumed && (err == nil || errors.Is(err, gateway.ErrUnavailable)) {
