@@ -79,6 +79,16 @@ func startThreeCoordinators(t *testing.T, configurators ...func(*Config)) (*test
 		})
 	}
 	c.waitForHealth(http.StatusOK)
+	// The root group's leader records the store by itself, which would otherwise change the directory's version during a test.
+	testutil.WaitUntil(t, "the directory has the log store", func() bool {
+		for _, address := range coordinators {
+			if current, err := wire.UpdateDirectory.Call(t.Context(), c.pool.Get(address), &wire.UpdateDirectoryRequest{}); err == nil && len(current.LogStoreAddresses) > 0 {
+				directory = current
+				return true
+			}
+		}
+		return false
+	})
 	return c, directory
 }
 
