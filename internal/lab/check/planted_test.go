@@ -184,8 +184,8 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/list.go", `ok && options.Delimiter != "" {`, "ok && false {"},
 	}},
 	{"PrivateBucketIsPublic", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
-		{"internal/gateway/names/public.go", "; bucket.Settings.GetPublicRead() {", "; true {"},
-		{"internal/gateway/names/public.go", "bucket.Settings.MaxAgeS", "bucket.Settings.GetMaxAgeS()"},
+		{"internal/gateway/names/public.go", "; record.Settings.GetPublicRead() {", "; true {"},
+		{"internal/gateway/names/public.go", "record.Settings.MaxAgeS", "record.Settings.GetMaxAgeS()"},
 	}},
 	{"CloseDoesNotAwaitGateways", RulePublicRead, smallCluster, openAndCloseBucket, []SourceEdit{
 		{"internal/gateway/names/public.go", "return waitForSnapshotExpiry(ctx)", "if !settings.PublicRead {\nreturn nil\n}\nreturn waitForSnapshotExpiry(ctx)"},
@@ -332,7 +332,8 @@ var plantedBugs = []struct {
 		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},
 	}},
 	{"DeletedCopiesStay", RuleConvergence, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/remover.go", "if verdict != nil {", "if verdict == nil {\nrequest.Files = nil\n} else {"},
+		{"internal/coordinator/shardleader/remover.go", "_, err := wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), request)",
+			"var err error\nif request.Surplus {\n_, err = wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), request)\n}"},
 	}},
 	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
 		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
