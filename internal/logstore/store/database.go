@@ -65,6 +65,9 @@ func (d *database) loadDirectory() (err error) {
 	if err := d.createDirectories(); err != nil {
 		return err
 	}
+	if err := reinstateSnapshots(d.options); err != nil {
+		return err
+	}
 	d.db, err = pebble.Open(d.options.getPath(databaseDirectoryName), &pebble.Options{
 		FS:                          newFailStopFS(pebbleutil.WrapFilesystem(d.options.Filesystem), d.fail),
 		Logger:                      pebbleLogger{d.options.Logger},
@@ -153,14 +156,6 @@ func (d *database) close() {
 	if err := d.db.Close(); err != nil {
 		d.options.Logger.Warn("the log store did not close cleanly", "error", err)
 	}
-}
-
-// quarantineDatabase keeps the latest damaged database for inspection.
-func quarantineDatabase(options Options) error {
-	if err := options.Filesystem.RemoveAll(options.getPath(damagedDirectoryName)); err != nil {
-		return err
-	}
-	return options.Filesystem.Rename(options.getPath(databaseDirectoryName), options.getPath(damagedDirectoryName))
 }
 
 // readValue returns nil if the key is absent.

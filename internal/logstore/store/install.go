@@ -34,8 +34,10 @@ type transfer struct {
 }
 
 func makeSnapshotName(groupID uint32, snapshot *logstorepb.Snapshot) string {
-	return fmt.Sprintf("group-%d-%d-%016x", groupID, snapshot.Position.Index, snapshot.FileId)
+	return makeSnapshotPrefix(groupID) + fmt.Sprintf("%d-%016x", snapshot.Position.Index, snapshot.FileId)
 }
+
+func makeSnapshotPrefix(groupID uint32) string { return fmt.Sprintf("group-%d-", groupID) }
 
 func (d *database) getSnapshotPath(groupID uint32, snapshot *logstorepb.Snapshot) string {
 	return d.options.getPath(snapshotDirectoryName, makeSnapshotName(groupID, snapshot))
@@ -112,6 +114,8 @@ func (d *database) installSnapshot(t *transfer) (*logstorepb.Result, error) {
 	})
 	if err == nil && !hasSnapshot(result.State, snapshot) {
 		d.removeSnapshot(groupID, snapshot)
+	} else if err == nil {
+		d.removeQuarantinedSnapshots(groupID)
 	}
 	return result, err
 }
