@@ -117,14 +117,17 @@ func newGatewaysCommand() *cobra.Command {
 }
 
 func removeGateway(ctx context.Context, run *operatorRun, isConfirmedStopped bool) error {
-	for address := run.arguments[0]; ; {
+	for address, keepsReplacement := run.arguments[0], false; ; {
 		directory, err := run.GetCurrentDirectory(ctx)
 		if err != nil {
 			return err
 		}
+		// One confirmation covers either the replaced processes or the current one, which may only be cut off. A retry keeps
+		// the choice, because the aborted request may have been applied.
+		keepsReplacement = keepsReplacement || isConfirmedStopped && directory.HasReplacedGateway(address)
 		// The gateway may register again after the checks.
 		request := &wire.UpdateDirectoryRequest{RemoveGateway: address, ExpectedVersion: directory.Version}
-		if isConfirmedStopped && directory.HasReplacedGateway(address) && run.IsGatewayRunning(ctx, address) {
+		if keepsReplacement {
 			request.RemoveGateway, request.ForgetReplacedGateways = "", address
 		} else if err := checkGatewayRemoval(ctx, run, directory, isConfirmedStopped); err != nil {
 			return err
@@ -132,6 +135,8 @@ func removeGateway(ctx context.Context, run *operatorRun, isConfirmedStopped boo
 		if directory, err = run.UpdateDirectory(ctx, request); err == nil {
 			if request.RemoveGateway != "" {
 				retireGatewayStore(ctx, run, address)
+			} else {
+				run.command.PrintErrf("The replaced processes at %s are forgotten. Their replacement stays registered; only a further run removes it.\n", address)
 			}
 			return printGateways(ctx, run, directory)
 		}
@@ -146,7 +151,7 @@ func checkGatewayRemoval(ctx context.Context, run *operatorRun, directory *wire.
 	case !slices.Contains(directory.GatewayAddresses, address):
 		return link.Errorf(link.CodeNotFound, "%s is not a gateway's link address; the gateways are %v", address, directory.GatewayAddresses)
 	case run.IsGatewayRunning(ctx, address):
-		return link.Errorf(link.CodeConflict, "gateway %s is running, and would add itself again; stop it first", address)
+		return link.Errorf(link.CodeConflict, "gateway %s is running, and would add itself again; to remove it, stop it first", address)
 	case len(directory.GatewayAddresses) == 1:
 		return link.Errorf(link.CodeConflict, "%s is the last gateway; start another one first", address)
 	case !directory.IsGatewayStopped(address) && !isConfirmedStopped:

@@ -30,6 +30,7 @@ func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Direc
 	for _, answer := range a.stateQuery.gatewayDirectories {
 		if isLaterDirectory(answer, stored) {
 			addGateways(directory, answer.GatewayAddresses)
+			directory.MergeGatewayProcesses(answer)
 		}
 		directory.Settings.RaiseCopyCounts(answer.Settings)
 		timeMs = advanceEpochTime(timeMs, answer.EpochTimeMs)

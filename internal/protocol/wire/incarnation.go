@@ -3,6 +3,8 @@ package wire
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -73,6 +75,22 @@ func (d *Directory) registerIncarnation(change *IncarnationChange) error {
 	}
 	d.GatewayIncarnations[change.Address] = next
 	return nil
+}
+
+// MergeGatewayProcesses adds the processes that later records and that may be running. It must precede BeginEpoch.
+func (d *Directory) MergeGatewayProcesses(later *Directory) {
+	for address, incarnation := range later.GatewayIncarnations {
+		merged := proto.CloneOf(incarnation)
+		for _, survivor := range d.GatewayIncarnations[address].listSurvivors(merged.Resources) {
+			if !slices.ContainsFunc(merged.Replaced, func(known *GatewayResources) bool { return proto.Equal(known, survivor) }) {
+				merged.Replaced = append(merged.Replaced, survivor)
+			}
+		}
+		if d.GatewayIncarnations == nil {
+			d.GatewayIncarnations = map[string]*GatewayIncarnation{}
+		}
+		d.GatewayIncarnations[address] = merged
+	}
 }
 
 // listSurvivors returns the processes of an incarnation, which may be nil, that can run beside one that holds successor.

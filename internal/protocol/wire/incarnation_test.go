@@ -77,3 +77,36 @@ func TestReplacedGatewayIsAwaitedUnlessSuccessorHasItsResources(t *testing.T) {
 	directory.CatalogVersion = CatalogVersion4
 	register(6, 6, 0)
 }
+
+func TestNewEpochAwaitsReplacedGateways(t *testing.T) {
+	const address = "gateway"
+	register := func(directory *Directory, directoryIDs ...uint64) *Directory {
+		for _, id := range directoryIDs {
+			change := &IncarnationChange{Address: address, Id: id, PreviousId: directory.GatewayIncarnations[address].GetId(), Resources: &GatewayResources{DirectoryId: id}}
+			if err := directory.registerIncarnation(change); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return directory
+	}
+	// The lists have the data directories of the registrations, in order.
+	for name, test := range map[string]struct {
+		stored, lost, next []uint64
+		expectedCount      int
+	}{
+		"never replaced":             {[]uint64{1}, []uint64{1}, []uint64{1}, 0},
+		"replaced in the history":    {[]uint64{1, 2}, nil, []uint64{2}, 1},
+		"replaced in both":           {[]uint64{1, 2}, []uint64{1, 2}, []uint64{2}, 1},
+		"replaced in the lost time":  {nil, []uint64{1, 2}, []uint64{2}, 1},
+		"replaced during the outage": {[]uint64{1}, nil, []uint64{2}, 1},
+	} {
+		directory := register(&Directory{CatalogVersion: CatalogVersion5}, test.stored...)
+		directory.MergeGatewayProcesses(register(&Directory{CatalogVersion: CatalogVersion5}, test.lost...))
+		if directory.BeginEpoch(1, 1); directory.GatewayIncarnations[address].GetId() != 0 {
+			t.Errorf("%s: the new epoch has the incarnation %v; expected ID 0", name, directory.GatewayIncarnations[address])
+		}
+		if replaced := register(directory, test.next...).GatewayIncarnations[address].Replaced; len(replaced) != test.expectedCount {
+			t.Errorf("%s: the replaced processes are %v; expected %d", name, replaced, test.expectedCount)
+		}
+	}
+}

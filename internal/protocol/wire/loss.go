@@ -49,7 +49,13 @@ func (d *Directory) ReplaceCoordinators(addresses []string, replicaCount uint32)
 func (d *Directory) BeginEpoch(epoch uint32, timeMs int64) {
 	d.Epoch, d.EpochTimeMs = epoch, max(timeMs, d.EpochTimeMs+1)
 	d.SuspendCredentials()
-	d.GatewayIncarnations, d.RestoreSource = nil, nil
+	d.RestoreSource = nil
+	// Each gateway registers again. The resources stay, so that a process which another one has replaced is still awaited.
+	for address, incarnation := range d.GatewayIncarnations {
+		if incarnation.Id, incarnation.IsStopped = 0, false; incarnation.Resources == nil && len(incarnation.Replaced) == 0 {
+			delete(d.GatewayIncarnations, address)
+		}
+	}
 }
 
 // SuspendCredentials makes every credential invalid until it is resumed.
