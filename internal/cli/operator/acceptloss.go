@@ -36,6 +36,10 @@ type lossAcceptance struct {
 	LossOptions
 	stateQuery *stateQuery
 	latestLoss earlierLoss
+	// abandonedEpoch is a partly committed epoch whose prepared replicas this run discards, or zero.
+	abandonedEpoch uint32
+	// hasCommitted reports whether this run has continued the commit of an interrupted one.
+	hasCommitted bool
 	// histories has the chosen history of each group, by group ID.
 	histories []history
 	buckets   bucketCollector
@@ -66,7 +70,9 @@ func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*Restore
 			return nil, err
 		}
 	}
-	if err := a.planEpoch(ctx); err != nil {
+	if err := a.planEpoch(ctx); err != nil && a.hasCommitted {
+		return nil, fmt.Errorf("%w; only the commit of the interrupted run was continued", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; nothing was changed", err)
 	}
 	if a.IsDryRun {
@@ -121,13 +127,24 @@ func (a *lossAcceptance) checkNamedServers() error {
 }
 
 // commitInterruptedEpoch completes the commit of an epoch that has begun on only some of its coordinators. Those may have
-// discarded histories whose successors only the others have.
+// discarded histories whose successors only the others have. A run with other choices sets abandonedEpoch instead, because the
+// commit would discard the histories that it chooses.
 func (a *lossAcceptance) commitInterruptedEpoch(ctx context.Context) (commitCount int, err error) {
+	a.abandonedEpoch = 0
 	epochs := a.stateQuery.listEpochs()
 	for address, status := range a.stateQuery.coordinators {
-		if status.PreparedEpoch == 0 || !slices.Contains(epochs, status.PreparedEpoch) || a.IsDryRun {
+		if status.PreparedEpoch == 0 || !slices.Contains(epochs, status.PreparedEpoch) {
 			continue
 		}
+		if commitCount == 0 && len(a.OnlySources) > 0 && (a.describeLatestLoss(ctx) != nil || !a.latestLoss.isRepeated) {
+			a.abandonedEpoch = status.PreparedEpoch
+			return 0, nil
+		}
+		if a.IsDryRun {
+			a.logger.Warn("without --dry-run, the replicas of the interrupted run first replace this coordinator's histories", "address", address)
+			continue
+		}
+		a.hasCommitted = true
 		// CodeAborted reports that the interrupted run's own request has ended meanwhile.
 		if err := a.commitEpoch(ctx, address, status.PreparedEpoch); err != nil && link.GetCode(err) != link.CodeAborted {
 			return 0, err

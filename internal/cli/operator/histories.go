@@ -105,6 +105,7 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 	if isOfLatestLoss && a.latestLoss.isRepeated {
 		choices = nil
 	}
+	isChosen := false
 	for _, choice := range choices {
 		switch index := slices.IndexFunc(servers, func(server history) bool { return server.Address == choice }); {
 		case index >= 0:
@@ -112,7 +113,7 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 			if servers, err = a.listContinuations(ctx, servers, servers[index]); err != nil {
 				return history{}, err
 			}
-			saved = nil
+			saved, isChosen = nil, true
 		case choice == SourceBackup && saved != nil:
 			return *saved, nil
 		case choice == AnyServer && len(servers) > 0:
@@ -120,6 +121,9 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 		}
 	}
 	switch {
+	case a.abandonedEpoch != 0 && !isChosen && !a.stateQuery.hasReplicaOfEpoch(groupID, a.abandonedEpoch):
+		return history{}, link.Errorf(link.CodeConflict, "--only-from %s names no server with group %d, whose latest history may remain only in the replicas that an "+
+			"interrupted run has prepared; add a server that has the group, or omit --only-from to complete that run", strings.Join(a.OnlySources, ","), groupID)
 	case len(servers) == 0 && saved == nil:
 		return history{GroupSource: GroupSource{GroupID: groupID, Source: SourceNothing}}, nil
 	case len(servers) == 0:

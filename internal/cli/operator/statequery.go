@@ -122,6 +122,15 @@ func (v *stateQuery) listEpochs() (epochs []uint32) {
 	return slices.Compact(slices.Sorted(slices.Values(epochs)))
 }
 
+func (v *stateQuery) hasReplicaOfEpoch(groupID, epoch uint32) bool {
+	for address := range v.coordinators {
+		if v.coordinators.FindReplica(address, int(groupID)).GetEpoch() == epoch {
+			return true
+		}
+	}
+	return false
+}
+
 // listStores returns the stores that have a log of a group.
 func (v *stateQuery) listStores(groupID uint32) []string {
 	return slices.DeleteFunc(slices.Clone(v.addresses), func(address string) bool { return !logstore.IsFilled(v.stores[address][groupID]) })

@@ -1,0 +1,61 @@
+//go:build unix
+
+package recovery
+
+import (
+	"context"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// commitOnFirstCoordinator accepts the loss of the log stores, and prepares the epoch everywhere, but commits it on one coordinator.
+func (c testCluster) commitOnFirstCoordinator(options operator.LossOptions) {
+	c.T.Helper()
+	c.loseLogStores()
+	options.Credential = &wire.Credential{AccessKey: identity.NewAccessKey(), Name: "restored"}
+	c.interruptCommand("replicas created", nil, func(ctx context.Context, session *operator.Session) error {
+		_, err := session.AcceptLoss(ctx, options)
+		return err
+	})
+	first := c.GetPool().Get(options.Coordinators[0])
+	c.WaitUntil(func() error {
+		status, err := wire.GetCoordinatorStatus.Call(c.T.Context(), first, &wire.Empty{})
+		if err == nil && status.PreparedEpoch != 0 {
+			_, err = wire.CommitRestore.Call(c.T.Context(), first, &wire.CommitRestoreRequest{Epoch: status.PreparedEpoch})
+		}
+		return err
+	})
+}
+
+func TestChangedChoiceAfterPartialCommitKeepsChosenHistory(t *testing.T) {
+	c := startCluster(t, useThreeOfEachServer)
+	contents, backupPath, addresses := c.putObjects(namedContents{}, 1), c.TakeBackup(), c.getAddresses(c.coordinators...)
+	c.putObjects(contents, 6)
+	options := operator.LossOptions{RestoreOptions: makeRestoreOptions(addresses), OnlySources: []string{operator.SourceBackup}}
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	options.BackupFile, err = operator.OpenBackup(backupPath, clusterFile.Key)
+	c.Require(err)
+	defer options.BackupFile.Close()
+	c.commitOnFirstCoordinator(options)
+	c.AcceptLoss("--only-from", addresses[1], backupPath)
+	c.startPeers()
+	c.requireObjects(contents)
+}
+
+func TestChangedChoiceAfterPartialCommitMustCoverPreparedGroups(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		options.CoordinatorCount, options.Settings.ReplicaCount, options.Settings.ShardCount = 3, 1, 3
+	})
+	contents, addresses := c.putObjects(namedContents{}, 12), c.getAddresses(c.coordinators...)
+	c.commitOnFirstCoordinator(operator.LossOptions{RestoreOptions: makeRestoreOptions(addresses)})
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", "--only-from", addresses[1])
+	c.AcceptLoss()
+	c.startPeers()
+	c.requireObjects(contents)
+}
