@@ -1,6 +1,6 @@
 GO ?= go
 TEST_FLAGS ?=
-OLD_RELEASE ?= f7709667
+OLD_RELEASE ?= f7709667 b2fc85d
 RACE_SEEDS ?= 15
 VERSION ?= $(shell sh deploy/version.sh)
 # The minisign public keys, separated by commas, whose releases a peer installs. Without one, it never updates itself.
@@ -54,12 +54,16 @@ check-known-issues: build
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs
 
-# Upgrades under load from OLD_RELEASE, a Git revision, to the working tree: in the documented order, and in mistaken ones.
+# Upgrades under load from each Git revision in OLD_RELEASE to the working tree: in the documented order, and in mistaken ones.
+# The runs are sequential, because they use the same fixed ports.
 check-upgrade:
-	rm -rf bin/.old-release && mkdir -p bin/.old-release
-	git archive $(OLD_RELEASE) | tar -x -C bin/.old-release
-	CGO_ENABLED=0 $(GO) build -C bin/.old-release -trimpath -buildvcs=false -o holdfast ./cmd/holdfast
-	$(GO) test -count 1 -v ./internal/e2e/upgrade -run TestOldRelease -old-executable '$(CURDIR)/bin/.old-release/holdfast'
+	set -e; for revision in $(OLD_RELEASE); do \
+		echo "Upgrading from $$revision"; \
+		rm -rf bin/.old-release; mkdir -p bin/.old-release; \
+		git archive $$revision | tar -x -C bin/.old-release; \
+		CGO_ENABLED=0 $(GO) build -C bin/.old-release -trimpath -buildvcs=false -o holdfast ./cmd/holdfast; \
+		$(GO) test -count 1 -v ./internal/e2e/upgrade -run TestOldRelease -old-executable '$(CURDIR)/bin/.old-release/holdfast'; \
+	done
 
 lint:
 	$(GO) vet ./...

@@ -15,3 +15,14 @@ Such a read-back now ends when its copies are on record (`TestReadBackEndsWhenGa
 The peers' reported used bytes as the sign of a wipe: gateways publish them in steps of at least 1 MiB.
 
 **Cost.** See [the safety rules](../repair-safety-rules.md). `TestSurvivalFollowsHowAbsencesEnded` now has its departures on day 8 instead of 2, so that all peers have one tenure.
+
+**A test that was wrong.** `TestTrafficCapsLowerTheOnlineUplink` failed after these changes, and its volumes went from 256 to 32 MiB. A second developer checked that. With the earlier volumes, the test measured chance:
+an online peer without a volume serves no reads and keeps its whole uplink, and such peers made up most of the result.
+
+| Online uplink with reads, as a share of that without | Before the changes | After |
+| --- | --- | --- |
+| 256 MiB, placement seeds 1 to 8; the limit was 25% | 21 to 31%; four seeds fail | 21 to 39%; seven seeds fail |
+| The part of that from peers without a volume | 18 to 26% | 17 to 28% |
+| 32 MiB, trace seeds 1 to 10; the limit is 10% | 2 to 7% | 2 to 6% |
+
+So the earlier policy passed only by its seed. The smaller volumes stay, with the lower limit.
