@@ -47,6 +47,27 @@ func TestRepairOfLostCopyOmitsFilesWhoseHoldersAreOnlyAbsent(t *testing.T) {
 	})
 }
 
+// A first absence is never ordinary, so a file with two reachable copies does not wait.
+func TestFsckReportsFileWithTwoReachableCopiesDuringFirstAbsence(t *testing.T) {
+	runSimulation(t, layout{8, 4, 8, 4}, func(s *simulation) {
+		s.uploadFiles(1, volumeFileSize)
+		time.Sleep(2 * policyDay)
+		holders := s.ListOnlinePeers()
+		s.setOnline(false, holders[:5]...)
+		time.Sleep(policyHour)
+		if actual := s.countProblems(wire.ProblemBelowFloor); actual != 0 {
+			s.t.Errorf("%d files are below_floor with three reachable copies; expected 0", actual)
+		}
+		s.setOnline(false, holders[5])
+		for hour := 1; hour <= 14; hour++ {
+			time.Sleep(policyHour)
+			if actual := s.countProblems(wire.ProblemBelowFloor); actual != 1 {
+				s.t.Errorf("%d files are below_floor after %d hours with two reachable copies; expected 1", actual, hour)
+			}
+		}
+	})
+}
+
 func TestFsckReportsFileWithTwoReachableCopiesOnlyAfterLongerThanANight(t *testing.T) {
 	runSimulation(t, layout{8, 4, 8, 4}, func(s *simulation) {
 		s.uploadFiles(1, volumeFileSize)

@@ -2,12 +2,14 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -300,23 +302,41 @@ func TestOrderThatWaitedAtSuspendedPeerKeepsLastCopy(t *testing.T) {
 
 // Each half of the volume takes longer than evidenceLifetime to read.
 func TestReleaseEndsAfterInterruptedVerification(t *testing.T) {
-	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
-		const fileSize, readTime = maxBatchBytes, 4 * evidenceLifetime / 3
-		s.settings.MaxVolumeBytes = 1 << 30
-		s.uploadFiles(1, 1<<30) // Volumes grow with the stored bytes.
-		time.Sleep(time.Second)
-		files := s.uploadFiles(2, fileSize)
-		if files[0].volumeID != files[1].volumeID {
-			s.t.Fatal("the files are in different volumes")
-		}
-		s.editPeers(func(peer *mockPeer) { peer.answersProofs, peer.uplink = true, fileSize/int64(readTime/time.Second) }, 2, 3, 4)
-		s.setLeaving(true, 1)
-		time.Sleep(readTime + 5*time.Second)
-		s.setOnline(false, 2, 3, 4)
-		time.Sleep(readTime)
-		s.setOnline(true, 2, 3, 4)
-		s.waitForCondition("the holder is dropped", 3*readTime, func() bool { return s.getHolder(files[0], 1) == nil })
-	})
+	for _, answersProofs := range []bool{true, false} {
+		t.Run(fmt.Sprint("answersProofs=", answersProofs), func(t *testing.T) {
+			runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
+				const fileSize, readTime = maxBatchBytes, 4 * evidenceLifetime / 3
+				s.settings.MaxVolumeBytes = 1 << 30
+				s.uploadFiles(1, 1<<30) // Volumes grow with the stored bytes.
+				time.Sleep(time.Second)
+				files := s.uploadFiles(2, fileSize)
+				if files[0].volumeID != files[1].volumeID {
+					s.t.Fatal("the files are in different volumes")
+				}
+				s.editPeers(func(peer *mockPeer) {
+					peer.answersProofs, peer.uplink = answersProofs, fileSize/int64(readTime/time.Second)
+				}, 2, 3, 4)
+				s.setLeaving(true, 1)
+				time.Sleep(readTime + 5*time.Second)
+				s.setOnline(false, 2, 3, 4)
+				time.Sleep(readTime)
+				s.setOnline(true, 2, 3, 4)
+				isDropped := func() bool { return s.getHolder(files[0], 1) == nil }
+				if answersProofs {
+					s.waitForCondition("the holder is dropped", 3*readTime, isDropped)
+					return
+				}
+				// Only a proof renews a read-back that is older than evidenceLifetime.
+				time.Sleep(3 * readTime)
+				s.requireReadable(3, files...)
+				var symptom error
+				if !isDropped() {
+					symptom = fmt.Errorf("the leaving peer 1 is still a holder after %v", 3*readTime)
+				}
+				testutil.ExpectFailure(s.t, "a leave does not end while the other holders are slow and give no proofs", symptom)
+			})
+		})
+	}
 }
 
 func TestHolderThatFailsOrdersCausesFewReads(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -182,5 +183,30 @@ func TestUnrecordedDeadGenerationStaysWhileLiveFileIsUnreachable(t *testing.T) {
 		if stored := s.listDiskCopies(first); len(stored) > 0 {
 			s.t.Errorf("peers %v still have the dead generation", stored)
 		}
+	})
+}
+
+// One returning copy keeps the content readable, so the others must not exceed the limit.
+func TestReturningDeadGenerationsFitCopyLimit(t *testing.T) {
+	runSimulation(t, layout{12, 6, 3, 1}, func(s *simulation) {
+		first := s.uploadFiles(2, volumeFileSize)[0]
+		expiredIDs := s.listDiskCopies(first)[:2]
+		s.setOnline(false, expiredIDs...)
+		time.Sleep(departureTimeout + policyDay)
+		s.require(s.deleteFile(first))
+		time.Sleep(policyHour)
+		file := s.uploadAgain(first, 3)
+		holderIDs := s.listDiskCopies(file)
+		s.setOnline(false, holderIDs...)
+		s.setOnline(true, expiredIDs...)
+		time.Sleep(max(policyHour, 2*reconcileTimeout))
+		var symptom error
+		stored := s.listContentHolders(file)
+		if len(stored) <= len(holderIDs) {
+			s.t.Fatalf("only the offline peers %v have the content; expected one of %v too", stored, expiredIDs)
+		} else if limit := s.settings.GetCopyLimit(); len(stored) > limit {
+			symptom = fmt.Errorf("peers %v have the content; expected at most %d", stored, limit)
+		}
+		testutil.ExpectFailure(s.t, "all returning copies of an earlier upload stay over the limit", symptom)
 	})
 }

@@ -53,12 +53,21 @@ func TestUploadReplacesUnreadableCopyAtCopyLimit(t *testing.T) {
 		file := s.uploadFiles(1, smallFileSize)[0]
 		holders := s.listDiskCopies(file)
 		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[0])
-		answer, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]})
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:1]}
+		answer, err := s.leader.Load().BeginUpload(s.t.Context(), request)
 		s.require(err)
 		if len(answer.Targets) != 3 {
 			s.t.Fatalf("the targets are %v; expected 3", answer.Targets)
 		}
 		s.requireDiskCopies(file, holders[1:]...)
+		// The gateway writes nothing, so repair has to make the third copy.
+		s.waitForCondition("another peer has the third copy", policyDay, func() bool {
+			copies := s.listRecordedCopies(file)
+			return len(copies) == 3 && !slices.Contains(copies, holders[0])
+		})
+		s.requireDiskCopies(file, s.listRecordedCopies(file)...)
+		_, err = s.leader.Load().BeginUpload(s.t.Context(), request)
+		s.require(err)
 	})
 }
 
