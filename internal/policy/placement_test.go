@@ -16,6 +16,8 @@ type randomCluster struct {
 	planner     *Planner
 	isAccepting []bool
 	freeBytes   []int64
+	loads       []int64
+	shardCount  int
 }
 
 func drawCluster(t *rapid.T) randomCluster {
@@ -26,7 +28,9 @@ func drawCluster(t *rapid.T) randomCluster {
 	}
 	settings.Floor = rapid.IntRange(1, settings.Target).Draw(t, "floor")
 	c := randomCluster{settings: settings, population: NewPopulation(settings)}
-	c.planner = NewPlanner(c.population, rapid.Uint64().Draw(t, "seed"), rapid.IntRange(1, 4).Draw(t, "shardCount"))
+	seed := rapid.Uint64().Draw(t, "seed")
+	c.shardCount = rapid.IntRange(1, 4).Draw(t, "shardCount")
+	c.planner = NewPlanner(c.population, seed, c.shardCount)
 	peerCount := rapid.IntRange(3, 70).Draw(t, "peerCount")
 	for range peerCount {
 		spec := PeerSpec{
@@ -37,7 +41,7 @@ func drawCluster(t *rapid.T) randomCluster {
 		}
 		index, load := addOnlinePeer(c.population, spec), rapid.SampledFrom([]int64{0, 500, 9e8}).Draw(t, "load")
 		c.isAccepting = append(c.isAccepting, rapid.IntRange(0, 5).Draw(t, "accepting") < 5)
-		c.freeBytes = append(c.freeBytes, spec.CapacityBytes-load)
+		c.freeBytes, c.loads = append(c.freeBytes, spec.CapacityBytes-load), append(c.loads, load)
 		c.population.SetAccepting(index, c.isAccepting[index])
 		c.planner.AddLoad(index, load)
 	}
@@ -56,6 +60,19 @@ func (c randomCluster) listCandidates(volumeBytes int64) (candidates []PeerIndex
 		}
 	}
 	return candidates
+}
+
+// isAtLoadLimit reports whether a peer's load fills its shard's share of its capacity, or is 5 times the members' mean
+// plus one volume. It uses the drawn loads and none of the planner's pricing. All drawn peers have the same fair load.
+func (c randomCluster) isAtLoadLimit(index PeerIndex, volumeBytes int64) bool {
+	var totalLoad, memberCount float64
+	for member, load := range c.loads {
+		if c.population.statuses[member].isMember {
+			totalLoad, memberCount = totalLoad+float64(load), memberCount+1
+		}
+	}
+	load, meanLoad := c.loads[index], totalLoad/memberCount
+	return load*int64(c.shardCount) >= load+c.freeBytes[index] || float64(load) >= 5*(meanLoad+min(float64(volumeBytes), meanLoad)+1)
 }
 
 func countPeerSpread(population *Population, peers []PeerIndex) (groups, zones, networks int) {
@@ -80,10 +97,7 @@ func TestSelectHoldersMeetsSpreadWheneverPossible(t *testing.T) {
 			return
 		}
 		groups, zones, networks := countPeerSpread(c.population, holders)
-		underLimit := slices.DeleteFunc(slices.Clone(fitting), func(index PeerIndex) bool {
-			prices := c.planner.newPricing(volumeBytes, false)
-			return prices.computePrice(c.population, index, c.planner.loads[index]) >= overloadPrice
-		})
+		underLimit := slices.DeleteFunc(slices.Clone(fitting), func(index PeerIndex) bool { return c.isAtLoadLimit(index, volumeBytes) })
 		_, onlineZones, onlineNetworks := countPeerSpread(c.population, underLimit)
 		if groups < 3 || zones < min(onlineZones, 2) || networks < min(onlineNetworks, 2) {
 			t.Fatalf("holders %v span %d groups, %d of %d zones and %d of %d networks", holders, groups, zones, onlineZones, networks, onlineNetworks)
