@@ -66,6 +66,8 @@ type Planner struct {
 	budgets []transferBudget
 	// transferCounts has, by urgency, the number of running transfers that are at least as urgent.
 	transferCounts [urgencyCount]int
+	// lastCopyActiveAt is when a transfer of a last copy last started or ended.
+	lastCopyActiveAt time.Duration
 	// planCount counts the calls of PlanRepairs.
 	planCount uint64
 	// blockedNeeds has the searches of the current plan that found only busy peers.

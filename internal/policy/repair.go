@@ -59,6 +59,8 @@ type pendingRepair struct {
 	risk float32
 	// hasFreeSlot is set when the volume may gain a holder.
 	hasFreeSlot bool
+	// isReserveExpired is as in Transfer.
+	isReserveExpired bool
 }
 
 // PlanRepairs returns the transfers to start now, most urgent volume first and at most one per volume. The volumes must
@@ -102,6 +104,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 		if source == noPeer {
 			continue
 		}
+		repair.isReserveExpired = repair.urgency == UrgencyAtRisk && p.isReserveExpired(volume)
 		destination := p.selectDestination(volume, repair)
 		if destination == noPeer {
 			// No peer is busy, so none is suitable. That lasts in a cluster with fewer than Floor peers.
@@ -110,7 +113,10 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 			}
 			continue
 		}
-		transfer := Transfer{VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes, Urgency: repair.urgency}
+		transfer := Transfer{
+			VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes, Urgency: repair.urgency,
+			IsReserveExpired: repair.isReserveExpired,
+		}
 		transfers = append(transfers, transfer)
 		p.adjustBudgets(transfer, 1)
 	}

@@ -1,5 +1,10 @@
 package policy
 
+import (
+	"slices"
+	"time"
+)
+
 // RepairReserveDivisor equals wire.RepairReserveDivisor, which this package cannot import. Uploads leave one part in this
 // many of each peer's space to repair.
 const RepairReserveDivisor = 10
@@ -15,8 +20,34 @@ const uploadOverlapDivisor = 8
 // while a last copy waits for its source, or before its other holders have left.
 var repairReserveShares = [urgencyCount]float64{UrgencyRoutine: 0.75, UrgencyAtRisk: 0.5, UrgencyLastCopy: 0}
 
-// GetKeptFreeShare returns the share of its destination's space that a repair must leave free.
-func (u Urgency) GetKeptFreeShare() float64 { return repairReserveShares[u] / RepairReserveDivisor }
+// After lastCopyReserveTimeout without a last copy, a volume at risk leaves only minAtRiskReserveShare. The timeout lets
+// the other shards start their last copies.
+const (
+	lastCopyReserveTimeout = 30 * time.Second
+	minAtRiskReserveShare  = 0.1
+)
+
+func (u Urgency) getReserveShare(isReserveExpired bool) float64 {
+	if u == UrgencyAtRisk && isReserveExpired {
+		return minAtRiskReserveShare
+	}
+	return repairReserveShares[u]
+}
+
+// GetKeptFreeShare returns the share of its destination's space that a repair must leave free. isReserveExpired is as in Transfer.
+func (u Urgency) GetKeptFreeShare(isReserveExpired bool) float64 {
+	return u.getReserveShare(isReserveExpired) / RepairReserveDivisor
+}
+
+// isReserveExpired reports whether lastCopyReserveTimeout has passed since this shard's last transfer of a last copy, and
+// since the departure of each of the volume's unreachable holders.
+func (p *Planner) isReserveExpired(volume *Volume) bool {
+	population := p.population
+	return p.transferCounts[UrgencyLastCopy] == 0 && population.now-p.lastCopyActiveAt >= lastCopyReserveTimeout &&
+		!slices.ContainsFunc(volume.Holders, func(holder PeerIndex) bool {
+			return !population.Classify(holder).IsReachable() && population.getAbsence(holder) < lastCopyReserveTimeout
+		})
+}
 
 // peerSpace is what a peer has reported about its disk. The zero value is a peer without a report, which has room.
 type peerSpace struct {

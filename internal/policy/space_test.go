@@ -1,6 +1,9 @@
 package policy
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestFreeSpaceGoesToUploadsThenRoutineRepairsThenFilesAtRisk(t *testing.T) {
 	const capacityBytes, volumeBytes = 1000, 10
@@ -26,4 +29,46 @@ func TestFreeSpaceGoesToUploadsThenRoutineRepairsThenFilesAtRisk(t *testing.T) {
 			t.Errorf("%d groups accept uploads with %d of %d bytes free", population.CountAcceptingGroups(), test.freeBytes, capacityBytes)
 		}
 	}
+}
+
+func TestFilesAtRiskUseReserveThatNoLastCopyNeeds(t *testing.T) {
+	const capacityBytes, volumeBytes, peerCount = 1000, 10, 20
+	population := newOnlinePopulation(highFloorSettings, peerCount)
+	planner := NewPlanner(population, 1, 1)
+	setFreeBytes := func(freeBytes int64) {
+		for index := range PeerIndex(peerCount) {
+			population.SetSpace(index, capacityBytes-freeBytes, freeBytes)
+		}
+	}
+	expectRepairAfter := func(delay time.Duration, isExpected bool, situation string) {
+		t.Helper()
+		population.Observe(0, Online, population.now+delay)
+		transfers := planner.PlanRepairs([]Volume{{ID: 1, Bytes: volumeBytes, Holders: listRange(0, 3)}})
+		if (len(transfers) == 1) != isExpected {
+			t.Fatalf("%s: the transfers of a volume with two copies are %+v; expected one: %t", situation, transfers, isExpected)
+		}
+		for _, transfer := range transfers {
+			planner.FinishTransfer(transfer)
+		}
+	}
+	planLastCopy := func() Transfer {
+		t.Helper()
+		transfers := planner.PlanRepairs([]Volume{{ID: 2, Bytes: volumeBytes, Holders: listRange(2, 4)}})
+		if len(transfers) != 1 {
+			t.Fatalf("the transfers of a last copy are %+v; expected one", transfers)
+		}
+		return transfers[0]
+	}
+	setFreeBytes(45)
+	population.Observe(2, Offline, time.Hour)
+	expectRepairAfter(29*time.Second, false, "29 s after a departure")
+	expectRepairAfter(time.Second, true, "30 s after a departure")
+	lastCopy := planLastCopy()
+	expectRepairAfter(time.Hour, false, "during the transfer of a last copy")
+	planner.FinishTransfer(lastCopy)
+	expectRepairAfter(29*time.Second, false, "29 s after the transfer of a last copy")
+	expectRepairAfter(time.Second, true, "30 s after the transfer of a last copy")
+	setFreeBytes(19)
+	expectRepairAfter(time.Hour, false, "with less than 1% left by the copy")
+	planLastCopy()
 }

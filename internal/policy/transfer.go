@@ -40,6 +40,8 @@ type Transfer struct {
 	Source, Destination PeerIndex
 	Bytes               int64
 	Urgency             Urgency
+	// IsReserveExpired lets files at risk use most of the space that the destination keeps for last copies.
+	IsReserveExpired bool
 }
 
 // transferBudget describes one peer's transfers. Each array has, by urgency, the total of those that are at least as urgent.
@@ -81,6 +83,9 @@ func (p *Planner) SetUrgency(transfer *Transfer, urgency Urgency) {
 
 func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
 	p.budgets = extendSlice(p.budgets, p.population.countPeers())
+	if transfer.Urgency == UrgencyLastCopy {
+		p.lastCopyActiveAt = p.population.now
+	}
 	source, destination := &p.budgets[transfer.Source], &p.budgets[transfer.Destination]
 	for urgency := range transfer.Urgency + 1 {
 		source.outgoingBytes[urgency] = max(source.outgoingBytes[urgency]+int64(delta)*transfer.Bytes, 0)
@@ -129,7 +134,7 @@ func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIn
 	gap := forecastWait(&returnRates)
 	s.gap = &gap
 	s.costScale *= math.Pow(slotCostGrowth, float64(min(max(population.countSlots(volume)+1-population.settings.Target, 0), maxPricedSpares+1)))
-	if s.reserveShare = repairReserveShares[repair.urgency]; repair.urgency != UrgencyRoutine {
+	if s.reserveShare = repair.urgency.getReserveShare(repair.isReserveExpired); repair.urgency != UrgencyRoutine {
 		s.liftRelativeLimits()
 	}
 	missing := p.set.findMissingDiversity(population)
@@ -157,9 +162,9 @@ type spreadNeed struct {
 
 // selectDiverseDestination returns a peer that adds s.required, or noPeer. isDecided is false if less diversity should be tried.
 func (p *Planner) selectDiverseDestination(volume *Volume, s *search, repair pendingRepair) (best PeerIndex, isDecided bool) {
-	best, isDecided = p.selectPartialHolder(volume, volume.PartialHolders, s.required, repair.urgency)
+	best, isDecided = p.selectPartialHolder(volume, volume.PartialHolders, s, repair.urgency)
 	if !isDecided && repair.hasFreeSlot {
-		best, isDecided = p.selectPartialHolder(volume, volume.OtherHolders, s.required, repair.urgency)
+		best, isDecided = p.selectPartialHolder(volume, volume.OtherHolders, s, repair.urgency)
 	}
 	isForSpread := s.required.zone || s.required.network
 	if !isDecided && repair.hasFreeSlot {
@@ -243,16 +248,16 @@ func (p *Planner) selectNewHolder(volume *Volume, s *search, urgency Urgency) (b
 	return noPeer, exists
 }
 
-// selectPartialHolder returns whether an accepting online one of holders adds the required diversity, and the best
+// selectPartialHolder returns whether an accepting online one of holders adds s.required, and the best
 // such holder that may take a transfer with this urgency now, or noPeer.
-func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, required diversity, urgency Urgency) (best PeerIndex, exists bool) {
+func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, s *search, urgency Urgency) (best PeerIndex, exists bool) {
 	population := p.population
 	best, bestCost := noPeer, float32(math.Inf(1))
 	for _, holder := range holders {
 		profile := &population.profiles[holder]
 		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
-			!population.peers[holder].space.hasRoom(1, repairReserveShares[urgency]) ||
-			!p.set.addsDiversity(profile.factors, required) || slices.Contains(volume.UnwritableHolders, holder) {
+			!population.peers[holder].space.hasRoom(1, s.reserveShare) ||
+			!p.set.addsDiversity(profile.factors, s.required) || slices.Contains(volume.UnwritableHolders, holder) {
 			continue
 		}
 		exists = true

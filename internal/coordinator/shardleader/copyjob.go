@@ -45,6 +45,8 @@ type copyJob struct {
 	// isPlannedRepair lets the job succeed without some of files, which a further job then copies. It also keeps the
 	// destination's reserve for more urgent repairs.
 	isPlannedRepair bool
+	// isReserveExpired is as in policy.Transfer.
+	isReserveExpired bool
 	// abandonsSlowDestination makes a gateway report a slow destination as full.
 	abandonsSlowDestination bool
 	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.

@@ -99,6 +99,7 @@ func (p *mockPack) dropPlacement(placement uint32, expectedAbsent seqset.Set) er
 type mockPeer struct {
 	// freeBytes is nil unless the peer reports it.
 	freeBytes *int64
+	usedBytes int64
 
 	id, connectionID, inventoryVersion uint64
 	spec                               *wire.PeerSpec
@@ -389,7 +390,7 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 			Health: &wire.PeerHealth{
 				Serving: true, Accepting: peer.onReleasePoll == nil && !peer.isNotAccepting, Releasing: peer.onReleasePoll != nil,
 				InventoryVersion: peer.inventoryVersion, MeasuredUplinkBytesPerSecond: peer.getReportedUplink(),
-				FreeBytes: peer.freeBytes,
+				FreeBytes: peer.freeBytes, UsedBytes: peer.usedBytes,
 			},
 		}
 	case peer.isPartitioned:

@@ -196,6 +196,7 @@ func (r *repairScheduler) startRepair(ctx context.Context, transfer policy.Trans
 	others := slices.DeleteFunc(r.index.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
 	job.abandonsSlowDestination, job.isPlannedRepair = r.transfers.canAbandonDestination(state, job), true
+	job.isReserveExpired = transfer.IsReserveExpired
 	isStarted := r.transfers.startTransfer(ctx, taskRepair, state, &work.transfer, job, func(ctx context.Context) error { return r.writer.repair(ctx, job) }, func(error) {
 		work.repair = nil
 		r.placer.plan(func(*peertable.Table) { r.placer.planner.FinishTransfer(work.repairPlan) })

@@ -62,3 +62,26 @@ func TestOnlyLastCopyMayUseWholeReserveOfDestination(t *testing.T) {
 		})
 	})
 }
+
+func TestFileWithTwoCopiesIsRepairedOnNearlyFullPeers(t *testing.T) {
+	runSimulation(t, layout{12, 12, 4, 4}, func(s *simulation) {
+		var shares []float64
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) { shares = append(shares, request.KeptFreeShare) }
+		})
+		for _, peer := range s.peers {
+			s.editPeers(func(peer *mockPeer) {
+				peer.usedBytes, peer.freeBytes = 955*volumeFileSize, new(int64(45*volumeFileSize))
+			}, peer.id)
+		}
+		time.Sleep(time.Second) // The clock is virtual.
+		s.setOnline(false, s.listDiskCopies(file)[2:]...)
+		s.waitForCondition("the file has three copies", time.Minute, func() bool { return len(s.listReadableCopies(file)) == 3 })
+		s.withLock(func() {
+			if expected := []float64{0.01}; !slices.Equal(shares, expected) {
+				s.t.Errorf("kept_free_share of the third copy is %v; expected %v", shares, expected)
+			}
+		})
+	})
+}

@@ -107,7 +107,7 @@ func (j *copyJob) getKeptFreeShare() float64 {
 	if !j.isPlannedRepair {
 		return 0
 	}
-	return j.urgency.batchUrgency.GetKeptFreeShare()
+	return j.urgency.batchUrgency.GetKeptFreeShare(j.isReserveExpired)
 }
 
 // rotateSources follows a deferred batch. It puts the next source first, if that serves all of files.
