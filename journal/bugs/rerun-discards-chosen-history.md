@@ -7,7 +7,7 @@
 **Cause.** Every run first completed an interrupted commit, before it looked at its choices.
 
 **Fix.** Only a run with the same choices, or none, completes the commit. Any other chooses among the histories that remain, as its dry run does. It is refused if a group is neither chosen nor
-committed, because that group's latest history may be in the prepared replicas alone. A refusal after a completed commit no longer says that nothing was changed.
+committed, because that group's latest history may be in the prepared replicas alone. That check reads no replica, since the committed groups may already be replacing their old ones. A refusal after a completed commit no longer says that nothing was changed.
 
 **Tests.** `TestChangedChoiceAfterPartialCommitKeepsChosenHistory` and `TestChangedChoiceAfterPartialCommitMustCoverPreparedGroups`.
 

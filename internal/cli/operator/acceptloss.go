@@ -36,8 +36,6 @@ type lossAcceptance struct {
 	LossOptions
 	stateQuery *stateQuery
 	latestLoss earlierLoss
-	// abandonedEpoch is a partly committed epoch whose prepared replicas this run discards, or zero.
-	abandonedEpoch uint32
 	// hasCommitted reports whether this run has continued the commit of an interrupted one.
 	hasCommitted bool
 	// histories has the chosen history of each group, by group ID.
@@ -127,18 +125,16 @@ func (a *lossAcceptance) checkNamedServers() error {
 }
 
 // commitInterruptedEpoch completes the commit of an epoch that has begun on only some of its coordinators. Those may have
-// discarded histories whose successors only the others have. A run with other choices sets abandonedEpoch instead, because the
+// discarded histories whose successors only the others have. A run with other choices abandons that epoch instead, because the
 // commit would discard the histories that it chooses.
 func (a *lossAcceptance) commitInterruptedEpoch(ctx context.Context) (commitCount int, err error) {
-	a.abandonedEpoch = 0
 	epochs := a.stateQuery.listEpochs()
 	for address, status := range a.stateQuery.coordinators {
 		if status.PreparedEpoch == 0 || !slices.Contains(epochs, status.PreparedEpoch) {
 			continue
 		}
 		if commitCount == 0 && len(a.OnlySources) > 0 && (a.describeLatestLoss(ctx) != nil || !a.latestLoss.isRepeated) {
-			a.abandonedEpoch = status.PreparedEpoch
-			return 0, nil
+			return 0, a.checkAbandonedEpoch(status.PreparedEpoch)
 		}
 		if a.IsDryRun {
 			a.logger.Warn("without --dry-run, the replicas of the interrupted run first replace this coordinator's histories", "address", address)

@@ -105,7 +105,6 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 	if isOfLatestLoss && a.latestLoss.isRepeated {
 		choices = nil
 	}
-	isChosen := false
 	for _, choice := range choices {
 		switch index := slices.IndexFunc(servers, func(server history) bool { return server.Address == choice }); {
 		case index >= 0:
@@ -113,7 +112,7 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 			if servers, err = a.listContinuations(ctx, servers, servers[index]); err != nil {
 				return history{}, err
 			}
-			saved, isChosen = nil, true
+			saved = nil
 		case choice == SourceBackup && saved != nil:
 			return *saved, nil
 		case choice == AnyServer && len(servers) > 0:
@@ -121,9 +120,6 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 		}
 	}
 	switch {
-	case a.abandonedEpoch != 0 && !isChosen && !a.stateQuery.hasReplicaOfEpoch(groupID, a.abandonedEpoch):
-		return history{}, link.Errorf(link.CodeConflict, "--only-from %s names no server with group %d, whose latest history may remain only in the replicas that an "+
-			"interrupted run has prepared; add a server that has the group, or omit --only-from to complete that run", strings.Join(a.OnlySources, ","), groupID)
 	case len(servers) == 0 && saved == nil:
 		return history{GroupSource: GroupSource{GroupID: groupID, Source: SourceNothing}}, nil
 	case len(servers) == 0:
@@ -136,6 +132,25 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 		return history{}, newHistoryConflict(servers[0], *saved, "the first began with an accepted loss after the backup")
 	}
 	return a.findCompleteHistory(ctx, sortHistories(append(servers, *saved)))
+}
+
+// checkAbandonedEpoch refuses to discard the prepared replicas of a partly committed epoch, unless each group is chosen or has begun in it.
+func (a *lossAcceptance) checkAbandonedEpoch(epoch uint32) error {
+	if a.BackupFile != nil && slices.Contains(a.OnlySources, SourceBackup) {
+		return nil
+	}
+	var groupCount uint32
+	for _, status := range a.stateQuery.coordinators {
+		groupCount = max(groupCount, status.GroupCount)
+	}
+	isChosen := func(server history) bool { return slices.Contains(a.OnlySources, server.Address) }
+	for groupID := range groupCount {
+		if !a.stateQuery.hasReplicaOfEpoch(groupID, epoch) && !slices.ContainsFunc(a.stateQuery.listHistories(groupID), isChosen) {
+			return link.Errorf(link.CodeConflict, "--only-from %s names no server with group %d, whose latest history may remain only in the replicas that an "+
+				"interrupted run has prepared; add a server that has the group, or omit --only-from to complete that run", strings.Join(a.OnlySources, ","), groupID)
+		}
+	}
+	return nil
 }
 
 // readAncestry includes the BallotStarts of a store's history.
