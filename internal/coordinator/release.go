@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -17,6 +18,8 @@ const (
 	maxGatewayAttempts  = 3
 	// sweepInterval is the mean time between a shard's sweeps. One that times out has kept its progress.
 	sweepInterval = 5 * time.Minute
+	// pendingMoveInterval is the time between two checks for pending moves, which read only memory.
+	pendingMoveInterval = time.Second
 )
 
 // requestRelease has one gateway remove a shard's released references from their files, which are in other shards. A
@@ -29,6 +32,15 @@ func (c *coordinator) requestRelease(ctx context.Context, shard uint32) {
 func (c *coordinator) requestSweeps(ctx context.Context, shard uint32) {
 	for delay := rand.N(sweepInterval); syncutil.Sleep(ctx, delay); delay = sweepInterval/2 + rand.N(sweepInterval) {
 		callAnyGateway(ctx, c, wire.SweepShard, &wire.ShardRequest{Shard: shard}, sweepInterval)
+	}
+}
+
+// requestMoveCompletions has one gateway at a time finish a shard's pending moves, whose destinations are in other shards, until ctx ends.
+func (c *coordinator) requestMoveCompletions(ctx context.Context, index uint32, shard *catalog.Shard) {
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(pendingMoveInterval)) {
+		if shard.GetMeta().GetVersions().GetPendingMoveCount() > 0 {
+			callAnyGateway(ctx, c, wire.FinishMoves, &wire.ShardRequest{Shard: index}, releaseTimeout)
+		}
 	}
 }
 

@@ -113,6 +113,7 @@ func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
 		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) }, AdvanceTakedown: c.requestTakedownStep,
 	})
+	worker.Go(func() { c.requestMoveCompletions(ctx, shard, group.StateMachine().(*catalog.Shard)) })
 	if shard == 0 {
 		worker.Go(func() { c.runVerifications(ctx, leader) })
 	}

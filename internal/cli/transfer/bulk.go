@@ -34,7 +34,9 @@ func (b *Batch) PlanChanges(bucket string, changes iter.Seq2[Change, error]) ite
 	groupSize := min(changesPerSlot*b.options.Parallelism, client.MaxBulkChanges)
 	b.options.Parallelism = bulkRequestCount * groupSize
 	return func(yield func(Task, error) bool) {
-		group := &changeGroup{archive: b.archive, bucket: bucket, phase: &sync.WaitGroup{}, previousPhase: &sync.WaitGroup{}}
+		leading := &leadingRequests{complete: make(chan struct{})}
+		defer leading.endSequence()
+		group := &changeGroup{archive: b.archive, bucket: bucket, leading: leading, phase: &sync.WaitGroup{}, previousPhase: &sync.WaitGroup{}}
 		for change, err := range changes {
 			if err != nil {
 				_ = group.yieldTasks(yield) && yield(Task{}, err)
@@ -50,13 +52,14 @@ func (b *Batch) PlanChanges(bucket string, changes iter.Seq2[Change, error]) ite
 				if !group.yieldTasks(yield) {
 					return
 				}
-				group = &changeGroup{archive: b.archive, bucket: bucket, phase: &sync.WaitGroup{}, previousPhase: group.phase}
+				leading.endSequence() // The later requests wait for the retries of the earlier ones.
+				group = &changeGroup{archive: b.archive, bucket: bucket, leading: leading, phase: &sync.WaitGroup{}, previousPhase: group.phase}
 			}
 			if group.paths, group.changes = append(group.paths, change.Path), append(group.changes, change.BulkChange); len(group.paths) == groupSize {
 				if !group.yieldTasks(yield) {
 					return
 				}
-				group = &changeGroup{archive: b.archive, bucket: bucket, phase: group.phase, previousPhase: group.previousPhase}
+				group = &changeGroup{archive: b.archive, bucket: bucket, leading: leading, phase: group.phase, previousPhase: group.previousPhase}
 			}
 		}
 		group.yieldTasks(yield)
@@ -69,6 +72,7 @@ type changeGroup struct {
 	bucket  string
 	paths   []string
 	changes []client.BulkChange
+	leading *leadingRequests
 	// phase counts the unfinished requests since the last barrier, and previousPhase those before it.
 	phase, previousPhase *sync.WaitGroup
 
@@ -79,14 +83,7 @@ type changeGroup struct {
 // applyChanges repeats the undeletes that did not fit the quota while others succeed, because those may have freed their bytes.
 func (g *changeGroup) applyChanges(ctx context.Context, changes []client.BulkChange) []client.ChangeOutcome {
 	outcomes := g.archive.ApplyChanges(ctx, g.bucket, changes)
-	var refused []client.BulkChange
-	var indexes []int
-	for index, outcome := range outcomes {
-		if changes[index].Action == client.ActionUndelete && errors.Is(outcome.Err, client.ErrQuotaExceeded) {
-			refused, indexes = append(refused, changes[index]), append(indexes, index)
-		}
-	}
-	if len(refused) > 0 && len(refused) < len(changes) {
+	if refused, indexes := listQuotaRefusals(client.ActionUndelete, changes, outcomes); len(refused) > 0 && len(refused) < len(changes) {
 		for position, outcome := range g.applyChanges(ctx, refused) {
 			outcomes[indexes[position]] = outcome
 		}
@@ -94,14 +91,38 @@ func (g *changeGroup) applyChanges(ctx context.Context, changes []client.BulkCha
 	return outcomes
 }
 
+// retryRefusedMoves repeats the moves that did not fit the quota once, after the leading requests.
+func (g *changeGroup) retryRefusedMoves(ctx context.Context) {
+	if refused, indexes := listQuotaRefusals(client.ActionMove, g.changes, g.outcomes); len(refused) > 0 && g.leading.waitForResponses(ctx) {
+		for position, outcome := range g.applyChanges(ctx, refused) {
+			g.outcomes[indexes[position]] = outcome
+		}
+	}
+}
+
+func listQuotaRefusals(action string, changes []client.BulkChange, outcomes []client.ChangeOutcome) (refused []client.BulkChange, indexes []int) {
+	for index, outcome := range outcomes {
+		if changes[index].Action == action && errors.Is(outcome.Err, client.ErrQuotaExceeded) {
+			refused, indexes = append(refused, changes[index]), append(indexes, index)
+		}
+	}
+	return refused, indexes
+}
+
 func (g *changeGroup) yieldTasks(yield func(Task, error) bool) (shouldContinue bool) {
-	g.phase.Add(min(len(g.paths), 1))
+	if len(g.paths) == 0 {
+		return true
+	}
+	g.phase.Add(1)
+	recordResponse := g.leading.addRequest()
 	for index, path := range g.paths {
 		if !yield(Task{Path: path, Run: func(ctx context.Context, _ func(int64)) (bool, error) {
 			g.once.Do(func() {
 				defer g.phase.Done()
 				g.previousPhase.Wait()
 				g.outcomes = g.applyChanges(ctx, g.changes)
+				recordResponse()
+				g.retryRefusedMoves(ctx)
 			})
 			if outcome, action := g.outcomes[index], g.changes[index].Action; action != client.ActionCopy && action != client.ActionMove {
 				return outcome.IsUnchanged, outcome.Err

@@ -95,6 +95,8 @@ func (t *shardTransaction) applyVersion5Command(command any) Result {
 			return Result{Name: t.beginFileDelete(command.BeginFileDelete)}
 		case *wire.NameCommand_ConsumeVersion:
 			return Result{Name: t.consumeVersionOnce(command.ConsumeVersion)}
+		case *wire.NameCommand_FinishMove:
+			return Result{Name: t.finishMove(command.FinishMove)}
 		case *wire.NameCommand_RecordClock:
 			return Result{Name: t.recordClock(command.RecordClock)}
 		}

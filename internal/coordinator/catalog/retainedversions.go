@@ -80,6 +80,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 	isRetained = *change.RetentionMs > 0
 	if isRetained {
 		t.retainVersion(change, current, markers, isEquivalent)
+		t.addPendingMove(current.Reference, change.PendingMove)
 	}
 	if next == nil && (isRetained || t.passDeleteMarkers(change.Bucket, change.Key, markers)) {
 		result.VersionId = markers[0].VersionId
@@ -215,6 +216,7 @@ func (t *shardTransaction) dropVersion(name *wire.VersionName, version *wire.Obj
 	t.remove(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	t.remove(makeExpiryKey(version))
 	t.remove(makeFileVersionKey(version))
+	t.removePendingMove(version.Reference)
 	t.updateNameIndex(name.MakeFileName(), version, nil)
 	if deleted := t.readObject(deletedKey); deleted != nil && deleted.VersionId == version.VersionId {
 		t.remove(deletedKey)

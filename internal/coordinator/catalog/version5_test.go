@@ -20,6 +20,7 @@ func TestVersion4RejectsLaterCommands(t *testing.T) {
 	for _, command := range []*wire.NameCommand{
 		{Command: &wire.NameCommand_BeginFileDelete{BeginFileDelete: &wire.BeginFileDelete{}}},
 		{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: &wire.ConsumeVersion{}}},
+		{Command: &wire.NameCommand_FinishMove{FinishMove: &wire.FinishMove{}}},
 		{Command: &wire.NameCommand_RecordClock{RecordClock: &wire.RecordClock{}}},
 	} {
 		if err := shard.execute(command).Err; link.GetCode(err) != link.CodeInvalid {

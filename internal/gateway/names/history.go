@@ -48,7 +48,12 @@ func (s *Store) consumeVersion(ctx context.Context, name Name, command *wire.Con
 	if err != nil {
 		return false, err
 	}
-	result, err := shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: command}})
+	return s.commitConsumption(ctx, shard, &wire.NameCommand{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: command}})
+}
+
+// commitConsumption commits a ConsumeVersion or a FinishMove, and removes the reference that it releases.
+func (s *Store) commitConsumption(ctx context.Context, shard *shard, command *wire.NameCommand) (isConsumed bool, err error) {
+	result, err := shard.applyCommand(ctx, command)
 	if result.GetHasReleased() {
 		s.removeReplacedReferences(ctx, result.References)
 		syncutil.Notify(shard.released)

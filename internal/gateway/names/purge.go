@@ -25,6 +25,7 @@ func newPurgeChange(name Name) *wire.ChangeName {
 
 // Purge deletes a name's object and retained versions for good. It succeeds if there are none, or the bucket does not exist.
 func (s *Store) Purge(ctx context.Context, name Name) error {
+	s.finishMovesBeforePurge(ctx, name)
 	result, err := s.deleteName(ctx, newPurgeChange(name), nil)
 	if err != nil || result.UnpurgedVersionId == nil {
 		return err

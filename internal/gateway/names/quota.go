@@ -187,6 +187,9 @@ func (s *Store) beginHandover(ctx context.Context, bucket, subject string) (isEx
 		return false, release, err
 	}
 	if _, hasFailed := s.failedHandovers.Load(bucket); hasFailed {
+		if err := s.finishMovesInAllShards(ctx, Name{Bucket: bucket}); err != nil {
+			return false, release, err
+		}
 		if freeBytes, err := s.readFreeBytes(ctx, bucket, *quotaBytes); err != nil || freeBytes < 0 {
 			return false, release, err
 		}

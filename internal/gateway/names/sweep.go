@@ -40,10 +40,11 @@ func (s *Store) releaseOnDemand(shard *shard) {
 	}
 }
 
-// RegisterHandlers lets a shard's leader have its shard swept, the references of its expired versions released, and its takedowns finished.
+// RegisterHandlers lets a shard's leader have its shard swept, the references of its expired versions released, and its takedowns and moves finished.
 func (s *Store) RegisterHandlers(mux *link.Mux) {
 	wire.AdvanceTakedown.Handle(mux, s.serveTakedownStep)
 	s.handleShardTask(mux, wire.ReleaseReferences, s.serveRelease)
+	s.handleShardTask(mux, wire.FinishMoves, func(ctx context.Context, shard *shard) error { return s.finishMoves(ctx, shard, Name{}) })
 	s.handleShardTask(mux, wire.SweepShard, func(ctx context.Context, shard *shard) error {
 		cutoffs, err := s.recordClock(ctx, shard)
 		if err == nil {

@@ -2,7 +2,7 @@ package names
 
 // A move has three steps, because its names are in different shards. It copies the source, deletes it as a client would, and replaces the
 // retained version by a history record once it has seen the copy again. So the content has a name or a version after each step, even
-// if the destination is purged meanwhile.
+// if the destination is purged meanwhile. The delete records the third step as a wire.PendingMove, which any gateway can finish.
 
 import (
 	"bytes"
@@ -142,6 +142,14 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 	case retention == 0:
 		deletion.RetentionMs = new(minMoveRetention.Milliseconds())
 	}
+	successor := &wire.VersionName{Bucket: t.destination.Bucket, Key: t.destination.Key, VersionId: copied.VersionId}
+	command := &wire.ConsumeVersion{FileId: copied.FileId, Reference: reference}
+	if retention > 0 {
+		command.Successor = successor
+	}
+	if !keepsVersion && t.hasCatalogVersion5() {
+		deletion.PendingMove = &wire.PendingMove{Destination: successor, Consumption: proto.CloneOf(command)}
+	}
 	_, err = t.deleteName(context.WithValue(ctx, moveDestinationKey{}, t.destination), deletion, func() error {
 		// The user of a client that gave up may rely on the source, and remove the destination.
 		return cmp.Or(t.checkMoveDestination(ctx, t.source, t.destination, reference), changeguard.CheckRecentVersion(ctx, reference))
@@ -159,11 +167,7 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 	silenceStart, now := changeguard.GetSilence(ctx)
 	needsHolder := retention > 0 || silenceStart.Before(now) || changeguard.CheckClient(ctx) != nil
 	ctx = context.WithoutCancel(ctx) // The client's departure must not leave the version charged.
-	successor := &wire.VersionName{Bucket: t.destination.Bucket, Key: t.destination.Key, VersionId: copied.VersionId}
-	command := &wire.ConsumeVersion{FileId: copied.FileId, Reference: reference, RequestKey: changeguard.ComputeRequestKey(ctx, "consume", t.source, t.destination)}
-	if retention > 0 {
-		command.Successor = successor
-	}
+	command.RequestKey = changeguard.ComputeRequestKey(ctx, "consume", t.source, t.destination)
 	if needsHolder {
 		if _, holder, err := t.findContentHolder(ctx, successor); err != nil {
 			return false, err
@@ -171,7 +175,9 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 			command.FileId, command.Reference = nil, nil
 		}
 	}
-	return t.consumeVersion(ctx, t.source, command)
+	isConsumed, err := t.consumeVersion(ctx, t.source, command)
+	// finishMoves may have consumed the version first.
+	return isConsumed || err == nil && !isWritten && command.Reference != nil, err
 }
 
 // checkMovedHeaders refuses a move that would discard a header or a tag of source, because an existing destination keeps its own.

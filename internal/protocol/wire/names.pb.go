@@ -60,28 +60,31 @@ const (
 	NameTable_NAME_TABLE_UNCONFIRMED NameTable = 86
 	// The table's byte alone -> NameIndexState.
 	NameTable_NAME_TABLE_INDEX_STATE NameTable = 90
+	// Reference -> PendingMove, for the retained sources of the moves that lack their last step.
+	NameTable_NAME_TABLE_PENDING_MOVES NameTable = 115
 )
 
 // Enum value maps for NameTable.
 var (
 	NameTable_name = map[int32]string{
-		0:  "NAME_TABLE_UNSPECIFIED",
-		65: "NAME_TABLE_FILE_NAMES",
-		66: "NAME_TABLE_BUCKETS",
-		68: "NAME_TABLE_DELETED",
-		70: "NAME_TABLE_FILE_VERSIONS",
-		71: "NAME_TABLE_TAKEDOWNS",
-		72: "NAME_TABLE_VERSIONS",
-		73: "NAME_TABLE_REMOVED_NAMES",
-		76: "NAME_TABLE_CHANGE_LOG",
-		77: "NAME_TABLE_HISTORY",
-		79: "NAME_TABLE_OBJECTS",
-		80: "NAME_TABLE_PARTS",
-		82: "NAME_TABLE_RELEASED",
-		83: "NAME_TABLE_USAGE",
-		85: "NAME_TABLE_UPLOADS",
-		86: "NAME_TABLE_UNCONFIRMED",
-		90: "NAME_TABLE_INDEX_STATE",
+		0:   "NAME_TABLE_UNSPECIFIED",
+		65:  "NAME_TABLE_FILE_NAMES",
+		66:  "NAME_TABLE_BUCKETS",
+		68:  "NAME_TABLE_DELETED",
+		70:  "NAME_TABLE_FILE_VERSIONS",
+		71:  "NAME_TABLE_TAKEDOWNS",
+		72:  "NAME_TABLE_VERSIONS",
+		73:  "NAME_TABLE_REMOVED_NAMES",
+		76:  "NAME_TABLE_CHANGE_LOG",
+		77:  "NAME_TABLE_HISTORY",
+		79:  "NAME_TABLE_OBJECTS",
+		80:  "NAME_TABLE_PARTS",
+		82:  "NAME_TABLE_RELEASED",
+		83:  "NAME_TABLE_USAGE",
+		85:  "NAME_TABLE_UPLOADS",
+		86:  "NAME_TABLE_UNCONFIRMED",
+		90:  "NAME_TABLE_INDEX_STATE",
+		115: "NAME_TABLE_PENDING_MOVES",
 	}
 	NameTable_value = map[string]int32{
 		"NAME_TABLE_UNSPECIFIED":   0,
@@ -101,6 +104,7 @@ var (
 		"NAME_TABLE_UPLOADS":       85,
 		"NAME_TABLE_UNCONFIRMED":   86,
 		"NAME_TABLE_INDEX_STATE":   90,
+		"NAME_TABLE_PENDING_MOVES": 115,
 	}
 )
 
@@ -1145,6 +1149,7 @@ type NameCommand struct {
 	//	*NameCommand_BeginFileDelete
 	//	*NameCommand_ConsumeVersion
 	//	*NameCommand_RecordClock
+	//	*NameCommand_FinishMove
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1313,6 +1318,15 @@ func (x *NameCommand) GetRecordClock() *RecordClock {
 	return nil
 }
 
+func (x *NameCommand) GetFinishMove() *FinishMove {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_FinishMove); ok {
+			return x.FinishMove
+		}
+	}
+	return nil
+}
+
 type isNameCommand_Command interface {
 	isNameCommand_Command()
 }
@@ -1377,6 +1391,10 @@ type NameCommand_RecordClock struct {
 	RecordClock *RecordClock `protobuf:"bytes,503,opt,name=record_clock,json=recordClock,proto3,oneof"`
 }
 
+type NameCommand_FinishMove struct {
+	FinishMove *FinishMove `protobuf:"bytes,504,opt,name=finish_move,json=finishMove,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -1404,6 +1422,8 @@ func (*NameCommand_BeginFileDelete) isNameCommand_Command() {}
 func (*NameCommand_ConsumeVersion) isNameCommand_Command() {}
 
 func (*NameCommand_RecordClock) isNameCommand_Command() {}
+
+func (*NameCommand_FinishMove) isNameCommand_Command() {}
 
 // BeginFileDelete decides the delete by hash of a file whose only references are retained versions. It fails with
 // STATUS_CONDITION_FAILED unless the file has this wire.FileVersion. Otherwise the file loses its hash reference, and defers
@@ -1785,7 +1805,9 @@ type ChangeName struct {
 	// The following fields need catalog version 5. The change fails with STATUS_QUOTA_EXCEEDED if it adds more to its bucket's usage.
 	MaxGrowthBytes *int64 `protobuf:"varint,500,opt,name=max_growth_bytes,json=maxGrowthBytes,proto3,oneof" json:"max_growth_bytes,omitempty"`
 	// For the abort of an upload: it fails with STATUS_CONDITION_FAILED unless MultipartRecord.modified_ms is lower.
-	IdleBeforeMs  *int64 `protobuf:"varint,501,opt,name=idle_before_ms,json=idleBeforeMs,proto3,oneof" json:"idle_before_ms,omitempty"`
+	IdleBeforeMs *int64 `protobuf:"varint,501,opt,name=idle_before_ms,json=idleBeforeMs,proto3,oneof" json:"idle_before_ms,omitempty"`
+	// For the delete of a move's source: recorded if the source is retained.
+	PendingMove   *PendingMove `protobuf:"bytes,502,opt,name=pending_move,json=pendingMove,proto3" json:"pending_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2029,13 @@ func (x *ChangeName) GetIdleBeforeMs() int64 {
 		return *x.IdleBeforeMs
 	}
 	return 0
+}
+
+func (x *ChangeName) GetPendingMove() *PendingMove {
+	if x != nil {
+		return x.PendingMove
+	}
+	return nil
 }
 
 // LeaderTime is a reading of a leader's monotonic clock.
@@ -3209,7 +3238,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\x90\b\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xcf\b\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3226,7 +3255,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14remove_blocked_names\x18\xf2\x01 \x01(\v2!.holdfast.wire.RemoveBlockedNamesH\x00R\x12removeBlockedNames\x12M\n" +
 	"\x11begin_file_delete\x18\xf4\x03 \x01(\v2\x1e.holdfast.wire.BeginFileDeleteH\x00R\x0fbeginFileDelete\x12I\n" +
 	"\x0fconsume_version\x18\xf6\x03 \x01(\v2\x1d.holdfast.wire.ConsumeVersionH\x00R\x0econsumeVersion\x12@\n" +
-	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClockB\t\n" +
+	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClock\x12=\n" +
+	"\vfinish_move\x18\xf8\x03 \x01(\v2\x19.holdfast.wire.FinishMoveH\x00R\n" +
+	"finishMoveB\t\n" +
 	"\acommand\"\x8f\x02\n" +
 	"\x0fBeginFileDelete\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -3256,8 +3287,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc1\n" +
-	"\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x81\v\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -3290,7 +3320,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\x121\n" +
 	"\x14suggested_version_id\x18\xfc\x02 \x01(\x06R\x12suggestedVersionId\x12.\n" +
 	"\x10max_growth_bytes\x18\xf4\x03 \x01(\x03H\x03R\x0emaxGrowthBytes\x88\x01\x01\x12*\n" +
-	"\x0eidle_before_ms\x18\xf5\x03 \x01(\x03H\x04R\fidleBeforeMs\x88\x01\x01\"}\n" +
+	"\x0eidle_before_ms\x18\xf5\x03 \x01(\x03H\x04R\fidleBeforeMs\x88\x01\x01\x12>\n" +
+	"\fpending_move\x18\xf6\x03 \x01(\v2\x1a.holdfast.wire.PendingMoveR\vpendingMove\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -3415,7 +3446,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"NameCursor\x12\x1f\n" +
 	"\vsequence_id\x18\x01 \x01(\x06R\n" +
 	"sequenceId\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xc1\x03\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xdf\x03\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
@@ -3433,7 +3464,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10NAME_TABLE_USAGE\x10S\x12\x16\n" +
 	"\x12NAME_TABLE_UPLOADS\x10U\x12\x1a\n" +
 	"\x16NAME_TABLE_UNCONFIRMED\x10V\x12\x1a\n" +
-	"\x16NAME_TABLE_INDEX_STATE\x10ZB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x16NAME_TABLE_INDEX_STATE\x10Z\x12\x1c\n" +
+	"\x18NAME_TABLE_PENDING_MOVES\x10sB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_names_proto_rawDescOnce sync.Once
@@ -3492,7 +3524,9 @@ var file_wire_names_proto_goTypes = []any{
 	(*SetTakedown)(nil),         // 39: holdfast.wire.SetTakedown
 	(*RemoveBlockedNames)(nil),  // 40: holdfast.wire.RemoveBlockedNames
 	(*ConsumeVersion)(nil),      // 41: holdfast.wire.ConsumeVersion
-	(*RestoredVersion)(nil),     // 42: holdfast.wire.RestoredVersion
+	(*FinishMove)(nil),          // 42: holdfast.wire.FinishMove
+	(*RestoredVersion)(nil),     // 43: holdfast.wire.RestoredVersion
+	(*PendingMove)(nil),         // 44: holdfast.wire.PendingMove
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3520,33 +3554,35 @@ var file_wire_names_proto_depIdxs = []int32{
 	14, // 22: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
 	41, // 23: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
 	15, // 24: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
-	20, // 25: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
-	34, // 26: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
-	4,  // 27: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	20, // 28: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 29: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 30: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 31: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	23, // 32: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	20, // 33: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	42, // 34: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	12, // 35: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 36: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 37: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 38: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 39: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 40: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 41: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 42: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	17, // 43: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
-	13, // 44: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	33, // 45: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	20, // 46: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	42, // 25: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
+	20, // 26: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
+	34, // 27: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
+	4,  // 28: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	20, // 29: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 30: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 31: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 32: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	23, // 33: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	20, // 34: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	43, // 35: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	44, // 36: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
+	12, // 37: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 38: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 39: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 40: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 41: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 42: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 43: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 44: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	17, // 45: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	13, // 46: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	33, // 47: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	20, // 48: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -3573,6 +3609,7 @@ func file_wire_names_proto_init() {
 		(*NameCommand_BeginFileDelete)(nil),
 		(*NameCommand_ConsumeVersion)(nil),
 		(*NameCommand_RecordClock)(nil),
+		(*NameCommand_FinishMove)(nil),
 	}
 	file_wire_names_proto_msgTypes[15].OneofWrappers = []any{}
 	file_wire_names_proto_msgTypes[22].OneofWrappers = []any{}

@@ -17,6 +17,8 @@ var (
 	InspectDelete = link.Method[InspectDeleteRequest, InspectDeleteResponse]{ID: 401, Name: "InspectDelete"}
 	// FindRequest is served by the leader of the shard that has recorded the request.
 	FindRequest = link.Method[FindRequestRequest, NameResult]{ID: 402, Name: "FindRequest"}
+	// FinishMoves asks a gateway to take the last step of a shard's pending moves.
+	FinishMoves = link.Method[ShardRequest, Empty]{ID: 403, Name: "FinishMoves"}
 )
 
 const versionIDDigits = 16

@@ -285,9 +285,11 @@ type VersionState struct {
 	// The sum of the versions' sizes.
 	Bytes int64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The history records in the index by expiry.
-	HistoryCount  int64 `protobuf:"varint,6,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryCount int64 `protobuf:"varint,6,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
+	// The rows of NAME_TABLE_PENDING_MOVES.
+	PendingMoveCount int64 `protobuf:"varint,7,opt,name=pending_move_count,json=pendingMoveCount,proto3" json:"pending_move_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VersionState) Reset() {
@@ -358,6 +360,13 @@ func (x *VersionState) GetBytes() int64 {
 func (x *VersionState) GetHistoryCount() int64 {
 	if x != nil {
 		return x.HistoryCount
+	}
+	return 0
+}
+
+func (x *VersionState) GetPendingMoveCount() int64 {
+	if x != nil {
+		return x.PendingMoveCount
 	}
 	return 0
 }
@@ -524,6 +533,114 @@ func (x *ConsumeVersion) GetKeepsOrder() bool {
 	return false
 }
 
+// PendingMove lets any gateway take the last step of a move. It ends with the retained version of the move's source.
+type PendingMove struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Destination *VersionName           `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The last step. Its request_key is empty.
+	Consumption   *ConsumeVersion `protobuf:"bytes,2,opt,name=consumption,proto3" json:"consumption,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingMove) Reset() {
+	*x = PendingMove{}
+	mi := &file_wire_versions_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingMove) ProtoMessage() {}
+
+func (x *PendingMove) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingMove.ProtoReflect.Descriptor instead.
+func (*PendingMove) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PendingMove) GetDestination() *VersionName {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *PendingMove) GetConsumption() *ConsumeVersion {
+	if x != nil {
+		return x.Consumption
+	}
+	return nil
+}
+
+// FinishMove ends the PendingMove of a reference, if there is one.
+type FinishMove struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// True if the gateway has seen the destination's content after it read the PendingMove. Otherwise the version stays retained.
+	HasContentHolder bool `protobuf:"varint,2,opt,name=has_content_holder,json=hasContentHolder,proto3" json:"has_content_holder,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FinishMove) Reset() {
+	*x = FinishMove{}
+	mi := &file_wire_versions_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishMove) ProtoMessage() {}
+
+func (x *FinishMove) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
+func (*FinishMove) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FinishMove) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *FinishMove) GetHasContentHolder() bool {
+	if x != nil {
+		return x.HasContentHolder
+	}
+	return false
+}
+
 // PurgeVersions removes those of the retained versions that exist, and releases their references.
 type PurgeVersions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -534,7 +651,7 @@ type PurgeVersions struct {
 
 func (x *PurgeVersions) Reset() {
 	*x = PurgeVersions{}
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +663,7 @@ func (x *PurgeVersions) String() string {
 func (*PurgeVersions) ProtoMessage() {}
 
 func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +676,7 @@ func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVersions.ProtoReflect.Descriptor instead.
 func (*PurgeVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{6}
+	return file_wire_versions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PurgeVersions) GetVersions() []*VersionName {
@@ -579,7 +696,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +708,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +721,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{7}
+	return file_wire_versions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireVersions) GetClockMs() int64 {
@@ -627,7 +744,7 @@ type InspectDeleteRequest struct {
 
 func (x *InspectDeleteRequest) Reset() {
 	*x = InspectDeleteRequest{}
-	mi := &file_wire_versions_proto_msgTypes[8]
+	mi := &file_wire_versions_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +756,7 @@ func (x *InspectDeleteRequest) String() string {
 func (*InspectDeleteRequest) ProtoMessage() {}
 
 func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[8]
+	mi := &file_wire_versions_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +769,7 @@ func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteRequest.ProtoReflect.Descriptor instead.
 func (*InspectDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{8}
+	return file_wire_versions_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InspectDeleteRequest) GetShard() uint32 {
@@ -692,7 +809,7 @@ type InspectDeleteResponse struct {
 
 func (x *InspectDeleteResponse) Reset() {
 	*x = InspectDeleteResponse{}
-	mi := &file_wire_versions_proto_msgTypes[9]
+	mi := &file_wire_versions_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +821,7 @@ func (x *InspectDeleteResponse) String() string {
 func (*InspectDeleteResponse) ProtoMessage() {}
 
 func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[9]
+	mi := &file_wire_versions_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +834,7 @@ func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteResponse.ProtoReflect.Descriptor instead.
 func (*InspectDeleteResponse) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{9}
+	return file_wire_versions_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectDeleteResponse) GetReferenceCount() uint64 {
@@ -787,14 +904,15 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\x02 \x01(\x03R\tcreatedMs\x12\x1f\n" +
 	"\vis_deletion\x18\x03 \x01(\bR\n" +
-	"isDeletion\"\xd3\x01\n" +
+	"isDeletion\"\x81\x02\n" +
 	"\fVersionState\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12/\n" +
 	"\x14next_expiry_clock_ms\x18\x02 \x01(\x03R\x11nextExpiryClockMs\x12&\n" +
 	"\x0flast_version_id\x18\x03 \x01(\x06R\rlastVersionId\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12#\n" +
-	"\rhistory_count\x18\x06 \x01(\x03R\fhistoryCount\"\xbe\x01\n" +
+	"\rhistory_count\x18\x06 \x01(\x03R\fhistoryCount\x12,\n" +
+	"\x12pending_move_count\x18\a \x01(\x03R\x10pendingMoveCount\"\xbe\x01\n" +
 	"\x0fRestoredVersion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1b\n" +
@@ -811,7 +929,14 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
 	"requestKey\x12\x1f\n" +
 	"\vkeeps_order\x18\x05 \x01(\bR\n" +
-	"keepsOrder\"G\n" +
+	"keepsOrder\"\x8c\x01\n" +
+	"\vPendingMove\x12<\n" +
+	"\vdestination\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\vdestination\x12?\n" +
+	"\vconsumption\x18\x02 \x01(\v2\x1d.holdfast.wire.ConsumeVersionR\vconsumption\"X\n" +
+	"\n" +
+	"FinishMove\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\fR\treference\x12,\n" +
+	"\x12has_content_holder\x18\x02 \x01(\bR\x10hasContentHolder\"G\n" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
@@ -843,7 +968,7 @@ func file_wire_versions_proto_rawDescGZIP() []byte {
 	return file_wire_versions_proto_rawDescData
 }
 
-var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_versions_proto_goTypes = []any{
 	(*VersionName)(nil),           // 0: holdfast.wire.VersionName
 	(*VersionRetention)(nil),      // 1: holdfast.wire.VersionRetention
@@ -851,21 +976,25 @@ var file_wire_versions_proto_goTypes = []any{
 	(*VersionState)(nil),          // 3: holdfast.wire.VersionState
 	(*RestoredVersion)(nil),       // 4: holdfast.wire.RestoredVersion
 	(*ConsumeVersion)(nil),        // 5: holdfast.wire.ConsumeVersion
-	(*PurgeVersions)(nil),         // 6: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),        // 7: holdfast.wire.ExpireVersions
-	(*InspectDeleteRequest)(nil),  // 8: holdfast.wire.InspectDeleteRequest
-	(*InspectDeleteResponse)(nil), // 9: holdfast.wire.InspectDeleteResponse
+	(*PendingMove)(nil),           // 6: holdfast.wire.PendingMove
+	(*FinishMove)(nil),            // 7: holdfast.wire.FinishMove
+	(*PurgeVersions)(nil),         // 8: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 9: holdfast.wire.ExpireVersions
+	(*InspectDeleteRequest)(nil),  // 10: holdfast.wire.InspectDeleteRequest
+	(*InspectDeleteResponse)(nil), // 11: holdfast.wire.InspectDeleteResponse
 }
 var file_wire_versions_proto_depIdxs = []int32{
 	2, // 0: holdfast.wire.VersionRetention.delete_markers:type_name -> holdfast.wire.DeleteMarker
 	0, // 1: holdfast.wire.VersionRetention.successor:type_name -> holdfast.wire.VersionName
 	0, // 2: holdfast.wire.ConsumeVersion.successor:type_name -> holdfast.wire.VersionName
-	0, // 3: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 3: holdfast.wire.PendingMove.destination:type_name -> holdfast.wire.VersionName
+	5, // 4: holdfast.wire.PendingMove.consumption:type_name -> holdfast.wire.ConsumeVersion
+	0, // 5: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_versions_proto_init() }
@@ -879,7 +1008,7 @@ func file_wire_versions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_versions_proto_rawDesc), len(file_wire_versions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

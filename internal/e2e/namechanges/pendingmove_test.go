@@ -1,0 +1,66 @@
+//go:build unix
+
+package namechanges
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// abandonMove commits the delete of the source, and nothing after it, as a gateway that crashes does.
+func (c testCluster) abandonMove(source, destination client.Name) {
+	c.T.Helper()
+	store := c.openStore(&interceptingCluster{
+		Cluster: c.Client(), isPartitioned: true,
+		matches: func(command *wire.NameCommand) bool {
+			return command.GetChangeName().GetKind() == wire.ChangeName_KIND_DELETE
+		},
+		intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+			_, err := deliver()
+			c.Require(err)
+			return link.Response{}, errPartitioned
+		},
+	})
+	if _, err := store.Transfer(c.T.Context(), names.Name(source), names.Name(destination), moveOptions); err == nil {
+		c.T.Fatal("the move succeeded without the result of its delete")
+	}
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
+}
+
+func TestAbandonedMoveIsFinishedInBackground(t *testing.T) {
+	c := startCluster(t)
+	source := c.putObject("source", makeContent()).Name
+	c.setQuotaOfOneObject()
+	c.abandonMove(source, client.Name{Bucket: bucket, Key: "destination"})
+	store := c.openStore(c.Client())
+	c.WaitUntil(func() error {
+		page, err := store.ListVersions(t.Context(), bucket, names.VersionListOptions{Limit: 10})
+		if err == nil && len(page.Entries) > 0 {
+			err = fmt.Errorf("the bucket retains %d versions; expected none", len(page.Entries))
+		}
+		return err
+	})
+	history, err := store.ListVersions(t.Context(), bucket, names.VersionListOptions{Limit: 10, IsHistory: true})
+	if err != nil || len(history.Entries) != 1 {
+		t.Fatalf("the bucket has %d history records and the error %v; expected 1 record", len(history.Entries), err)
+	}
+	c.statObject("destination")
+}
+
+func TestPurgeAfterAbandonedMoveRemovesContent(t *testing.T) {
+	c, content, destination := startCluster(t), makeContent(), client.Name{Bucket: bucket, Key: "destination"}
+	c.abandonMove(c.putObject("source", content).Name, destination)
+	c.Require(c.API.PurgeObject(t.Context(), destination))
+	c.WaitUntil(func() error {
+		if status := c.WaitForAnswer(0, http.MethodGet, makeFilePath(content), nil).StatusCode; status != http.StatusNotFound {
+			return fmt.Errorf("the content has the status %d; expected 404", status)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,70 @@
+package names
+
+// A pending move has deleted its source, and lacks its last step. Its shard's leader has a gateway finish it within about a second.
+// The requests that depend on its end finish it themselves.
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+const (
+	maxConcurrentMoveCompletions = 32
+	// maxPendingMoveAge is the age of a destination's reference from which a purge leaves its move to the leaders.
+	maxPendingMoveAge = 10 * time.Minute
+	// purgePreparationTimeout bounds the delay that an unavailable shard adds to a purge.
+	purgePreparationTimeout = time.Second
+)
+
+// finishMoves finishes the pending moves whose source is in shard. The fields of destination that are not empty select them.
+// Concurrent calls are harmless, and so is a move that is still in progress.
+func (s *Store) finishMoves(ctx context.Context, shard *shard, destination Name) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentMoveCompletions)
+	err := scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PENDING_MOVES), func(_ []byte, move *wire.PendingMove) error {
+		bucket, key := move.Destination.GetBucket(), move.Destination.GetKey()
+		if cmp.Or(destination.Bucket, bucket) == bucket && cmp.Or(destination.Key, key) == key {
+			calls.Go(func() error { return s.finishMove(ctx, shard, move) })
+		}
+		return nil
+	})
+	return cmp.Or(calls.Wait(), err)
+}
+
+func (s *Store) finishMove(ctx context.Context, shard *shard, move *wire.PendingMove) error {
+	_, holder, err := s.findContentHolder(ctx, move.Destination)
+	if err == nil {
+		command := &wire.FinishMove{Reference: move.Consumption.Reference, HasContentHolder: holder != nil}
+		_, err = s.commitConsumption(ctx, shard, &wire.NameCommand{Command: &wire.NameCommand_FinishMove{FinishMove: command}})
+	}
+	return err
+}
+
+func (s *Store) finishMovesInAllShards(ctx context.Context, destination Name) error {
+	shards, err := s.listShards(ctx)
+	if err != nil || !s.hasCatalogVersion5() {
+		return err
+	}
+	return visitShards(ctx, shards, func(ctx context.Context, shard *shard) error { return s.finishMoves(ctx, shard, destination) })
+}
+
+// finishMovesBeforePurge finishes the recent moves to name, whose sources would otherwise stay retained for lack of a destination.
+// A failure does not stop the purge, which then counts as concurrent with those moves.
+func (s *Store) finishMovesBeforePurge(ctx context.Context, name Name) {
+	ctx, cancel := context.WithTimeout(ctx, purgePreparationTimeout)
+	defer cancel()
+	shard, err := s.findShard(ctx, name)
+	if err != nil || checkChangeAccess(ctx, newPurgeChange(name)) != nil {
+		return
+	}
+	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
+	if err == nil && len(latest.GetReference()) == wire.ReferenceSize && time.Since(time.UnixMilli(wire.GetReferenceTime(latest.Reference))) < maxPendingMoveAge {
+		_ = s.finishMovesInAllShards(ctx, name)
+	}
+}
