@@ -29,6 +29,18 @@ func quarantineDatabase(options Options) error {
 	return filesystem.Rename(databasePath, damagedPath)
 }
 
+// quarantineOrphanedSnapshots keeps the snapshots that a new database finds, because they belong to an absent one.
+func quarantineOrphanedSnapshots(options Options) error {
+	names, err := options.Filesystem.List(options.getPath(snapshotDirectoryName))
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	if err := moveSnapshots(options, names, options.Directory, options.getPath(damagedDirectoryName)); err != nil {
+		return err
+	}
+	return pebbleutil.SyncDirectory(options.Filesystem, options.Directory)
+}
+
 // reinstateSnapshots takes the snapshots out of a database that was moved back, or whose quarantine was interrupted.
 func reinstateSnapshots(options Options) error {
 	path := options.getPath(databaseDirectoryName, snapshotDirectoryName)

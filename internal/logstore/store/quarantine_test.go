@@ -42,3 +42,15 @@ func TestQuarantineKeepsSnapshotsUntilRefill(t *testing.T) {
 		t.Errorf("after the refill, the quarantined snapshots are %v, %v; expected none", names, err)
 	}
 }
+
+func TestSnapshotsOfAbsentDatabaseAreQuarantined(t *testing.T) {
+	disk := vfs.NewMem()
+	s := openTestStore(t, disk)
+	s.requireAccepted(logstoretest.NewHistory().AddEntries(1, 2, "first").MakeInstallRequest(1, 1))
+	s.Close()
+	testutil.RequireNoError(t, disk.RemoveAll("/store/log"))
+	openTestStore(t, disk).Close()
+	if names, err := disk.List("/store/log.damaged/snapshots"); err != nil || len(names) != 1 {
+		t.Errorf("the quarantined snapshots are %v, %v; expected 1", names, err)
+	}
+}
