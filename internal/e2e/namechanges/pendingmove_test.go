@@ -54,13 +54,29 @@ func TestAbandonedMoveIsFinishedInBackground(t *testing.T) {
 }
 
 func TestPurgeAfterAbandonedMoveRemovesContent(t *testing.T) {
-	c, content, destination := startCluster(t), makeContent(), client.Name{Bucket: bucket, Key: "destination"}
-	c.abandonMove(c.putObject("source", content).Name, destination)
-	c.Require(c.API.PurgeObject(t.Context(), destination))
-	c.WaitUntil(func() error {
-		if status := c.WaitForAnswer(0, http.MethodGet, makeFilePath(content), nil).StatusCode; status != http.StatusNotFound {
-			return fmt.Errorf("the content has the status %d; expected 404", status)
-		}
-		return nil
-	})
+	c, destination := startCluster(t), names.Name{Bucket: bucket, Key: "destination"}
+	store := c.openStore(c.Client())
+	for method, purge := range map[string]func(versionID uint64) error{
+		"Purge": func(uint64) error { return store.Purge(t.Context(), destination) },
+		"RemoveVersion": func(versionID uint64) error {
+			_, err := store.RemoveVersion(t.Context(), destination, versionID)
+			return err
+		},
+		"PurgeVersion": func(versionID uint64) error {
+			c.Require(store.Delete(t.Context(), destination, nil))
+			return store.PurgeVersion(t.Context(), destination, versionID)
+		},
+	} {
+		content := makeContent()
+		c.abandonMove(c.putObject("source", content).Name, client.Name(destination))
+		moved, err := store.Stat(t.Context(), destination)
+		c.Require(err)
+		c.Require(purge(moved.VersionId))
+		c.WaitUntil(func() error {
+			if status := c.WaitForAnswer(0, http.MethodGet, makeFilePath(content), nil).StatusCode; status != http.StatusNotFound {
+				return fmt.Errorf("after %s, the content has the status %d; expected 404", method, status)
+			}
+			return nil
+		})
+	}
 }

@@ -67,6 +67,7 @@ func (s *Store) PurgeVersion(ctx context.Context, name Name, versionID uint64) e
 	if err = cmp.Or(err, checkChangeAccess(ctx, newPurgeChange(name))); err != nil {
 		return err
 	}
+	s.finishMovesBeforePurge(ctx, name)
 	// The version can become the object before the command, which then leaves it.
 	for range maxAttempts {
 		switch version, err := shard.readVersion(ctx, name, versionID); {

@@ -124,6 +124,7 @@ func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) 
 	if err = cmp.Or(err, checkChangeAccess(ctx, change)); err != nil {
 		return false, err
 	}
+	s.finishMovesBeforePurge(ctx, name)
 	release, err := s.holdLatestVersion(ctx, shard, name, versionID)
 	if err != nil {
 		return false, err
