@@ -100,13 +100,18 @@ func TestEverySuccessCommitsTheReferenceOfItsName(t *testing.T) {
 			c.putObject("other-"+key, content)
 			c.removeReference(key)
 			before := c.statObject(key)
+			writeStart := time.Now().Truncate(time.Millisecond)
 			write(c, key, content, first)
+			writeEnd := time.Now()
 			// A second S3 upload is a new version of the same object.
-			if versionID := c.statObject(key).VersionID; key == "append-only-multipart" {
-				if versionID == before.VersionID {
-					c.T.Errorf("both uploads have the version ID %s", versionID)
+			if after := c.statObject(key); key == "append-only-multipart" {
+				if after.VersionID == before.VersionID {
+					c.T.Errorf("both uploads have the version ID %s", after.VersionID)
 				}
-				before.VersionID, before.WrittenAt = versionID, c.statObject(key).WrittenAt
+				if after.WrittenAt.Before(writeStart) || after.WrittenAt.After(writeEnd) {
+					c.T.Errorf("WrittenAt is %v; expected a time during the second upload, from %v to %v", after.WrittenAt, writeStart, writeEnd)
+				}
+				before.VersionID, before.WrittenAt = after.VersionID, after.WrittenAt
 			}
 			// The sweep removes the released references, which could otherwise keep the file.
 			c.Require(c.openStore(c.Client()).Sweep(c.T.Context(), time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))

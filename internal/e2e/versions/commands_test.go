@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,7 +38,9 @@ func TestUndeleteBringsBackRemovedAlbumAndItsBucket(t *testing.T) {
 	c.requireSummary(2, 0, "undelete", "-r", "--dry-run", "family/1970")
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/family", nil)
 
+	undeleteStart := time.Now().Truncate(time.Millisecond)
 	c.requireSummary(2, 0, "undelete", "-r", "family/1970")
+	undeleteEnd := time.Now()
 	c.requireSummary(0, 0, "undelete", "-r", "family/1970")
 	c.requireNames([]string{"family/1970-old/c.jpg"}, "ls", "--deleted", "-r")
 	c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/1970-old/c.jpg")
@@ -48,6 +51,11 @@ func TestUndeleteBringsBackRemovedAlbumAndItsBucket(t *testing.T) {
 	retained := c.requireVersions("family/1970/a.jpg", contents["family/1970/a.jpg"])[0]
 	if c.Require(err); retained.Object != original || restored.VersionID <= original.VersionID {
 		t.Errorf("%+v was retained as %+v, and restored as %+v", original, retained, restored)
+	}
+	for field, actual := range map[string]time.Time{"StoredAt": restored.StoredAt, "WrittenAt": restored.WrittenAt} {
+		if actual.Before(undeleteStart) || actual.After(undeleteEnd) {
+			t.Errorf("the restored object's %s is %v; expected a time during the undelete, from %v to %v", field, actual, undeleteStart, undeleteEnd)
+		}
 	}
 	if restored.WrittenAt, restored.StoredAt, restored.VersionID = original.WrittenAt, original.StoredAt, original.VersionID; restored != original {
 		t.Errorf("the restored object is %+v; expected %+v", restored, original)
