@@ -16,6 +16,8 @@ The simulation showed that a peer which fails the removal of deleted files must 
 
 **Tests.** `superseded_test.go` has a delete, an abort, two cycles, an expired holder, a silent loss and the receipt. The random simulation's oracle now requires a verified copy for the removal of any generation in the live file's volume.
 It used to demand the removal of these bytes in two cases, and now permits them: below `floor`, and over the limit while no copy of the live generation is reachable.
+A review narrowed both: a dead generation does not count toward `floor`, and a returning live copy must fit the limit even if only dead ones are reachable beside it.
+The second case still exceeds promise 4, because one returning copy would keep the file readable. `TestReturningDeadGenerationsFitCopyLimit` shows that as an expected failure.
 
 **Cost.** One catalog read for each dead generation and holder. A removal that meets live content reads one copy back, unless the holder has already replaced its bytes.
 

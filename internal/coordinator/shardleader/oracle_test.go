@@ -276,17 +276,22 @@ func (o *oracle) advanceTime(isServing bool) {
 		}
 	}
 	for _, file := range o.contents {
+		reachableCount := countCopiesIf(file, (*diskCopy).isReachable)
+		// Only a copy of the live generation, if there is one, can justify a removal.
+		isLiveUnreachable := file.lookupResult != generationKey{} &&
+			countCopiesIf(file, func(stored *diskCopy) bool { return stored.generationKey == file.lookupResult && stored.isReachable() }) == 0
 		for _, stored := range file.copies {
-			// Only a copy of the live generation, if there is one, can justify a removal.
-			hasOtherCopy := slices.ContainsFunc(file.copies, func(other *diskCopy) bool {
-				return other != stored && other.isReachable() && (file.lookupResult == generationKey{} || other.generationKey == file.lookupResult)
-			})
+			hasOtherCopy := reachableCount > 1 || reachableCount == 1 && !stored.isReachable()
 			// A copy that its peer denies returns only when the peer reveals it.
 			if stored.isCounted || !isServing || !stored.disk.isOnline || stored.disk.hidesCopies || time.Since(stored.disk.lastSeen) < oracleInterval {
 				stored.rejoinTime = 0
 			} else if !hasOtherCopy {
 				stored.rejoinTime = 0
 				o.counts["ticks with a sole returning copy"]++
+			} else if isLiveUnreachable && stored.generationKey != file.lookupResult {
+				// This exceeds promise 4, as TestReturningDeadGenerationsFitCopyLimit shows.
+				stored.rejoinTime = 0
+				o.counts["ticks with a returning dead generation and no live copy"]++
 			} else if stored.rejoinTime += oracleInterval; stored.rejoinTime >= reconcileTimeout {
 				stored.isCounted = true
 				o.counts["returning copies kept"]++
@@ -381,8 +386,8 @@ func (o *oracle) checkConvergence(configuredFloor int, getFloor func(*content) i
 			return file.state == contentPresent && stored.generationKey == file.location
 		}
 		// Below floor, a dead generation in the live one's volume is a readable copy.
-		isBelowFloor := file.state == contentPresent &&
-			countCopiesIf(file, func(stored *diskCopy) bool { return isLive(stored) && stored.isReachable() }) < configuredFloor
+		liveCount := countCopiesIf(file, func(stored *diskCopy) bool { return isLive(stored) && stored.isReachable() })
+		isBelowFloor := file.state == contentPresent && liveCount < configuredFloor
 		if count := countCopiesIf(file, func(stored *diskCopy) bool {
 			return stored.disk.isOnline && !isLive(stored) && (!isBelowFloor || stored.volumeID != file.location.volumeID)
 		}); count > 0 {
@@ -395,8 +400,9 @@ func (o *oracle) checkConvergence(configuredFloor int, getFloor func(*content) i
 				delete(blockingPeers, stored.disk.id)
 			}
 		}
-		if count := countCopiesIf(file, (*diskCopy).isReachable); count > 0 && count < min(floor, o.copyLimit-len(blockingPeers)) {
-			o.reportViolation(ruleConvergence, file, "has %d reachable copies; the floor is %d", count, floor)
+		// A dead generation is a source for repair, and does not count toward floor.
+		if countCopiesIf(file, (*diskCopy).isReachable) > 0 && liveCount < min(floor, o.copyLimit-len(blockingPeers)) {
+			o.reportViolation(ruleConvergence, file, "has %d reachable copies of its live generation; the floor is %d", liveCount, floor)
 		}
 	}
 }
