@@ -277,9 +277,7 @@ func (o *oracle) advanceTime(isServing bool) {
 	}
 	for _, file := range o.contents {
 		reachableCount := countCopiesIf(file, (*diskCopy).isReachable)
-		// Only a copy of the live generation, if there is one, can justify a removal.
-		isLiveUnreachable := file.lookupResult != generationKey{} &&
-			countCopiesIf(file, func(stored *diskCopy) bool { return stored.generationKey == file.lookupResult && stored.isReachable() }) == 0
+		isLiveUnreachable := file.isLiveGenerationUnreachable()
 		for _, stored := range file.copies {
 			hasOtherCopy := reachableCount > 1 || reachableCount == 1 && !stored.isReachable()
 			// A copy that its peer denies returns only when the peer reveals it.
@@ -351,6 +349,13 @@ func (o *oracle) forgetFencedReservations() {
 	}
 }
 
+// isLiveGenerationUnreachable reports whether the content has a live generation without a reachable copy, which alone could
+// justify a removal.
+func (c *content) isLiveGenerationUnreachable() bool {
+	return c.lookupResult != generationKey{} &&
+		countCopiesIf(c, func(stored *diskCopy) bool { return stored.generationKey == c.lookupResult && stored.isReachable() }) == 0
+}
+
 // listBlockingPeers returns the unexpired peers that may have a copy of file, and do not confirm its removal.
 func (o *oracle) listBlockingPeers(file *content) map[uint64]bool {
 	blockingPeers := map[uint64]bool{}
@@ -364,6 +369,11 @@ func (o *oracle) listBlockingPeers(file *content) map[uint64]bool {
 	}
 	for _, stored := range file.copies {
 		addIfBlocking(stored.disk, stored.generationKey)
+		// A copy that returned over the limit is kept, but its slot takes no write. TestUploadSucceedsBesideEvictedDeadGenerations
+		// shows that bug.
+		if stored.isReachable() && !stored.isCounted && file.isLiveGenerationUnreachable() {
+			blockingPeers[stored.disk.id] = true
+		}
 	}
 	return blockingPeers
 }

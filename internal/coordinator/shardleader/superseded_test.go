@@ -3,6 +3,7 @@ package shardleader
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -208,5 +209,36 @@ func TestReturningDeadGenerationsFitCopyLimit(t *testing.T) {
 			symptom = fmt.Errorf("peers %v have the content; expected at most %d", stored, limit)
 		}
 		testutil.ExpectFailure(s.t, "all returning copies of an earlier upload stay over the limit", symptom)
+	})
+}
+
+// The earlier upload's copies return over the limit, so their slots are evicted, while the guard keeps their bytes.
+func TestUploadSucceedsBesideEvictedDeadGenerations(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 2}, func(s *simulation) {
+		first := s.uploadFiles(2, volumeFileSize)[0]
+		expiredIDs := s.listDiskCopies(first)
+		for _, peerID := range expiredIDs {
+			s.setOnline(false, peerID)
+			time.Sleep(departureTimeout + policyDay)
+		}
+		s.require(s.deleteFile(first))
+		time.Sleep(policyHour)
+		file := s.uploadAgain(first, 3)
+		for _, peerID := range s.listDiskCopies(file) {
+			s.setOnline(false, peerID)
+			time.Sleep(policyDay / 2)
+		}
+		holderIDs := s.listDiskCopies(file)
+		if len(holderIDs) != s.settings.GetCopyLimit() {
+			s.t.Fatalf("peers %v have the file; expected the copy limit", holderIDs)
+		}
+		s.setOnline(false, holderIDs...)
+		s.setOnline(true, expiredIDs...)
+		time.Sleep(departureTimeout - policyDay/4) // The first three holders expire.
+		_, symptom := s.storeFile(file.id, volumeFileSize, 3)
+		if symptom != nil && !strings.Contains(symptom.Error(), errNoSurplusCopy.Error()) {
+			s.t.Fatal(symptom)
+		}
+		testutil.ExpectFailure(s.t, "an upload is refused beside the evicted copies of an earlier upload", symptom)
 	})
 }
