@@ -403,10 +403,10 @@ func (o *oracle) checkConvergence(configuredFloor int, getFloor func(*content) i
 		}); count > 0 {
 			o.reportViolation(ruleConvergence, file, "has %d copies of dead generations on online peers", count)
 		}
-		// A blocking peer whose copy is reachable takes no slot away from the reachable copies.
+		// A blocking peer whose live copy is reachable takes no slot away from those copies.
 		blockingPeers := o.listBlockingPeers(file)
 		for _, stored := range file.copies {
-			if stored.isReachable() {
+			if stored.isReachable() && isLive(stored) {
 				delete(blockingPeers, stored.disk.id)
 			}
 		}
