@@ -135,8 +135,9 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 }
 
 // checkAbandonedEpoch refuses to discard the prepared replicas of a partly committed epoch, unless each group is chosen or has begun in it.
+// AnyServer does not choose between that epoch's history and one that it was to replace.
 func (a *lossAcceptance) checkAbandonedEpoch(epoch uint32) error {
-	if a.BackupFile != nil && slices.Contains(a.OnlySources, SourceBackup) {
+	if index := slices.Index(a.OnlySources, SourceBackup); a.BackupFile != nil && index >= 0 && !slices.Contains(a.OnlySources[:index], AnyServer) {
 		return nil
 	}
 	var groupCount uint32
@@ -145,9 +146,17 @@ func (a *lossAcceptance) checkAbandonedEpoch(epoch uint32) error {
 	}
 	isChosen := func(server history) bool { return slices.Contains(a.OnlySources, server.Address) }
 	for groupID := range groupCount {
-		if !a.stateQuery.hasReplicaOfEpoch(groupID, epoch) && !slices.ContainsFunc(a.stateQuery.listHistories(groupID), isChosen) {
+		servers := a.stateQuery.listHistories(groupID)
+		if slices.ContainsFunc(servers, isChosen) {
+			continue
+		}
+		if !a.stateQuery.hasReplicaOfEpoch(groupID, epoch) {
 			return link.Errorf(link.CodeConflict, "--only-from %s names no server with group %d, whose latest history may remain only in the replicas that an "+
 				"interrupted run has prepared; add a server that has the group, or omit --only-from to complete that run", strings.Join(a.OnlySources, ","), groupID)
+		}
+		index := slices.IndexFunc(servers, func(server history) bool { return server.ancestry.LossBallot != servers[0].ancestry.LossBallot })
+		if index >= 0 && slices.Contains(a.OnlySources, AnyServer) {
+			return newHistoryConflict(servers[0], servers[index], "the first began with an interrupted run that had other choices")
 		}
 	}
 	return nil

@@ -32,10 +32,9 @@ func (c testCluster) commitOnFirstCoordinator(options operator.LossOptions) {
 	})
 }
 
-func TestChangedChoiceAfterPartialCommitKeepsChosenHistory(t *testing.T) {
-	c := startCluster(t, useThreeOfEachServer)
-	contents, backupPath, addresses := c.putObjects(namedContents{}, 1), c.TakeBackup(), c.getAddresses(c.coordinators...)
-	c.putObjects(contents, 6)
+// commitBackupOnFirstCoordinator is commitOnFirstCoordinator with --only-from backup.
+func (c testCluster) commitBackupOnFirstCoordinator(addresses []string, backupPath string) {
+	c.T.Helper()
 	options := operator.LossOptions{RestoreOptions: makeRestoreOptions(addresses), OnlySources: []string{operator.SourceBackup}}
 	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
 	c.Require(err)
@@ -43,6 +42,26 @@ func TestChangedChoiceAfterPartialCommitKeepsChosenHistory(t *testing.T) {
 	c.Require(err)
 	defer options.BackupFile.Close()
 	c.commitOnFirstCoordinator(options)
+}
+
+func TestChangedChoiceAfterPartialCommitKeepsChosenHistory(t *testing.T) {
+	c := startCluster(t, useThreeOfEachServer)
+	contents, backupPath, addresses := c.putObjects(namedContents{}, 1), c.TakeBackup(), c.getAddresses(c.coordinators...)
+	c.putObjects(contents, 6)
+	c.commitBackupOnFirstCoordinator(addresses, backupPath)
+	c.AcceptLoss("--only-from", addresses[1], backupPath)
+	c.startPeers()
+	c.requireObjects(contents)
+}
+
+func TestChoiceOfAnyServerAfterPartialCommitIsRefused(t *testing.T) {
+	c := startCluster(t, useThreeOfEachServer)
+	contents, backupPath, addresses := c.putObjects(namedContents{}, 1), c.TakeBackup(), c.getAddresses(c.coordinators...)
+	c.putObjects(contents, 6)
+	c.commitBackupOnFirstCoordinator(addresses, backupPath)
+	for _, choices := range []string{"servers", "servers,backup"} {
+		c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", "--only-from", choices, backupPath)
+	}
 	c.AcceptLoss("--only-from", addresses[1], backupPath)
 	c.startPeers()
 	c.requireObjects(contents)
