@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,4 +54,28 @@ func TestSnapshotsOfAbsentDatabaseAreQuarantined(t *testing.T) {
 	if names, err := disk.List("/store/log.damaged/snapshots"); err != nil || len(names) != 1 {
 		t.Errorf("the quarantined snapshots are %v, %v; expected 1", names, err)
 	}
+}
+
+func TestLogSurvivesStartWithoutItsSnapshots(t *testing.T) {
+	disk := vfs.NewMem()
+	s := openTestStore(t, disk)
+	s.requireAccepted(logstoretest.NewHistory().AddEntries(1, 2, "first").MakeInstallRequest(1, 1))
+	snapshot := s.waitForState().Snapshots[0]
+	s.Close()
+	testutil.RequireNoError(t, disk.Rename("/store/snapshots", "/saved"))
+	s = openTestStore(t, disk)
+	s.waitForState()
+	// The read finds the absent file if the scrub has not yet.
+	if logstore.ReadSnapshot(t.Context(), s.mux, 0, snapshot.Position, func([]byte, bool) error { return nil }) == nil {
+		t.Fatal("the read of an absent snapshot succeeded; expected an error")
+	}
+	s.Close()
+	testutil.RequireNoError(t, disk.RemoveAll("/store/snapshots"))
+	testutil.RequireNoError(t, disk.Rename("/saved", "/store/snapshots"))
+
+	var symptom error
+	if !logstore.IsFilled(openTestStore(t, disk).waitForState()) {
+		symptom = errors.New("the store is empty after its snapshots returned; expected its log")
+	}
+	testutil.ExpectFailure(t, "a log store that starts without its snapshots clears its log", symptom)
 }
