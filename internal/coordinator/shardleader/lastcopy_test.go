@@ -172,6 +172,38 @@ func TestRepeatedEvictionKeepsLastCopy(t *testing.T) {
 	})
 }
 
+// One evicted copy keeps the file readable, so the others must not stay over the limit.
+func TestOnlyOneEvictedCopyStaysAfterOtherHoldersLeave(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, volumeFileSize)[0]
+		returning := s.listDiskCopies(file)[:2]
+		s.setOnline(false, returning...)
+		time.Sleep(4 * policyDay)
+		s.withLock(func() {
+			s.onRemove = func(peer *mockPeer) error { return link.Errorf(link.CodeUnavailable, "peer %d is busy", peer.id) }
+		})
+		s.setOnline(true, returning...)
+		isEvicted := func(peerID uint64) bool { return s.getHolder(file, peerID).Unremoved.Contains(file.generation) }
+		var holders, kept []uint64
+		s.waitForCondition("two copies are evicted", policyHour, func() bool {
+			holders = s.listDiskCopies(file)
+			kept = slices.DeleteFunc(slices.Clone(holders), isEvicted)
+			return len(holders)-len(kept) >= 2
+		})
+		s.setOnline(false, kept...)
+		time.Sleep(time.Second)
+		s.withLock(func() { s.onRemove = nil })
+		time.Sleep(policyDay)
+		var symptom error
+		if reachableCount := len(s.listDiskCopies(file)) - len(kept); reachableCount == 0 {
+			s.t.Fatal("no reachable copy is left")
+		} else if copyCount := reachableCount + len(kept); reachableCount > 1 && copyCount > s.settings.GetCopyLimit() {
+			symptom = fmt.Errorf("the file has %d copies, of which %d are reachable; the limit is %d", copyCount, reachableCount, s.settings.GetCopyLimit())
+		}
+		testutil.ExpectIntermittentFailure(s.t, "several evicted copies stay over the limit after the other holders have left", symptom)
+	})
+}
+
 func TestWipedHolderIsDroppedWithoutReadingOthers(t *testing.T) {
 	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
 		file := s.uploadFiles(1, unauditedFileSize)[0]

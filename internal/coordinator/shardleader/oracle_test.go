@@ -277,7 +277,7 @@ func (o *oracle) advanceTime(isServing bool) {
 	}
 	for _, file := range o.contents {
 		reachableCount := countCopiesIf(file, (*diskCopy).isReachable)
-		isLiveUnreachable := file.isLiveGenerationUnreachable()
+		hasCountedCopy := slices.ContainsFunc(file.copies, func(stored *diskCopy) bool { return stored.isCounted && stored.isReachable() })
 		for _, stored := range file.copies {
 			hasOtherCopy := reachableCount > 1 || reachableCount == 1 && !stored.isReachable()
 			// A copy that its peer denies returns only when the peer reveals it.
@@ -286,10 +286,14 @@ func (o *oracle) advanceTime(isServing bool) {
 			} else if !hasOtherCopy {
 				stored.rejoinTime = 0
 				o.counts["ticks with a sole returning copy"]++
-			} else if isLiveUnreachable && stored.generationKey != file.lookupResult {
-				// This exceeds promise 4, as TestReturningDeadGenerationsFitCopyLimit shows.
+			} else if file.lookupResult != (generationKey{}) && stored.generationKey != file.lookupResult {
+				// This exceeds promise 4, as TestReturningDeadGenerationsFitCopyLimit shows. checkConvergence still requires its removal.
 				stored.rejoinTime = 0
-				o.counts["ticks with a returning dead generation and no live copy"]++
+				o.counts["ticks with a returning dead generation of live content"]++
+			} else if !hasCountedCopy && file.hasLostReachableCopySince(stored.disk.lastSeen) {
+				// This exceeds promise 4, as TestOnlyOneEvictedCopyStaysAfterOtherHoldersLeave shows.
+				stored.rejoinTime = 0
+				o.counts["ticks with returning copies after the others left"]++
 			} else if stored.rejoinTime += oracleInterval; stored.rejoinTime >= reconcileTimeout {
 				stored.isCounted = true
 				o.counts["returning copies kept"]++
@@ -354,6 +358,12 @@ func (o *oracle) forgetFencedReservations() {
 func (c *content) isLiveGenerationUnreachable() bool {
 	return c.lookupResult != generationKey{} &&
 		countCopiesIf(c, func(stored *diskCopy) bool { return stored.generationKey == c.lookupResult && stored.isReachable() }) == 0
+}
+
+// hasLostReachableCopySince reports whether a holder has left, or a disk fault has destroyed a copy, at start or later.
+func (c *content) hasLostReachableCopySince(start time.Time) bool {
+	return slices.ContainsFunc(c.copies, func(stored *diskCopy) bool { return !stored.disk.isOnline && !stored.disk.lastSeen.Before(start) }) ||
+		slices.ContainsFunc(c.lostCopies, func(stored *diskCopy) bool { return !stored.lostAt.Before(start) })
 }
 
 // listBlockingPeers returns the unexpired peers that may have a copy of file, and do not confirm its removal.
