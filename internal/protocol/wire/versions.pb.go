@@ -463,9 +463,11 @@ type ConsumeVersion struct {
 	// As in ChangeName.
 	RequestKey []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// True if the history record keeps the version's position: its key stays listed as deleted, and it can be the latest version.
-	KeepsOrder    bool `protobuf:"varint,5,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsOrder bool `protobuf:"varint,5,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
+	// If not zero, the version must have this delete marker. It lacks it after it was restored, even if it is retained again.
+	DeleteMarkerId uint64 `protobuf:"varint,6,opt,name=delete_marker_id,json=deleteMarkerId,proto3" json:"delete_marker_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConsumeVersion) Reset() {
@@ -531,6 +533,13 @@ func (x *ConsumeVersion) GetKeepsOrder() bool {
 		return x.KeepsOrder
 	}
 	return false
+}
+
+func (x *ConsumeVersion) GetDeleteMarkerId() uint64 {
+	if x != nil {
+		return x.DeleteMarkerId
+	}
+	return 0
 }
 
 // PendingMove lets any gateway take the last step of a move. It ends with the retained version of the move's source.
@@ -921,7 +930,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
 	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
-	"isConsumed\"\xc3\x01\n" +
+	"isConsumed\"\xed\x01\n" +
 	"\x0eConsumeVersion\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
@@ -929,7 +938,8 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
 	"requestKey\x12\x1f\n" +
 	"\vkeeps_order\x18\x05 \x01(\bR\n" +
-	"keepsOrder\"\x8c\x01\n" +
+	"keepsOrder\x12(\n" +
+	"\x10delete_marker_id\x18\x06 \x01(\x04R\x0edeleteMarkerId\"\x8c\x01\n" +
 	"\vPendingMove\x12<\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\vdestination\x12?\n" +
 	"\vconsumption\x18\x02 \x01(\v2\x1d.holdfast.wire.ConsumeVersionR\vconsumption\"X\n" +
