@@ -90,7 +90,8 @@ func (t *shardTransaction) consumeVersionOnce(command *wire.ConsumeVersion) *wir
 	}
 	log.recordRequest(command.RequestKey, &wire.NameResult{})
 	result, name := &wire.NameResult{}, &wire.VersionName{}
-	if t.read(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, command.FileId, command.Reference), name) {
+	if t.read(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, command.FileId, command.Reference), name) &&
+		(command.DeleteMarkerId == 0 || t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId)).FindDeleteMarker(command.DeleteMarkerId) >= 0) {
 		t.consumeVersion(name, command, result)
 	}
 	return result

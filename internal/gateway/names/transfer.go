@@ -150,7 +150,7 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 	if !keepsVersion && t.hasCatalogVersion5() {
 		deletion.PendingMove = &wire.PendingMove{Destination: successor, Consumption: proto.CloneOf(command)}
 	}
-	_, err = t.deleteName(context.WithValue(ctx, moveDestinationKey{}, t.destination), deletion, func() error {
+	deleted, err := t.deleteName(context.WithValue(ctx, moveDestinationKey{}, t.destination), deletion, func() error {
 		// The user of a client that gave up may rely on the source, and remove the destination.
 		return cmp.Or(t.checkMoveDestination(ctx, t.source, t.destination, reference), changeguard.CheckRecentVersion(ctx, reference))
 	})
@@ -168,6 +168,9 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 	needsHolder := retention > 0 || silenceStart.Before(now) || changeguard.CheckClient(ctx) != nil
 	ctx = context.WithoutCancel(ctx) // The client's departure must not leave the version charged.
 	command.RequestKey = changeguard.ComputeRequestKey(ctx, "consume", t.source, t.destination)
+	if !isWritten {
+		command.DeleteMarkerId = deleted.GetVersionId()
+	}
 	if needsHolder {
 		if _, holder, err := t.findContentHolder(ctx, successor); err != nil {
 			return false, err
