@@ -136,7 +136,8 @@ func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, opti
 	case options.selectsLatest():
 		// History records are not in the order of their versions, so the scan visits all.
 		_, err = s.findHistory(ctx, shard, name, func(record *Object) bool {
-			if record.Retention.KeepsOrder && (selected.version == nil || record.VersionId > selected.version.VersionId) && isSelected(record) {
+			keepsOrder := record.Retention.KeepsOrder || isRestoredAs(record, name, selected.current)
+			if keepsOrder && (selected.version == nil || record.VersionId > selected.version.VersionId) && isSelected(record) {
 				selected.version = record
 			}
 			return false
@@ -151,6 +152,13 @@ func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, opti
 		err = fmt.Errorf("%w %s", ErrNoVersion, options.describeSelection(name))
 	}
 	return selected, err
+}
+
+// isRestoredAs reports whether current, the object of name or nil, is from the undelete that consumed the version of a history record.
+func isRestoredAs(record *Object, name Name, current *Object) bool {
+	successor := record.Retention.Successor
+	return current != nil && record.VersionId != current.VersionId && current.IsEquivalent(record) &&
+		successor.GetVersionId() == current.VersionId && name == Name{successor.GetBucket(), successor.GetKey()}
 }
 
 // checkReplacement fails unless the request may replace current, which may be nil, by version.

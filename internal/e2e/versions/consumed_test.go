@@ -1,0 +1,77 @@
+//go:build unix
+
+package versions
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
+)
+
+func TestRepeatedUndeleteUnderQuotaKeepsRestoredVersion(t *testing.T) {
+	c := startCluster(t, nil)
+	c.putNewContent("family/report")
+	content := c.putNewContent("family/report")
+	c.setQuota("family", 2000)
+	c.deleteObject("family/report")
+	for range 3 {
+		c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/report")
+		c.requireContent("family/report", content)
+		c.requireUsage("family", 2000)
+	}
+}
+
+func TestKeyWithConsumedVersionStaysListedAfterPurgeOfLaterVersion(t *testing.T) {
+	c := startCluster(t, nil)
+	content := c.putNewContent("family/inbox")
+	c.setQuota("family", 1000)
+	asOf := markTime()
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/inbox", "family/album")
+	c.deleteObject("family/album")
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "--as-of", asOf, "family/inbox")
+	c.setQuota("family", 10000)
+	var later struct {
+		VersionID string `json:"version_id"`
+	}
+	c.Require(json.Unmarshal(c.RequireStatus(http.StatusOK, http.MethodPut, makePath("objects", "family/album"), []byte("later")).Body, &later))
+	c.deleteObject("family/album")
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "--version", later.VersionID, "family/album")
+	var summary transfer.Summary
+	c.Require(json.Unmarshal(c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--json", "family"), &summary))
+	var symptom error
+	if summary.DoneCount == 0 {
+		symptom = errors.New("undelete -r skipped family/album")
+		c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/album")
+	}
+	c.requireContent("family/album", content)
+	testutil.ExpectFailure(t, "the purge of a later version unlists a deleted key whose earlier version was consumed", symptom)
+}
+
+func TestUndeleteKeepsFreeSpaceForKeysThatNeedIt(t *testing.T) {
+	c := startCluster(t, nil)
+	c.putNewContent("family/inbox")
+	content := c.putNewContent("family/video")
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/other", nil)
+	c.setQuota("family", 2000)
+	asOf := markTime()
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/inbox", "family/album")
+	c.deleteObject("family/album")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/video", "other/video")
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "--as-of", asOf, "family/inbox")
+	var symptom error
+	switch result := c.RunCommand("undelete", "-r", "--as-of", asOf, "family"); result.ExitCode {
+	case cliutil.ExitSuccess:
+		c.requireContent("family/video", content)
+	case cliutil.ExitDenied:
+		symptom = fmt.Errorf("undelete was refused: %s", result.Log)
+	default:
+		t.Fatalf("undelete exited with %d: %s", result.ExitCode, result.Log)
+	}
+	testutil.ExpectFailure(t, "an undelete uses the free space that another key's undelete needs", symptom)
+}
