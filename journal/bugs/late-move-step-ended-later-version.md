@@ -10,4 +10,4 @@
 
 **Cost.** One more field in the command, and one more local read in its application.
 
-**What remains.** From reading, not reproduced: if another request replaced or deleted the source before the move's delete, the step has no marker to name, and is unconditional as before.
+**What remains.** From reading, not reproduced: if another request replaced or deleted the source before the move's delete, the step has no marker to name, and is unconditional as before. So is the consumption by an undelete in a full bucket. A late `FinishMove` can also apply to a second move of the restored source.
