@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -84,6 +85,7 @@ func TestConfirmNeedsThreeIntactCopies(t *testing.T) {
 		c.enableCopyLists()
 		c.getGroup = func(peerID uint64) int32 { return int32(min(peerID, 3)) }
 		for seed, size := range []int{0, 1, crypt.ChunkSize + 1, 4*peerwrite.PartBytes + 1} {
+			synctest.Wait() // The previous file's refusal does not await its other reads, which must not count for this one.
 			file, previousBytes := c.addFile(uint64(seed), size, 1, 2, 3, 4), c.countReadBytes()
 			expectConfirm(t, g, file, nil)
 			if readBytes := c.countReadBytes() - previousBytes; readBytes > 3*crypt.SealedChunkSize {
