@@ -28,9 +28,10 @@ type commitTask struct {
 	decide  decideFunc
 	done    chan struct{}
 
-	previous *logstorepb.State
-	decision logstore.Decision
-	err      error
+	// replaced and stored are the states on disk before and after a change.
+	replaced, stored *logstorepb.State
+	decision         logstore.Decision
+	err              error
 }
 
 // logView implements logstore.Log.
@@ -61,8 +62,8 @@ func (d *database) commitDecision(ctx context.Context, groupID uint32, decide de
 	if <-task.done; task.err != nil {
 		return nil, task.err
 	}
-	for _, snapshot := range task.previous.GetSnapshots() {
-		if !hasSnapshot(task.decision.State, snapshot) {
+	for _, snapshot := range task.replaced.GetSnapshots() {
+		if !hasSnapshot(task.stored, snapshot) {
 			d.removeSnapshot(groupID, snapshot)
 		}
 	}
@@ -88,13 +89,16 @@ func (d *database) commitTasks(task *commitTask) {
 	var tasks []*commitTask
 	var err error
 	for task != nil {
-		tasks, task.previous = append(tasks, task), states[task.groupID]
-		task.decision, task.err = task.decide(logView{batch, task.groupID, task.previous})
+		previous := states[task.groupID]
+		tasks = append(tasks, task)
+		task.decision, task.err = task.decide(logView{batch, task.groupID, previous})
 		if errors.Is(task.err, errDamaged) {
-			d.options.Logger.Error("discarding a damaged log", "group", task.groupID, "error", task.err)
-			task.decision.State = logstore.ClearLog(task.previous)
+			d.options.Logger.Error("a log is damaged, and no longer used", "group", task.groupID, "error", task.err)
+			task.decision.State = logstore.ClearLog(previous)
 		}
-		if state := task.decision.State; state != nil && state != task.previous {
+		if state := task.decision.State; state != nil && state != previous {
+			task.replaced = cmp.Or(d.unusableLogs[task.groupID], previous)
+			task.stored = d.selectStoredState(task.groupID, task.replaced, state)
 			states[task.groupID], err = state, errors.Join(err, writeDecision(batch, task))
 		}
 		if task = nil; batch.Len() < maxCommitBytes && len(tasks) < maxCommitTasks {
@@ -118,6 +122,19 @@ func (d *database) commitTasks(task *commitTask) {
 	}
 }
 
+// selectStoredState returns what to store in place of replaced for a group whose state becomes next. Only another log
+// replaces a log: an unusable one may be the only copy, and usable at the next start. Until then, only its fences change.
+func (d *database) selectStoredState(groupID uint32, replaced, next *logstorepb.State) *logstorepb.State {
+	if logstore.IsFilled(next) || !logstore.IsFilled(replaced) {
+		delete(d.unusableLogs, groupID)
+		return next
+	}
+	stored := proto.CloneOf(replaced)
+	stored.Ballot, stored.RestoreBallot, stored.RestoreVoter = next.Ballot, next.RestoreBallot, next.RestoreVoter
+	d.unusableLogs[groupID] = stored
+	return stored
+}
+
 // getEntryRange returns the indexes of a state's first entry and of the one after its last.
 func getEntryRange(state *logstorepb.State) (firstIndex, endIndex uint64) {
 	if !logstore.IsFilled(state) {
@@ -127,10 +144,10 @@ func getEntryRange(state *logstorepb.State) (firstIndex, endIndex uint64) {
 }
 
 func writeDecision(batch *pebble.Batch, task *commitTask) error {
-	value, err := proto.Marshal(task.decision.State)
+	value, err := proto.Marshal(task.stored)
 	err = errors.Join(err, batch.Set(makeStateKey(task.groupID), value, nil))
-	previousFirstIndex, previousEndIndex := getEntryRange(task.previous)
-	firstIndex, endIndex := getEntryRange(task.decision.State)
+	previousFirstIndex, previousEndIndex := getEntryRange(task.replaced)
+	firstIndex, endIndex := getEntryRange(task.stored)
 	if firstIndex > previousFirstIndex {
 		err = errors.Join(err, batch.DeleteRange(makeEntryKey(task.groupID, 0), makeEntryKey(task.groupID, firstIndex), nil))
 	}

@@ -41,6 +41,9 @@ type database struct {
 	tasks chan *commitTask
 	// states has what is synced. The map is replaced, never modified.
 	states atomic.Pointer[statesByGroup]
+	// unusableLogs has the stored states of the groups that states shows as empty because of damage. It belongs to runCommits.
+	unusableLogs statesByGroup
+	scrubMutex   sync.Mutex
 
 	transferMutex sync.Mutex
 	// transfers has, by group, the snapshots that wait for their next chunk.
@@ -48,7 +51,7 @@ type database struct {
 }
 
 func openDatabase(ctx context.Context, options Options) (*database, error) {
-	d := &database{options: options, tasks: make(chan *commitTask), transfers: map[uint32]*transfer{}}
+	d := &database{options: options, tasks: make(chan *commitTask), unusableLogs: statesByGroup{}, transfers: map[uint32]*transfer{}}
 	d.ctx, d.fail = context.WithCancelCause(ctx)
 	if err := d.loadDirectory(); err != nil || d.ctx.Err() != nil {
 		err = cmp.Or(context.Cause(d.ctx), err)
@@ -87,6 +90,9 @@ func (d *database) loadDirectory() (err error) {
 	}
 	// After a fault, the loaded states may not be synced.
 	if err := context.Cause(d.ctx); err != nil {
+		return err
+	}
+	if err := d.locateSnapshots(); err != nil {
 		return err
 	}
 	return d.removeUnusedSnapshots()

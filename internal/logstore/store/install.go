@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -146,18 +147,34 @@ func (d *database) removeSnapshot(groupID uint32, snapshot *logstorepb.Snapshot)
 	}
 }
 
+// removeUnusedSnapshots deletes the files that no state names. Those of an unusable log may belong to another copy of
+// the database, so it quarantines them.
 func (d *database) removeUnusedSnapshots() error {
+	names, err := d.options.Filesystem.List(d.options.getPath(snapshotDirectoryName))
+	if err != nil {
+		return err
+	}
+	for groupID := range d.unusableLogs {
+		if groupNames := selectGroupSnapshots(names, groupID); len(groupNames) > 0 {
+			if err := quarantineSnapshots(d.options, groupNames); err != nil {
+				return err
+			}
+		}
+	}
 	isUsed := map[string]bool{}
 	for groupID, state := range d.getStates() {
 		for _, snapshot := range state.Snapshots {
 			isUsed[makeSnapshotName(groupID, snapshot)] = true
 		}
 	}
-	names, err := d.options.Filesystem.List(d.options.getPath(snapshotDirectoryName))
 	for _, name := range names {
 		if !isUsed[name] {
 			err = errors.Join(err, d.options.Filesystem.RemoveAll(d.options.getPath(snapshotDirectoryName, name)))
 		}
 	}
 	return err
+}
+
+func selectGroupSnapshots(names []string, groupID uint32) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, makeSnapshotPrefix(groupID)) })
 }

@@ -2,31 +2,66 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
-	"strings"
+	"maps"
+	"regexp"
+	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 )
+
+var damagedDirectoryPattern = regexp.MustCompile(`^` + regexp.QuoteMeta(damagedDirectoryName) + `(\.[0-9]+)?$`)
 
 // A damaged database may be repairable, and the catalog's only copy. So its snapshots move with it, and return with it.
 
-// quarantineDatabase keeps the latest damaged database. One without snapshots has no log, so it replaces no earlier one.
+// quarantineDatabase moves the database to the first free name. It deletes the earlier ones whose groups have all been refilled.
 func quarantineDatabase(options Options) error {
-	filesystem, databasePath, damagedPath := options.Filesystem, options.getPath(databaseDirectoryName), options.getPath(damagedDirectoryName)
+	filesystem, databasePath := options.Filesystem, options.getPath(databaseDirectoryName)
 	names, err := filesystem.List(options.getPath(snapshotDirectoryName))
 	if err != nil {
 		return err
 	}
-	if _, err := filesystem.Stat(damagedPath); err == nil && len(names) == 0 {
-		return filesystem.RemoveAll(databasePath)
-	}
-	if err := filesystem.RemoveAll(damagedPath); err != nil {
+	quarantines, err := listQuarantines(options)
+	if err != nil {
 		return err
+	}
+	for path, quarantinedNames := range quarantines {
+		if len(quarantinedNames) == 0 {
+			if err := filesystem.RemoveAll(path); err != nil {
+				return err
+			}
+		}
+	}
+	damagedPath := options.getPath(damagedDirectoryName)
+	for number := 2; len(quarantines[damagedPath]) > 0; number++ {
+		damagedPath = options.getPath(fmt.Sprintf("%s.%d", damagedDirectoryName, number))
 	}
 	if err := moveSnapshots(options, names, options.Directory, databasePath); err != nil {
 		return err
 	}
 	return filesystem.Rename(databasePath, damagedPath)
+}
+
+// listQuarantines returns the names of the quarantined snapshots by the path of their damaged database.
+func listQuarantines(options Options) (map[string][]string, error) {
+	directoryNames, err := options.Filesystem.List(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	quarantines := map[string][]string{}
+	for _, directoryName := range directoryNames {
+		if !damagedDirectoryPattern.MatchString(directoryName) {
+			continue
+		}
+		names, err := options.Filesystem.List(options.getPath(directoryName, snapshotDirectoryName))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		quarantines[options.getPath(directoryName)] = names
+	}
+	return quarantines, nil
 }
 
 // quarantineOrphanedSnapshots keeps the snapshots that a new database finds, because they belong to an absent one.
@@ -35,10 +70,49 @@ func quarantineOrphanedSnapshots(options Options) error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
+	return quarantineSnapshots(options, names)
+}
+
+func quarantineSnapshots(options Options, names []string) error {
 	if err := moveSnapshots(options, names, options.Directory, options.getPath(damagedDirectoryName)); err != nil {
 		return err
 	}
 	return pebbleutil.SyncDirectory(options.Filesystem, options.Directory)
+}
+
+// locateSnapshots takes the snapshots that the states name out of the quarantines. A group that then has none counts as empty.
+func (d *database) locateSnapshots() error {
+	quarantines, err := listQuarantines(d.options)
+	if err != nil {
+		return err
+	}
+	names, err := d.options.Filesystem.List(d.options.getPath(snapshotDirectoryName))
+	if err != nil {
+		return err
+	}
+	states := maps.Clone(d.getStates())
+	for groupID, state := range states {
+		isPresent := false
+		for _, snapshot := range state.Snapshots {
+			name := makeSnapshotName(groupID, snapshot)
+			for path, quarantinedNames := range quarantines {
+				if !slices.Contains(names, name) && slices.Contains(quarantinedNames, name) {
+					if err := moveSnapshots(d.options, []string{name}, path, d.options.Directory); err != nil {
+						return err
+					}
+					names = append(names, name)
+				}
+			}
+			isPresent = isPresent || slices.Contains(names, name)
+		}
+		if logstore.IsFilled(state) && !isPresent {
+			d.options.Logger.Error("a group's snapshots are absent, so it counts as empty until it is refilled, or the store starts with them",
+				"group", groupID, "directory", d.options.getPath(snapshotDirectoryName))
+			d.unusableLogs[groupID], states[groupID] = state, logstore.ClearLog(state)
+		}
+	}
+	d.states.Store(&states)
+	return nil
 }
 
 // reinstateSnapshots takes the snapshots out of a database that was moved back, or whose quarantine was interrupted.
@@ -76,10 +150,10 @@ func moveSnapshots(options Options, names []string, sourceParent, targetParent s
 
 // removeQuarantinedSnapshots frees the space of a group that has been refilled.
 func (d *database) removeQuarantinedSnapshots(groupID uint32) {
-	names, err := d.options.Filesystem.List(d.options.getPath(damagedDirectoryName, snapshotDirectoryName))
-	for _, name := range names {
-		if strings.HasPrefix(name, makeSnapshotPrefix(groupID)) {
-			err = errors.Join(err, d.options.Filesystem.Remove(d.options.getPath(damagedDirectoryName, snapshotDirectoryName, name)))
+	quarantines, err := listQuarantines(d.options)
+	for path, names := range quarantines {
+		for _, name := range selectGroupSnapshots(names, groupID) {
+			err = errors.Join(err, d.options.Filesystem.Remove(d.options.Filesystem.PathJoin(path, snapshotDirectoryName, name)))
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

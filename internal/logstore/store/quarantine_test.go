@@ -1,13 +1,13 @@
 package store
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstoretest"
 )
 
@@ -56,26 +56,111 @@ func TestSnapshotsOfAbsentDatabaseAreQuarantined(t *testing.T) {
 	}
 }
 
-func TestLogSurvivesStartWithoutItsSnapshots(t *testing.T) {
-	disk := vfs.NewMem()
-	s := openTestStore(t, disk)
-	s.requireAccepted(logstoretest.NewHistory().AddEntries(1, 2, "first").MakeInstallRequest(1, 1))
-	snapshot := s.waitForState().Snapshots[0]
-	s.Close()
-	testutil.RequireNoError(t, disk.Rename("/store/snapshots", "/saved"))
-	s = openTestStore(t, disk)
-	s.waitForState()
-	// The read finds the absent file if the scrub has not yet.
-	if logstore.ReadSnapshot(t.Context(), s.mux, 0, snapshot.Position, func([]byte, bool) error { return nil }) == nil {
-		t.Fatal("the read of an absent snapshot succeeded; expected an error")
-	}
-	s.Close()
-	testutil.RequireNoError(t, disk.RemoveAll("/store/snapshots"))
-	testutil.RequireNoError(t, disk.Rename("/saved", "/store/snapshots"))
+// openFilledStore returns a store whose group 0 has the snapshots at 1 and 5, and the entries up to 9.
+func openFilledStore(t *testing.T, disk vfs.FS) (*testStore, logstoretest.History) {
+	history, s := logstoretest.NewHistory().AddEntries(1, 9, "first"), openTestStore(t, disk)
+	s.requireAccepted(history.MakeInstallRequest(1, 1), history.MakeAppendRequest(1, 1, 0), history.MakeInstallRequest(1, 5))
+	return s, history
+}
 
-	var symptom error
-	if !logstore.IsFilled(openTestStore(t, disk).waitForState()) {
-		symptom = errors.New("the store is empty after its snapshots returned; expected its log")
+func copyDirectory(t *testing.T, disk vfs.FS, source, target string) {
+	testutil.RequireNoError(t, disk.RemoveAll(target))
+	_, err := vfs.Clone(disk, disk, source, target)
+	testutil.RequireNoError(t, err)
+}
+
+func requireCompleteLog(t *testing.T, disk vfs.FS, lastIndex, ballot uint64) {
+	t.Helper()
+	s := openTestStore(t, disk)
+	defer s.Close()
+	_ = s.useDatabase(func(d *database) error { return d.scrubGroup(0) })
+	if state := s.waitForState(); state.GetLast().GetIndex() != lastIndex || state.GetBallot() != ballot || s.verifyContents(state) != nil {
+		t.Fatalf("the store has the state %v; expected a complete log up to %d at ballot %d", state, lastIndex, ballot)
 	}
-	testutil.ExpectFailure(t, "a log store that starts without its snapshots clears its log", symptom)
+}
+
+func TestLogSurvivesStartWithoutItsSnapshots(t *testing.T) {
+	truncateFile := func(content []byte) []byte { return content[:chunkHeaderBytes] }
+	for name, test := range map[string]struct{ beforeStart, afterReturn func(*testing.T, vfs.FS) }{
+		"absent":                 {editFiles("snapshots", "group", nil), func(*testing.T, vfs.FS) {}},
+		"partly copied":          {editFiles("snapshots", "group", truncateFile), func(*testing.T, vfs.FS) {}},
+		"only the older returns": {editFiles("snapshots", "group", truncateFile), editFiles("snapshots", "group-0-5-", nil)},
+		"only the newer returns": {editFiles("snapshots", "group", truncateFile), editFiles("snapshots", "group-0-1-", nil)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			s, _ := openFilledStore(t, disk)
+			s.Close()
+			copyDirectory(t, disk, "/store/snapshots", "/saved")
+			test.beforeStart(t, disk)
+			for ballot := uint64(2); ballot <= 3; ballot++ {
+				s = openTestStore(t, disk)
+				testutil.WaitUntil(t, "the group counts as empty", func() bool { return !logstore.IsFilled(s.waitForState()) })
+				s.requireAccepted(&logstorepb.FenceRequest{Ballot: ballot})
+				s.Close()
+			}
+			copyDirectory(t, disk, "/saved", "/store/snapshots")
+			test.afterReturn(t, disk)
+			requireCompleteLog(t, disk, 9, 3)
+		})
+	}
+}
+
+func TestRefillDeletesUnusableLog(t *testing.T) {
+	disk := vfs.NewMem()
+	s, history := openFilledStore(t, disk)
+	s.Close()
+	editFiles("snapshots", "group", func([]byte) []byte { return nil })(t, disk)
+	s = openTestStore(t, disk)
+	testutil.WaitUntil(t, "the group counts as empty", func() bool { return !logstore.IsFilled(s.waitForState()) })
+	s.requireAccepted(history.MakeInstallRequest(1, 7))
+	if names, err := disk.List("/store/snapshots"); err != nil || len(names) != 1 {
+		t.Errorf("the snapshots are %v, %v; expected 1", names, err)
+	}
+	for _, index := range []uint64{2, 9} {
+		if value, err := readValue(s.database.db, makeEntryKey(0, index)); value != nil || err != nil {
+			t.Errorf("entry %d is %x, %v; expected none", index, value, err)
+		}
+	}
+}
+
+func TestSnapshotsSurviveStartWithAnotherDatabase(t *testing.T) {
+	for _, otherPath := range []string{"/empty", "/old"} {
+		t.Run(otherPath, func(t *testing.T) {
+			disk := vfs.NewMem()
+			testutil.RequireNoError(t, disk.MkdirAll("/empty", 0o700))
+			s, history := openFilledStore(t, disk)
+			s.Close()
+			copyDirectory(t, disk, "/store/log", "/old")
+			s = openTestStore(t, disk)
+			s.requireAccepted(history.MakeInstallRequest(1, 7), history.MakeInstallRequest(1, 8))
+			s.Close()
+			copyDirectory(t, disk, "/store/log", "/current")
+			copyDirectory(t, disk, otherPath, "/store/log")
+			openTestStore(t, disk).Close()
+			copyDirectory(t, disk, "/current", "/store/log")
+			requireCompleteLog(t, disk, 9, 1)
+		})
+	}
+}
+
+func TestQuarantineKeepsEarlierOneWhoseGroupIsNotRefilled(t *testing.T) {
+	disk := vfs.NewMem()
+	s, history := openFilledStore(t, disk)
+	for range 3 {
+		s.Close()
+		setKey(makeStateKey(7), []byte{0xff})(t, disk)
+		s = openTestStore(t, disk)
+		s.waitForState()
+		request := history.MakeInstallRequest(1, 1)
+		request.GroupId = 1
+		s.requireAccepted(request)
+	}
+	s.Close()
+	if quarantines, err := listQuarantines(s.options); err != nil || len(quarantines) != 2 {
+		t.Errorf("the quarantines are %v, %v; expected the first and the last", quarantines, err)
+	}
+	copyDirectory(t, disk, "/store/log.damaged", "/store/log")
+	setKey(makeStateKey(7), nil)(t, disk)
+	requireCompleteLog(t, disk, 9, 1)
 }

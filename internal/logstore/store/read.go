@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,16 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// readEntries verifies the chain of what it returns.
-func (d *database) readEntries(ctx context.Context, request *logstorepb.ReadEntriesRequest) (*logstorepb.ReadEntriesResponse, error) {
+func (d *database) readEntries(_ context.Context, request *logstorepb.ReadEntriesRequest) (*logstorepb.ReadEntriesResponse, error) {
+	response, err := d.readChain(request)
+	if errors.Is(err, errDamaged) {
+		err = errors.Join(err, d.scrubGroup(request.GroupId))
+	}
+	return response, err
+}
+
+// readChain verifies the hashes of the entries that it returns.
+func (d *database) readChain(request *logstorepb.ReadEntriesRequest) (*logstorepb.ReadEntriesResponse, error) {
 	reader := d.db.NewSnapshot()
 	defer reader.Close()
 	value, err := readValue(reader, makeStateKey(request.GroupId))
@@ -25,7 +34,7 @@ func (d *database) readEntries(ctx context.Context, request *logstorepb.ReadEntr
 		return nil, err
 	}
 	if isContained, err := logstore.ContainsPosition(logView{reader, request.GroupId, state}, request.Previous); err != nil {
-		return nil, d.discardDamagedEntry(ctx, request.GroupId, state, request.Previous.Index, err)
+		return nil, err
 	} else if !isContained {
 		return nil, link.Errorf(link.CodeNotFound, "the store's log of group %d lacks %s", request.GroupId, logstore.FormatPosition(request.Previous))
 	}
@@ -36,7 +45,7 @@ func (d *database) readEntries(ctx context.Context, request *logstorepb.ReadEntr
 			err = fmt.Errorf("%w: entry %d does not match its hash", errDamaged, previous.Index+1)
 		}
 		if err != nil {
-			return nil, d.discardDamagedEntry(ctx, request.GroupId, state, previous.Index+1, err)
+			return nil, err
 		}
 		response.Entries, previous = append(response.Entries, stored.Entry), stored.Position
 		byteCount += logstore.EstimateEntryBytes(stored.Entry)
@@ -44,7 +53,7 @@ func (d *database) readEntries(ctx context.Context, request *logstorepb.ReadEntr
 	return response, nil
 }
 
-func (d *database) readSnapshot(ctx context.Context, request *logstorepb.ReadSnapshotRequest, _ []byte) (*logstorepb.ReadSnapshotResponse, []byte, error) {
+func (d *database) readSnapshot(_ context.Context, request *logstorepb.ReadSnapshotRequest, _ []byte) (*logstorepb.ReadSnapshotResponse, []byte, error) {
 	snapshots := d.getStates()[request.GroupId].GetSnapshots()
 	index := slices.IndexFunc(snapshots, func(snapshot *logstorepb.Snapshot) bool {
 		return logstore.IsSamePosition(snapshot.Position, request.Position)
@@ -58,8 +67,8 @@ func (d *database) readSnapshot(ctx context.Context, request *logstorepb.ReadSna
 			return &logstorepb.ReadSnapshotResponse{NextOffset: nextOffset, IsLast: nextOffset == snapshot.SizeBytes}, chunk, err
 		}
 		// A wrong offset fails in the same way as damage.
-		if err := d.scrubSnapshot(ctx, request.GroupId, snapshot); err != nil {
-			return nil, nil, err
+		if scrubErr := d.scrubGroup(request.GroupId); scrubErr != nil || !hasSnapshot(d.getStates()[request.GroupId], snapshot) {
+			return nil, nil, cmp.Or(scrubErr, err)
 		}
 	}
 	return nil, nil, link.Errorf(link.CodeInvalid, "offset %d is not that of a chunk of the snapshot", request.Offset)

@@ -4,7 +4,7 @@
 // file, which is synced before the state that names it. ../README.md has the layout.
 //
 // A fault of the disk never ends the process, which may be a gateway. After a failed write the store answers nothing
-// until it has reopened the database. It discards what fails a checksum, and the leader refills it.
+// until it has reopened the database. It stops using what fails a checksum, and deletes that once it has a replacement.
 package store
 
 import (
