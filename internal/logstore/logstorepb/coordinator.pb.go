@@ -553,9 +553,11 @@ type StoreStatus struct {
 	// A change of stores is removing it.
 	IsLeaving bool `protobuf:"varint,2,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// Only a leader sets the following fields.
-	SyncedIndex   uint64 `protobuf:"varint,3,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
-	IsFilling     bool   `protobuf:"varint,4,opt,name=is_filling,json=isFilling,proto3" json:"is_filling,omitempty"`
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	SyncedIndex uint64 `protobuf:"varint,3,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
+	IsFilling   bool   `protobuf:"varint,4,opt,name=is_filling,json=isFilling,proto3" json:"is_filling,omitempty"`
+	Error       string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The store has yet to reach the applied entry under this leader, or has fallen behind it.
+	IsLagging     bool `protobuf:"varint,6,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +625,13 @@ func (x *StoreStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *StoreStatus) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
 }
 
 // ReadReplicaLogRequest reads the entries after an index from the coordinator's own replica, even uncommitted ones.
@@ -719,7 +728,7 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\vhalt_reason\x18\b \x01(\tR\n" +
 	"haltReason\x12\x1f\n" +
 	"\vis_changing\x18\t \x01(\bR\n" +
-	"isChanging\"\x9e\x01\n" +
+	"isChanging\"\xbd\x01\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -727,7 +736,9 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\fsynced_index\x18\x03 \x01(\x04R\vsyncedIndex\x12\x1d\n" +
 	"\n" +
 	"is_filling\x18\x04 \x01(\bR\tisFilling\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"S\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x06 \x01(\bR\tisLagging\"S\n" +
 	"\x15ReadReplicaLogRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
