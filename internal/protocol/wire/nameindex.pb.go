@@ -173,13 +173,15 @@ func (x *FileName) GetRemovedMs() int64 {
 
 // BucketUsage counts one shard's records of a bucket, and sums their sizes.
 type BucketUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObjectCount   int64                  `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	ObjectBytes   int64                  `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
-	VersionCount  int64                  `protobuf:"varint,3,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
-	VersionBytes  int64                  `protobuf:"varint,4,opt,name=version_bytes,json=versionBytes,proto3" json:"version_bytes,omitempty"`
-	PartCount     int64                  `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	PartBytes     int64                  `protobuf:"varint,6,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount  int64                  `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	ObjectBytes  int64                  `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	VersionCount int64                  `protobuf:"varint,3,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	VersionBytes int64                  `protobuf:"varint,4,opt,name=version_bytes,json=versionBytes,proto3" json:"version_bytes,omitempty"`
+	PartCount    int64                  `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartBytes    int64                  `protobuf:"varint,6,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	// It needs catalog version 5.
+	Credit        *QuotaCredit `protobuf:"bytes,520,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,135 @@ func (x *BucketUsage) GetPartBytes() int64 {
 	return 0
 }
 
+func (x *BucketUsage) GetCredit() *QuotaCredit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
+// QuotaCredit is a part of a bucket's quota that is reserved for one shard. All shards get one in each round.
+type QuotaCredit struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Round          uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	GrantedBytes   int64                  `protobuf:"varint,2,opt,name=granted_bytes,json=grantedBytes,proto3" json:"granted_bytes,omitempty"`
+	RemainingBytes int64                  `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *QuotaCredit) Reset() {
+	*x = QuotaCredit{}
+	mi := &file_wire_nameindex_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaCredit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaCredit) ProtoMessage() {}
+
+func (x *QuotaCredit) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_nameindex_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaCredit.ProtoReflect.Descriptor instead.
+func (*QuotaCredit) Descriptor() ([]byte, []int) {
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *QuotaCredit) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *QuotaCredit) GetGrantedBytes() int64 {
+	if x != nil {
+		return x.GrantedBytes
+	}
+	return 0
+}
+
+func (x *QuotaCredit) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+// GrantCredit replaces a bucket's QuotaCredit, unless that has this round or a later one.
+type GrantCredit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	GrantedBytes  int64                  `protobuf:"varint,3,opt,name=granted_bytes,json=grantedBytes,proto3" json:"granted_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantCredit) Reset() {
+	*x = GrantCredit{}
+	mi := &file_wire_nameindex_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantCredit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantCredit) ProtoMessage() {}
+
+func (x *GrantCredit) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_nameindex_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantCredit.ProtoReflect.Descriptor instead.
+func (*GrantCredit) Descriptor() ([]byte, []int) {
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GrantCredit) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *GrantCredit) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GrantCredit) GetGrantedBytes() int64 {
+	if x != nil {
+		return x.GrantedBytes
+	}
+	return 0
+}
+
 // NameIndexState says which records NAME_TABLE_FILE_NAMES and NAME_TABLE_USAGE cover. Without it, they cover none.
 type NameIndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +400,7 @@ type NameIndexState struct {
 
 func (x *NameIndexState) Reset() {
 	*x = NameIndexState{}
-	mi := &file_wire_nameindex_proto_msgTypes[2]
+	mi := &file_wire_nameindex_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +412,7 @@ func (x *NameIndexState) String() string {
 func (*NameIndexState) ProtoMessage() {}
 
 func (x *NameIndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_nameindex_proto_msgTypes[2]
+	mi := &file_wire_nameindex_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +425,7 @@ func (x *NameIndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameIndexState.ProtoReflect.Descriptor instead.
 func (*NameIndexState) Descriptor() ([]byte, []int) {
-	return file_wire_nameindex_proto_rawDescGZIP(), []int{2}
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NameIndexState) GetNextKey() []byte {
@@ -320,7 +451,7 @@ type ExtendNameIndex struct {
 
 func (x *ExtendNameIndex) Reset() {
 	*x = ExtendNameIndex{}
-	mi := &file_wire_nameindex_proto_msgTypes[3]
+	mi := &file_wire_nameindex_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +463,7 @@ func (x *ExtendNameIndex) String() string {
 func (*ExtendNameIndex) ProtoMessage() {}
 
 func (x *ExtendNameIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_nameindex_proto_msgTypes[3]
+	mi := &file_wire_nameindex_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +476,7 @@ func (x *ExtendNameIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendNameIndex.ProtoReflect.Descriptor instead.
 func (*ExtendNameIndex) Descriptor() ([]byte, []int) {
-	return file_wire_nameindex_proto_rawDescGZIP(), []int{3}
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{5}
 }
 
 var File_wire_nameindex_proto protoreflect.FileDescriptor
@@ -368,7 +499,7 @@ const file_wire_nameindex_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_OBJECT\x10\x01\x12\x10\n" +
 	"\fKIND_VERSION\x10\x02\x12\r\n" +
-	"\tKIND_PART\x10\x03\"\xdb\x01\n" +
+	"\tKIND_PART\x10\x03\"\x90\x02\n" +
 	"\vBucketUsage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x03R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x03R\vobjectBytes\x12#\n" +
@@ -377,7 +508,16 @@ const file_wire_nameindex_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x05 \x01(\x03R\tpartCount\x12\x1d\n" +
 	"\n" +
-	"part_bytes\x18\x06 \x01(\x03R\tpartBytes\"L\n" +
+	"part_bytes\x18\x06 \x01(\x03R\tpartBytes\x123\n" +
+	"\x06credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.QuotaCreditR\x06credit\"q\n" +
+	"\vQuotaCredit\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
+	"\rgranted_bytes\x18\x02 \x01(\x03R\fgrantedBytes\x12'\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x03R\x0eremainingBytes\"`\n" +
+	"\vGrantCredit\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12#\n" +
+	"\rgranted_bytes\x18\x03 \x01(\x03R\fgrantedBytes\"L\n" +
 	"\x0eNameIndexState\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -397,21 +537,24 @@ func file_wire_nameindex_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_nameindex_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_nameindex_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_wire_nameindex_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_nameindex_proto_goTypes = []any{
 	(FileName_Kind)(0),      // 0: holdfast.wire.FileName.Kind
 	(*FileName)(nil),        // 1: holdfast.wire.FileName
 	(*BucketUsage)(nil),     // 2: holdfast.wire.BucketUsage
-	(*NameIndexState)(nil),  // 3: holdfast.wire.NameIndexState
-	(*ExtendNameIndex)(nil), // 4: holdfast.wire.ExtendNameIndex
+	(*QuotaCredit)(nil),     // 3: holdfast.wire.QuotaCredit
+	(*GrantCredit)(nil),     // 4: holdfast.wire.GrantCredit
+	(*NameIndexState)(nil),  // 5: holdfast.wire.NameIndexState
+	(*ExtendNameIndex)(nil), // 6: holdfast.wire.ExtendNameIndex
 }
 var file_wire_nameindex_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.FileName.kind:type_name -> holdfast.wire.FileName.Kind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: holdfast.wire.BucketUsage.credit:type_name -> holdfast.wire.QuotaCredit
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_wire_nameindex_proto_init() }
@@ -425,7 +568,7 @@ func file_wire_nameindex_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_nameindex_proto_rawDesc), len(file_wire_nameindex_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -269,6 +269,8 @@ const (
 	// A delete by hash is purging the file's versions. The gateway may repeat add_reference.
 	NameResult_STATUS_FILE_DELETING  NameResult_Status = 500
 	NameResult_STATUS_QUOTA_EXCEEDED NameResult_Status = 501
+	// The gateway may check the quota again, and send the next attempt.
+	NameResult_STATUS_CREDIT_CHANGED NameResult_Status = 520
 )
 
 // Enum value maps for NameResult_Status.
@@ -289,6 +291,7 @@ var (
 		241: "STATUS_TAKEDOWN_LIFTED",
 		500: "STATUS_FILE_DELETING",
 		501: "STATUS_QUOTA_EXCEEDED",
+		520: "STATUS_CREDIT_CHANGED",
 	}
 	NameResult_Status_value = map[string]int32{
 		"STATUS_OK":                 0,
@@ -306,6 +309,7 @@ var (
 		"STATUS_TAKEDOWN_LIFTED":    241,
 		"STATUS_FILE_DELETING":      500,
 		"STATUS_QUOTA_EXCEEDED":     501,
+		"STATUS_CREDIT_CHANGED":     520,
 	}
 )
 
@@ -1150,6 +1154,7 @@ type NameCommand struct {
 	//	*NameCommand_ConsumeVersion
 	//	*NameCommand_RecordClock
 	//	*NameCommand_FinishMove
+	//	*NameCommand_GrantCredit
 	Command       isNameCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1327,6 +1332,15 @@ func (x *NameCommand) GetFinishMove() *FinishMove {
 	return nil
 }
 
+func (x *NameCommand) GetGrantCredit() *GrantCredit {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_GrantCredit); ok {
+			return x.GrantCredit
+		}
+	}
+	return nil
+}
+
 type isNameCommand_Command interface {
 	isNameCommand_Command()
 }
@@ -1395,6 +1409,10 @@ type NameCommand_FinishMove struct {
 	FinishMove *FinishMove `protobuf:"bytes,504,opt,name=finish_move,json=finishMove,proto3,oneof"`
 }
 
+type NameCommand_GrantCredit struct {
+	GrantCredit *GrantCredit `protobuf:"bytes,520,opt,name=grant_credit,json=grantCredit,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -1424,6 +1442,8 @@ func (*NameCommand_ConsumeVersion) isNameCommand_Command() {}
 func (*NameCommand_RecordClock) isNameCommand_Command() {}
 
 func (*NameCommand_FinishMove) isNameCommand_Command() {}
+
+func (*NameCommand_GrantCredit) isNameCommand_Command() {}
 
 // BeginFileDelete decides the delete by hash of a file whose only references are retained versions. It fails with
 // STATUS_CONDITION_FAILED unless the file has this wire.FileVersion. Otherwise the file loses its hash reference, and defers
@@ -1807,7 +1827,10 @@ type ChangeName struct {
 	// For the abort of an upload: it fails with STATUS_CONDITION_FAILED unless MultipartRecord.modified_ms is lower.
 	IdleBeforeMs *int64 `protobuf:"varint,501,opt,name=idle_before_ms,json=idleBeforeMs,proto3,oneof" json:"idle_before_ms,omitempty"`
 	// For the delete of a move's source: recorded if the source is retained.
-	PendingMove   *PendingMove `protobuf:"bytes,502,opt,name=pending_move,json=pendingMove,proto3" json:"pending_move,omitempty"`
+	PendingMove *PendingMove `protobuf:"bytes,502,opt,name=pending_move,json=pendingMove,proto3" json:"pending_move,omitempty"`
+	// The change fails with STATUS_CREDIT_CHANGED unless its bucket's QuotaCredit has this round and, with uses_credit, covers its growth.
+	CreditRound   *uint64 `protobuf:"varint,520,opt,name=credit_round,json=creditRound,proto3,oneof" json:"credit_round,omitempty"`
+	UsesCredit    bool    `protobuf:"varint,521,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2036,6 +2059,20 @@ func (x *ChangeName) GetPendingMove() *PendingMove {
 		return x.PendingMove
 	}
 	return nil
+}
+
+func (x *ChangeName) GetCreditRound() uint64 {
+	if x != nil && x.CreditRound != nil {
+		return *x.CreditRound
+	}
+	return 0
+}
+
+func (x *ChangeName) GetUsesCredit() bool {
+	if x != nil {
+		return x.UsesCredit
+	}
+	return false
 }
 
 // LeaderTime is a reading of a leader's monotonic clock.
@@ -2909,8 +2946,10 @@ type ScanNamesRequest struct {
 	Limit     uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// For NAME_TABLE_VERSIONS: also lists each object, under the key that it will have as a retained version.
 	IncludesObjects bool `protobuf:"varint,260,opt,name=includes_objects,json=includesObjects,proto3" json:"includes_objects,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For NAME_TABLE_BUCKETS: a ScanNamesResponse.table_version. If the table still has it, the response has no keys.
+	KnownTableVersion uint64 `protobuf:"fixed64,520,opt,name=known_table_version,json=knownTableVersion,proto3" json:"known_table_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanNamesRequest) Reset() {
@@ -2985,11 +3024,20 @@ func (x *ScanNamesRequest) GetIncludesObjects() bool {
 	return false
 }
 
+func (x *ScanNamesRequest) GetKnownTableVersion() uint64 {
+	if x != nil {
+		return x.KnownTableVersion
+	}
+	return 0
+}
+
 type ScanNamesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
-	IsTruncated   bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Keys        [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values      [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	IsTruncated bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// For NAME_TABLE_BUCKETS: a random ID of a state that is no later than the page. Zero is unknown.
+	TableVersion  uint64 `protobuf:"fixed64,520,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3043,6 +3091,13 @@ func (x *ScanNamesResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *ScanNamesResponse) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
 }
 
 // NameCursor is a position in the sequence of names that a leader has revoked at one gateway.
@@ -3238,7 +3293,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xcf\b\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\x91\t\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3257,7 +3312,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0fconsume_version\x18\xf6\x03 \x01(\v2\x1d.holdfast.wire.ConsumeVersionH\x00R\x0econsumeVersion\x12@\n" +
 	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClock\x12=\n" +
 	"\vfinish_move\x18\xf8\x03 \x01(\v2\x19.holdfast.wire.FinishMoveH\x00R\n" +
-	"finishMoveB\t\n" +
+	"finishMove\x12@\n" +
+	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCreditB\t\n" +
 	"\acommand\"\x8f\x02\n" +
 	"\x0fBeginFileDelete\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
@@ -3287,7 +3343,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x81\v\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xdd\v\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -3321,7 +3377,10 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14suggested_version_id\x18\xfc\x02 \x01(\x06R\x12suggestedVersionId\x12.\n" +
 	"\x10max_growth_bytes\x18\xf4\x03 \x01(\x03H\x03R\x0emaxGrowthBytes\x88\x01\x01\x12*\n" +
 	"\x0eidle_before_ms\x18\xf5\x03 \x01(\x03H\x04R\fidleBeforeMs\x88\x01\x01\x12>\n" +
-	"\fpending_move\x18\xf6\x03 \x01(\v2\x1a.holdfast.wire.PendingMoveR\vpendingMove\"}\n" +
+	"\fpending_move\x18\xf6\x03 \x01(\v2\x1a.holdfast.wire.PendingMoveR\vpendingMove\x12'\n" +
+	"\fcredit_round\x18\x88\x04 \x01(\x04H\x05R\vcreditRound\x88\x01\x01\x12 \n" +
+	"\vuses_credit\x18\x89\x04 \x01(\bR\n" +
+	"usesCredit\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -3333,7 +3392,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\r_retention_msB\x15\n" +
 	"\x13_removed_version_idB\x13\n" +
 	"\x11_max_growth_bytesB\x11\n" +
-	"\x0f_idle_before_ms\"D\n" +
+	"\x0f_idle_before_msB\x0f\n" +
+	"\r_credit_round\"D\n" +
 	"\n" +
 	"LeaderTime\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x1d\n" +
@@ -3366,7 +3426,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xd6\t\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf2\t\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3393,7 +3453,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
 	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\x12$\n" +
 	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
-	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\"\xf9\x02\n" +
+	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\"\x95\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3410,7 +3470,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x11STATUS_TAKEN_DOWN\x10\xf0\x01\x12\x1b\n" +
 	"\x16STATUS_TAKEDOWN_LIFTED\x10\xf1\x01\x12\x19\n" +
 	"\x14STATUS_FILE_DELETING\x10\xf4\x03\x12\x1a\n" +
-	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03B\x16\n" +
+	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03\x12\x1a\n" +
+	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04B\x16\n" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"K\n" +
 	"\x12FindRequestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
@@ -3430,18 +3491,20 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\xbc\x01\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\xed\x01\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12*\n" +
-	"\x10includes_objects\x18\x84\x02 \x01(\bR\x0fincludesObjectsJ\x04\b\x06\x10\a\"h\n" +
+	"\x10includes_objects\x18\x84\x02 \x01(\bR\x0fincludesObjects\x12/\n" +
+	"\x13known_table_version\x18\x88\x04 \x01(\x06R\x11knownTableVersionJ\x04\b\x06\x10\a\"\x8e\x01\n" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncatedJ\x04\b\x04\x10\x05\"X\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12$\n" +
+	"\rtable_version\x18\x88\x04 \x01(\x06R\ftableVersionJ\x04\b\x04\x10\x05\"X\n" +
 	"\n" +
 	"NameCursor\x12\x1f\n" +
 	"\vsequence_id\x18\x01 \x01(\x06R\n" +
@@ -3525,8 +3588,9 @@ var file_wire_names_proto_goTypes = []any{
 	(*RemoveBlockedNames)(nil),  // 40: holdfast.wire.RemoveBlockedNames
 	(*ConsumeVersion)(nil),      // 41: holdfast.wire.ConsumeVersion
 	(*FinishMove)(nil),          // 42: holdfast.wire.FinishMove
-	(*RestoredVersion)(nil),     // 43: holdfast.wire.RestoredVersion
-	(*PendingMove)(nil),         // 44: holdfast.wire.PendingMove
+	(*GrantCredit)(nil),         // 43: holdfast.wire.GrantCredit
+	(*RestoredVersion)(nil),     // 44: holdfast.wire.RestoredVersion
+	(*PendingMove)(nil),         // 45: holdfast.wire.PendingMove
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3555,34 +3619,35 @@ var file_wire_names_proto_depIdxs = []int32{
 	41, // 23: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
 	15, // 24: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
 	42, // 25: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
-	20, // 26: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
-	34, // 27: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
-	4,  // 28: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	20, // 29: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 30: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 31: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 32: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	23, // 33: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	20, // 34: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	43, // 35: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	44, // 36: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
-	12, // 37: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 38: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 39: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 40: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 41: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 42: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 43: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 44: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	17, // 45: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
-	13, // 46: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	33, // 47: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	20, // 48: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	43, // 26: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
+	20, // 27: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
+	34, // 28: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
+	4,  // 29: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	20, // 30: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 31: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 32: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 33: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	23, // 34: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	20, // 35: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	44, // 36: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	45, // 37: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
+	12, // 38: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 39: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 40: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 41: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 42: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 43: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 44: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 45: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	17, // 46: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	13, // 47: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	33, // 48: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	20, // 49: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -3610,6 +3675,7 @@ func file_wire_names_proto_init() {
 		(*NameCommand_ConsumeVersion)(nil),
 		(*NameCommand_RecordClock)(nil),
 		(*NameCommand_FinishMove)(nil),
+		(*NameCommand_GrantCredit)(nil),
 	}
 	file_wire_names_proto_msgTypes[15].OneofWrappers = []any{}
 	file_wire_names_proto_msgTypes[22].OneofWrappers = []any{}

@@ -1672,6 +1672,51 @@ func (x *ShardStatus) GetVersionBytes() int64 {
 	return 0
 }
 
+// ShardStatuses has the status of every shard, by index.
+type ShardStatuses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStatuses) Reset() {
+	*x = ShardStatuses{}
+	mi := &file_wire_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatuses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatuses) ProtoMessage() {}
+
+func (x *ShardStatuses) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatuses.ProtoReflect.Descriptor instead.
+func (*ShardStatuses) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ShardStatuses) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
@@ -1832,7 +1877,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x13outdated_peer_count\x18x \x01(\x03R\x11outdatedPeerCount\x12.\n" +
 	"\x13outdated_peer_names\x18y \x03(\tR\x11outdatedPeerNames\x12$\n" +
 	"\rversion_count\x18\x96\x01 \x01(\x03R\fversionCount\x12$\n" +
-	"\rversion_bytes\x18\x97\x01 \x01(\x03R\fversionBytesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\rversion_bytes\x18\x97\x01 \x01(\x03R\fversionBytes\"C\n" +
+	"\rShardStatuses\x122\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1a.holdfast.wire.ShardStatusR\x06shardsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_shard_proto_rawDescOnce sync.Once
@@ -1847,7 +1894,7 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_shard_proto_goTypes = []any{
 	(CopyReport_Kind)(0),         // 0: holdfast.wire.CopyReport.Kind
 	(*LookupRequest)(nil),        // 1: holdfast.wire.LookupRequest
@@ -1869,26 +1916,28 @@ var file_wire_shard_proto_goTypes = []any{
 	(*Copy)(nil),                 // 17: holdfast.wire.Copy
 	(*ShardRequest)(nil),         // 18: holdfast.wire.ShardRequest
 	(*ShardStatus)(nil),          // 19: holdfast.wire.ShardStatus
-	(*FileEntry)(nil),            // 20: holdfast.wire.FileEntry
-	(*LeaderTime)(nil),           // 21: holdfast.wire.LeaderTime
+	(*ShardStatuses)(nil),        // 20: holdfast.wire.ShardStatuses
+	(*FileEntry)(nil),            // 21: holdfast.wire.FileEntry
+	(*LeaderTime)(nil),           // 22: holdfast.wire.LeaderTime
 }
 var file_wire_shard_proto_depIdxs = []int32{
-	20, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
+	21, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
 	5,  // 1: holdfast.wire.LookupResponse.deleted:type_name -> holdfast.wire.FileVersion
 	5,  // 2: holdfast.wire.LookupResponse.pending:type_name -> holdfast.wire.FileVersion
 	8,  // 3: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
 	13, // 4: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
 	0,  // 5: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
 	5,  // 6: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	21, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
+	22, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
 	5,  // 8: holdfast.wire.DeleteFileRequest.pending:type_name -> holdfast.wire.FileVersion
 	5,  // 9: holdfast.wire.DeleteFileResponse.delete_bound:type_name -> holdfast.wire.FileVersion
 	17, // 10: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 11: holdfast.wire.ShardStatuses.shards:type_name -> holdfast.wire.ShardStatus
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -1904,7 +1953,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
