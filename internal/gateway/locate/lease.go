@@ -28,8 +28,8 @@ type shard struct {
 	renewed chan struct{}
 	// isLoaded is set after the first load of the tombstones, and needsLoad when they may have become incomplete.
 	isLoaded, needsLoad atomic.Bool
-	// loadTime is when the last load ended, or nil.
-	loadTime atomic.Pointer[time.Time]
+	// loadCount counts the loads that have ended.
+	loadCount atomic.Uint64
 	// gapCount counts the renewals that omitted deletes. A load has followed the first loadedGapCount of them.
 	gapCount, loadedGapCount atomic.Uint64
 
@@ -118,8 +118,7 @@ func (s *shard) getCachedLocation(id crypt.FileID) *Location {
 // predatesLoad reports whether a load may have had a location's generation as dead. A load names no file, so it cannot drop the
 // location, and a later one omits the generation once its holders have removed it.
 func (s *shard) predatesLoad(file *Location) bool {
-	loadTime := s.loadTime.Load()
-	return loadTime != nil && !file.createdAt.After(*loadTime)
+	return file.loadCount != s.loadCount.Load()
 }
 
 // reflectsDeletes reports whether a catalog answer reflects every delete that this gateway has applied.

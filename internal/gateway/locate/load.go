@@ -93,7 +93,7 @@ func (s *shard) loadTombstones() error {
 		request.Cursor = page.NextCursor
 	}
 	s.tombstones.finishLoad(loaded)
-	if s.loadTime.Store(new(time.Now())); followsGap {
+	if s.loadCount.Add(1); followsGap {
 		// A search during the gap may have found a deleted file that its holders have removed since, so that the load omits it.
 		s.cacheVersion.Add(1)
 		s.loadedGapCount.Store(gapCount)

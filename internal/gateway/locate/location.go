@@ -33,6 +33,8 @@ type Location struct {
 	shard                     *shard
 	deleteCount, cacheVersion uint64
 	createdAt                 time.Time
+	// loadCount is the shard's when a search built the location.
+	loadCount uint64
 	// refresh is the latest lookup for a successor.
 	refresh atomic.Pointer[pendingLookup]
 }

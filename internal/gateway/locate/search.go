@@ -208,7 +208,7 @@ func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Boo
 
 // buildClaimedLocation lists the peers that agree with model about the file's volume and size.
 func buildClaimedLocation(shard *shard, id crypt.FileID, claims []claim, model claim) *Location {
-	file := &Location{File: fetch.File{ID: id, Size: model.size, VolumeID: model.volumeID}, shard: shard, createdAt: time.Now()}
+	file := &Location{File: fetch.File{ID: id, Size: model.size, VolumeID: model.volumeID}, shard: shard, createdAt: time.Now(), loadCount: shard.loadCount.Load()}
 	for _, other := range claims {
 		if other.volumeID == model.volumeID && other.size == model.size {
 			file.Holders, file.Generation = append(file.Holders, other.peerID), max(file.Generation, other.generation)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -96,6 +97,26 @@ func TestSearchesOfALargeClusterAreLimitedAndEndWithTheirReads(t *testing.T) {
 		time.Sleep(time.Minute)
 		if laterCount := peers.callCount.Load() - count; count < limit/2 || count > limit || laterCount > 0 {
 			t.Errorf("the searches made %d calls, and %d after their end; expected %d to %d, and none", count, laterCount, limit/2, limit)
+		}
+	})
+}
+
+// A clock can give a load and a later search the same time.
+func TestResultOfSearchIsCachedUntilTheNextLoad(t *testing.T) {
+	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
+		s.cacheBytes = 1 << 20
+		g, file := s.addGateway("first"), newSimulatedFile(0)
+		s.restartGateway(g)
+		time.Sleep(settlingTime)
+		shard := g.resolver.Load().getShard(file.id)
+		testutil.RequireNoError(s.t, shard.loadTombstones())
+		found := buildClaimedLocation(shard, file.id, nil, claim{})
+		found.cacheVersion = shard.cacheVersion.Load()
+		if shard.cacheLocation(found); shard.getCachedLocation(file.id) != found {
+			s.t.Error("the result of a search at the time of a load's end is not cached")
+		}
+		if testutil.RequireNoError(s.t, shard.loadTombstones()); shard.getCachedLocation(file.id) != nil {
+			s.t.Error("the result of a search is cached after a later load")
 		}
 	})
 }
