@@ -88,6 +88,7 @@ func TestConfirmNeedsThreeIntactCopies(t *testing.T) {
 			synctest.Wait() // The previous file's refusal does not await its other reads, which must not count for this one.
 			file, previousBytes := c.addFile(uint64(seed), size, 1, 2, 3, 4), c.countReadBytes()
 			expectConfirm(t, g, file, nil)
+			synctest.Wait() // The reads that the confirmation has abandoned count too.
 			if readBytes := c.countReadBytes() - previousBytes; readBytes > 3*crypt.SealedChunkSize {
 				t.Errorf("the holders sent %d bytes of a file of %d; expected one chunk each", readBytes, size)
 			}

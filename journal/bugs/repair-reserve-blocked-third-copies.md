@@ -11,4 +11,4 @@
 **Cost.** Above 95%, a third copy starts 30 s later than it did without a reserve. A last copy of a later departure, or of another shard that takes over 30 s, may find only 1%.
 A peer with a quota under about 27 GB stops accepting before it reaches that 1%.
 
-The timeout made `TestOnlyLastCopyMayUseWholeReserveOfDestination` fail half of its runs, because one tick of the simulation's policy clock outlasts it. That test now accepts either share for the third copy, and `TestFilesAtRiskUseReserveThatNoLastCopyNeeds` checks the timeout exactly.
+The timeout made `TestOnlyLastCopyMayUseWholeReserveOfDestination` fail half of its runs, because one tick of the simulation's policy clock outlasts it. That test first accepted either share for the third copy, and so no longer showed that the leader keeps the reserve. It now runs on a policy clock of real speed, and expects one share again.

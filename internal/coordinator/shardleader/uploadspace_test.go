@@ -48,6 +48,12 @@ func TestUploadsDoNotNeedLonePeerOfSecondZone(t *testing.T) {
 
 func TestOnlyLastCopyMayUseWholeReserveOfDestination(t *testing.T) {
 	runSimulation(t, layout{12, 12, 4, 4}, func(s *simulation) {
+		// On the fast policy clock, one tick of maintenance outlasts the reserve's timeout.
+		s.stopLeader()
+		s.stopPeerTable()
+		s.clock = &wire.Clock{RealMs: time.Now().UnixMilli(), Scale: 1}
+		s.startPeerTable()
+		s.startLeader()
 		var shares []float64
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		s.withLock(func() {
@@ -56,9 +62,8 @@ func TestOnlyLastCopyMayUseWholeReserveOfDestination(t *testing.T) {
 		s.setOnline(false, s.listDiskCopies(file)[1:]...)
 		s.waitForCondition("the file has three copies", policyDay, func() bool { return len(s.listReadableCopies(file)) == 3 })
 		s.withLock(func() {
-			// One tick of the simulation's fast policy clock outlasts the reserve's timeout, which the policy's tests cover.
-			if !slices.Equal(shares, []float64{0, 0.05}) && !slices.Equal(shares, []float64{0, 0.01}) {
-				s.t.Errorf("kept_free_share of the second and third copy is %v; expected 0, and then 0.05 or 0.01", shares)
+			if expected := []float64{0, 0.05}; !slices.Equal(shares, expected) {
+				s.t.Errorf("kept_free_share of the second and third copy is %v; expected %v", shares, expected)
 			}
 		})
 	})
