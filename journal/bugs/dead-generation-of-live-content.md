@@ -15,16 +15,10 @@ and content returns to its volume for an expired holder too. That also keeps the
 The simulation showed that a peer which fails the removal of deleted files must still get the request for these.
 
 **Tests.** `superseded_test.go` has a delete, an abort, two cycles, an expired holder, a silent loss and the receipt. The random simulation's oracle now requires a verified copy for the removal of any generation in the live file's volume.
-It used to demand the removal of these bytes in two cases, and now permits them: below `floor`, and over the limit while no copy of the live generation is reachable.
-A review narrowed both: a dead generation does not count toward `floor`, and a returning live copy must fit the limit even if only dead ones are reachable beside it.
-The second case still exceeds promise 4, because one returning copy would keep the file readable. `TestReturningDeadGenerationsFitCopyLimit` shows that as an expected failure.
+It used to demand the removal of these bytes, and now permits them below `floor`, toward which they do not count.
 
-**A bug that this fix left.** Seed 197 of the random simulation failed once in CI: an upload was refused beside three online copies of an earlier generation. They had returned over the limit, so their slots were evicted as empty, while the guard kept their bytes.
-Such a slot can be neither freed nor written. While the absent holders have all other slots, uploads of that content get 503 and no repair starts. Before the fix, those bytes were removed, which could lose the file, so the fix stays.
-`TestUploadSucceedsBesideEvictedDeadGenerations` shows it every time, as an expected failure, and the oracle now counts exactly those copies as blocking. That exemption must go with the bug.
-A likely fix, not tried, is to evict no slot as empty while its holder has a dead generation of that content.
-Seed 92 then showed four returning dead copies over the limit for more than 10 s, while a few live holders came and went. Its cause was not traced further. The oracle therefore applies the limit to no returning dead generation
-of live content, which is wider than that test's case, and must also go with the bug.
+**Two bugs that this fix left,** on seeds 197 and 92 of the simulation: dead generations that returned over the limit all stayed, and blocked uploads. The oracle was loosened for them at first, which was wrong.
+[Their fix](evicted-copies-stay-over-limit.md) deleted those exemptions.
 
 **Cost.** One catalog read for each dead generation and holder. A removal that meets live content reads one copy back, unless the holder has already replaced its bytes.
 

@@ -37,6 +37,8 @@ type copyJob struct {
 	files         seqset.Set
 	sourcePeerIDs []uint64
 	destination   catalog.Holder
+	// predecessors are those of the one source of a verification.
+	predecessors predecessors
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
 	// maxBytesPerSecond limits the rate of each batch, unless it is 0.
@@ -259,7 +261,7 @@ func (c *copier) excludeUnlistedCopies(ctx context.Context, job *copyJob) error 
 		return nil
 	}
 	listed, err := c.peerClient.listIntactCopies(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
-	unlisted := job.copied.Subtract(listed).Intersect(c.getVolume(job.volumeID).Live)
+	unlisted := job.copied.Subtract(job.predecessors.listStoredFiles(listed)).Intersect(c.getVolume(job.volumeID).Live)
 	if job.copied = job.copied.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
 		return fmt.Errorf("peer %016x returned %d files of volume %016x that it no longer lists", job.sourcePeerIDs[0], unlisted.Count(), job.volumeID)
 	}

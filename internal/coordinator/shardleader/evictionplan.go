@@ -22,6 +22,8 @@ type fileSlot struct {
 	peer *peertable.Peer
 	// isReadable is a copy on an active, online holder that is not known to be damaged.
 	hasCopy, isReadable, isEvictable bool
+	// hasUncountedBytes is set if an active, online holder has an evicted copy or an earlier generation of the file.
+	hasUncountedBytes bool
 	// isSuspect is set if the peer is too slow, or fails audits, the upload or a read of the file. isCorrupt is such a failure on record.
 	isSuspect, isCorrupt bool
 	// isVerified is set once the job has read the copy back, and isUnknown once it has given that up without a verdict.
@@ -30,9 +32,11 @@ type fileSlot struct {
 	isUnwritten bool
 }
 
-// getValue orders slots for eviction: an empty one goes before a copy, and a suspect peer's before another's.
+// getValue orders slots for eviction: an empty one goes before uncounted bytes, those before a copy, and a suspect peer's before another's.
 func (s fileSlot) getValue() (value int) {
 	if s.hasCopy {
+		value += 4
+	} else if s.hasUncountedBytes {
 		value += 2
 	}
 	if !s.isSuspect && !s.peer.Releasing {
@@ -78,12 +82,13 @@ func (j *trimJob) describeFirstFile(table *peertable.Table, volume *catalog.Volu
 		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
-			isUnknown:   splitBy(j.readBacks[peer.ID].unknown),
-			isCorrupt:   splitBy(holder.Corrupt),
-			isEvictable: isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID) && (!j.isForRepair || splitBy(j.obstructingSlots[peer.ID])),
-			isVerified:  j.isForUpload && j.listVerifiedFiles(peer.ID).Contains(generation),
-			isSuspect:   isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
-			isUnwritten: !j.isForRepair && splitBy(j.slots.listUnwrittenSlots(volume, holder).Union(j.slots.listEmptyRestoredSlots(volume, holder))),
+			hasUncountedBytes: isUsable && !hasCopy && splitBy(holder.Unremoved.Intersect(volume.Live).Union(j.superseded[peer.ID].files)),
+			isUnknown:         splitBy(j.readBacks[peer.ID].unknown),
+			isCorrupt:         splitBy(holder.Corrupt),
+			isEvictable:       isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID) && (!j.isForRepair || splitBy(j.obstructingSlots[peer.ID])),
+			isVerified:        j.isForUpload && j.listVerifiedFiles(peer.ID).Contains(generation),
+			isSuspect:         isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
+			isUnwritten:       !j.isForRepair && splitBy(j.slots.listUnwrittenSlots(volume, holder).Union(j.slots.listEmptyRestoredSlots(volume, holder))),
 		})
 	}
 	return files, slots
@@ -114,6 +119,12 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 	others := filterSlots(slots, func(other fileSlot) bool { return other != slot })
 	if !slot.isEvictable || j.isForRepair && !slot.peer.Distrusted && !slot.isCorrupt ||
 		slot.hasCopy && !slices.ContainsFunc(others, fileSlot.canJustifyEviction) {
+		return false
+	}
+	// The guard would keep these bytes, and an evicted slot takes no write.
+	if slot.hasUncountedBytes && !slices.ContainsFunc(others, func(other fileSlot) bool {
+		return other.canJustifyEviction() || other.hasUncountedBytes && hasPrecedence(other.peer.ID, slot.peer.ID)
+	}) {
 		return false
 	}
 	if j.isForRelease {

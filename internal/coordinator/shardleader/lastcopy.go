@@ -71,6 +71,21 @@ func (t *evidenceTable) noteRequestResult(key holderKey, err error) {
 	})
 }
 
+// noteVerification follows reads and proofs of checkedBytes that permit a request.
+func (t *evidenceTable) noteVerification(key holderKey, checkedBytes int64) {
+	t.editEntry(key, func(entry *removalEvidence) {
+		if entry.failedRequestCount > 1 && checkedBytes > 0 {
+			entry.nextReadTime = time.Now().Add(time.Duration(min(checkedBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second)
+		}
+	})
+}
+
+// isReadDelayed reports whether the holder key has failed too many requests to cause a verification now.
+func (t *evidenceTable) isReadDelayed(key holderKey) (isDelayed bool) {
+	t.editEntry(key, func(entry *removalEvidence) { isDelayed = time.Now().Before(entry.nextReadTime) })
+	return isDelayed
+}
+
 // deleteUnusedEntries keeps those of requests that are still being repeated.
 func (t *evidenceTable) deleteUnusedEntries() {
 	t.mutex.Lock()
@@ -143,23 +158,25 @@ func (g *removalGuard) guardRemoval(ctx context.Context, key holderKey, files se
 func (g *removalGuard) guardBytes(ctx context.Context, key holderKey, files, spared seqset.Set) (verdict removalVerdict, err error) {
 	// stored is the files of which the holder may have bytes.
 	stored := files.Intersect(g.getVolume(key.volumeID).Live)
+	var uncounted []observation
 	if !stored.Subtract(g.listRedundantFiles(key, renewalAge)).IsEmpty() {
 		intact, damaged, err := g.peerClient.listStoredFiles(ctx, key)
 		if err != nil {
 			return verdict, err
 		}
-		succeeding, err := g.peerClient.listStoredSuccessors(ctx, key, intact.Union(damaged))
+		earlier, err := g.peerClient.findPredecessors(ctx, key, intact.Union(damaged))
 		if err != nil {
 			return verdict, fmt.Errorf("list the dead files of volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errPeerRequestFailed, err)
 		}
-		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged).Subtract(spared).Union(succeeding))
+		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged).Subtract(spared).Union(earlier.listLiveFiles()))
 		g.verifyRemainingCopies(ctx, key, stored)
+		uncounted = g.observeUncountedBytes(ctx, key, stored.Subtract(g.listRedundantFiles(key, evidenceLifetime)))
 	}
 	if verdict.fencingToken, err = g.peerClient.fetchFencingToken(ctx, key); err != nil {
 		return verdict, err
 	}
 	// The evidence is assessed after the token was issued, so that no pause of this process lets it age unnoticed.
-	verdict.redundant = g.listRedundantFiles(key, evidenceLifetime)
+	verdict.redundant = g.listRedundantFiles(key, evidenceLifetime).Union(g.listPrecededFiles(key, uncounted))
 	verdict.needed, err = g.peerClient.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(g.getVolume(key.volumeID).Live))
 	return verdict, err
 }
@@ -172,16 +189,16 @@ func newNeededBytesError(key holderKey, needed seqset.Set) error {
 // verifyRemainingCopies gathers fresh evidence of one copy of each of files on the holders other than key. It reads back the files
 // that have no evidence. That can take hours, so proofs then renew the evidence of all files together.
 func (g *removalGuard) verifyRemainingCopies(ctx context.Context, key holderKey, files seqset.Set) {
-	var initial removalEvidence
-	g.evidence.editEntry(key, func(entry *removalEvidence) { initial = *entry })
+	var observations []observation
+	g.evidence.editEntry(key, func(entry *removalEvidence) { observations = entry.observations })
 	isVerified := func() bool {
 		files = files.Intersect(g.getVolume(key.volumeID).Live)
 		return files.Subtract(g.listRedundantFiles(key, renewalAge)).IsEmpty()
 	}
-	if time.Now().Before(initial.nextReadTime) {
+	if g.evidence.isReadDelayed(key) {
 		return
 	}
-	observations, checkedBytes := initial.observations, int64(0)
+	var checkedBytes int64
 	for round := 0; round < maxEvidenceRounds && !isVerified(); round++ {
 		observations = g.selectUsableObservations(key, observations, files)
 		unobserved := files.Subtract(listIntactFiles(observations))
@@ -199,9 +216,8 @@ func (g *removalGuard) verifyRemainingCopies(ctx context.Context, key holderKey,
 		checkedBytes += provenBytes
 		g.noteObservations(key, observations...)
 	}
-	if initial.failedRequestCount > 1 && checkedBytes > 0 && isVerified() {
-		delay := time.Duration(min(checkedBytes/rereadRate, int64(maxRereadDelay/time.Second))) * time.Second
-		g.evidence.editEntry(key, func(entry *removalEvidence) { entry.nextReadTime = time.Now().Add(delay) })
+	if isVerified() {
+		g.evidence.noteVerification(key, checkedBytes)
 	}
 }
 

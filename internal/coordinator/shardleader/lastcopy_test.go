@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -194,13 +193,11 @@ func TestOnlyOneEvictedCopyStaysAfterOtherHoldersLeave(t *testing.T) {
 		time.Sleep(time.Second)
 		s.withLock(func() { s.onRemove = nil })
 		time.Sleep(policyDay)
-		var symptom error
 		if reachableCount := len(s.listDiskCopies(file)) - len(kept); reachableCount == 0 {
 			s.t.Fatal("no reachable copy is left")
 		} else if copyCount := reachableCount + len(kept); reachableCount > 1 && copyCount > s.settings.GetCopyLimit() {
-			symptom = fmt.Errorf("the file has %d copies, of which %d are reachable; the limit is %d", copyCount, reachableCount, s.settings.GetCopyLimit())
+			s.t.Errorf("the file has %d copies, of which %d are reachable; the limit is %d", copyCount, reachableCount, s.settings.GetCopyLimit())
 		}
-		testutil.ExpectIntermittentFailure(s.t, "several evicted copies stay over the limit after the other holders have left", symptom)
 	})
 }
 
@@ -353,19 +350,8 @@ func TestReleaseEndsAfterInterruptedVerification(t *testing.T) {
 				s.setOnline(false, 2, 3, 4)
 				time.Sleep(readTime)
 				s.setOnline(true, 2, 3, 4)
-				isDropped := func() bool { return s.getHolder(files[0], 1) == nil }
-				if answersProofs {
-					s.waitForCondition("the holder is dropped", 3*readTime, isDropped)
-					return
-				}
-				// Only a proof renews a read-back that is older than evidenceLifetime.
-				time.Sleep(3 * readTime)
+				s.waitForCondition("the holder is dropped", 3*readTime, func() bool { return s.getHolder(files[0], 1) == nil })
 				s.requireReadable(3, files...)
-				var symptom error
-				if !isDropped() {
-					symptom = fmt.Errorf("the leaving peer 1 is still a holder after %v", 3*readTime)
-				}
-				testutil.ExpectFailure(s.t, "a leave does not end while the other holders are slow and give no proofs", symptom)
 			})
 		})
 	}

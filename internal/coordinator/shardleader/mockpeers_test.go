@@ -523,7 +523,8 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 			return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
 		}
 		index, isBad := pack.badChunks[generation]
-		isBad = isBad && int64(index)*crypt.SealedChunkSize/wire.PartSize == request.Offset/wire.PartSize
+		badOffset := int64(index) * crypt.SealedChunkSize
+		isBad = isBad && request.Offset < badOffset+crypt.SealedChunkSize && badOffset < request.Offset+request.Length
 		if isBad && peer.checksChunks {
 			return nil, link.Errorf(link.CodeCorrupt, "chunk %d is damaged", index)
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -26,6 +27,7 @@ type observation struct {
 	// time precedes the reads. For a pass of proofs, it precedes the last one.
 	time            time.Time
 	intact, damaged seqset.Set
+	predecessors    predecessors
 }
 
 // beginObservation precedes the first request of a check.
@@ -64,7 +66,7 @@ func listIntactFiles(observations []observation) (files seqset.Set) {
 func (c *copier) observeCopies(ctx context.Context, job *copyJob) (observation, error) {
 	result := c.beginObservation(job.sourcePeerIDs[0])
 	err := c.verifyStoredCopies(ctx, job)
-	result.intact, result.damaged = job.copied, job.damaged
+	result.intact, result.damaged, result.predecessors = job.copied, job.damaged, job.predecessors
 	return result, err
 }
 
@@ -98,6 +100,28 @@ func (c *peerClient) proveParts(ctx context.Context, volumeID uint64, entries []
 	return seqset.Of(proven...), lastTime
 }
 
+// proveChecksums has a peer verify the checksums of the chunks in the range of request. A proof verifies each chunk that it
+// touches, so a peer that refuses the range proves one byte of each.
+func (c *peerClient) proveChecksums(ctx context.Context, peerID uint64, request *wire.ProveRequest) error {
+	prove := func(offset, length int64) error {
+		response, err := wire.Prove.Call(ctx, c.Network.Route(peerID),
+			&wire.ProveRequest{VolumeId: request.VolumeId, File: request.File, Offset: offset, Length: length, Nonce: request.Nonce})
+		if err == nil && len(response.Digest) == 0 {
+			return errors.New("the proof has no digest")
+		}
+		return err
+	}
+	if err := prove(request.Offset, request.Length); link.GetCode(err) != link.CodeInvalid {
+		return err
+	}
+	for offset := request.Offset; offset < request.Offset+request.Length; offset += crypt.SealedChunkSize {
+		if err := prove(offset, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // renewObservations checks the intact copies of earlier, which share no file, in one pass of proofs. A peer verifies the checksums
 // of each part that it proves, so this finds what has happened to a copy since its read-back, without using the peer's uplink.
 func (c *peerClient) renewObservations(ctx context.Context, volumeID uint64, earlier []observation) (renewed []observation, provenBytes int64) {
@@ -107,7 +131,9 @@ func (c *peerClient) renewObservations(ctx context.Context, volumeID uint64, ear
 		return nil, 0
 	}
 	for _, result := range earlier {
-		renewed = append(renewed, c.beginObservation(result.peerID))
+		renewal := c.beginObservation(result.peerID)
+		renewal.predecessors = result.predecessors
+		renewed = append(renewed, renewal)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -115,20 +141,19 @@ func (c *peerClient) renewObservations(ctx context.Context, volumeID uint64, ear
 	// failures is keyed by peer ID. A peer that fails without a verdict gets no further request.
 	failures := map[uint64]error{}
 	proven, lastTime := c.proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
-		result := &renewed[slices.IndexFunc(earlier, func(result observation) bool { return result.intact.Contains(request.File.Generation) })]
+		generation := request.File.Generation
+		result := &renewed[slices.IndexFunc(earlier, func(result observation) bool { return result.intact.Contains(generation) })]
+		request.File = result.predecessors.getStoredEntry(request.File)
 		mutex.Lock()
 		err := failures[result.peerID]
 		if mutex.Unlock(); err != nil {
 			return err
 		}
-		response, err := wire.Prove.Call(ctx, c.Network.Route(result.peerID), request)
-		if err == nil && len(response.Digest) == 0 {
-			err = errors.New("the proof has no digest")
-		}
+		err = c.proveChecksums(ctx, result.peerID, request)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if code := link.GetCode(err); code == link.CodeNotFound || code == link.CodeCorrupt {
-			result.damaged = result.damaged.Union(seqset.Of(request.File.Generation))
+			result.damaged = result.damaged.Union(seqset.Of(generation))
 		} else if err != nil {
 			if failures[result.peerID] = err; !slices.ContainsFunc(earlier, func(other observation) bool { return failures[other.peerID] == nil }) {
 				cancel()

@@ -35,8 +35,15 @@ func (s *simulation) uploadToOneVolume(count int, size int64) []*simulatedFile {
 
 // Each file takes longer than evidenceLifetime to read. The first is damaged on each peer that has just returned it.
 func TestDamageDuringLongReadBackPermitsNoRemoval(t *testing.T) {
-	for name, isRelease := range map[string]bool{"drop": true, "eviction": false} {
+	for name, test := range map[string]struct {
+		isRelease, answersProofs bool
+		badChunk                 int
+	}{
+		"drop": {true, true, 32}, "eviction": {false, true, 32},
+		"drop with proofs of one byte": {true, false, 47}, "eviction with proofs of one byte": {false, false, 47},
+	} {
 		t.Run(name, func(t *testing.T) {
+			isRelease := test.isRelease
 			runSimulation(t, layout{4, 4, map[bool]uint32{true: 4, false: 3}[isRelease], 0}, func(s *simulation) {
 				const fileSize, readTime = maxBatchBytes, 2 * evidenceLifetime
 				files := s.uploadToOneVolume(2, fileSize)
@@ -49,14 +56,14 @@ func TestDamageDuringLongReadBackPermitsNoRemoval(t *testing.T) {
 				}
 				s.postponeAudits()
 				s.editPeers(func(peer *mockPeer) {
-					peer.answersProofs, peer.checksChunks, peer.refusesWrites = peer.id != lastID, true, true
+					peer.answersProofs, peer.checksChunks, peer.refusesWrites = test.answersProofs && peer.id != lastID, true, true
 					peer.uplink = fileSize / int64(readTime/time.Second)
 				}, 1, 2, 3, 4)
 				var isDamaged atomic.Bool
 				s.withLock(func() {
 					s.observer = readObserver{s.observer, func(peer *mockPeer, key generationKey) {
 						if peer.id != lastID && key == (generationKey{files[1].volumeID, files[1].generation}) {
-							peer.getPack(key.volumeID).badChunks[files[0].generation] = 32
+							peer.getPack(key.volumeID).badChunks[files[0].generation] = test.badChunk
 							isDamaged.Store(true)
 						}
 					}}

@@ -46,8 +46,8 @@ type content struct {
 	fileID []byte
 	size   int64
 	state  contentState
-	// location is the acknowledged generation, and lookupResult the last lookup's.
-	location, lookupResult generationKey
+	// location is the acknowledged generation.
+	location generationKey
 	// isBusy reports that a client's request is in progress.
 	isBusy bool
 
@@ -277,7 +277,6 @@ func (o *oracle) advanceTime(isServing bool) {
 	}
 	for _, file := range o.contents {
 		reachableCount := countCopiesIf(file, (*diskCopy).isReachable)
-		hasCountedCopy := slices.ContainsFunc(file.copies, func(stored *diskCopy) bool { return stored.isCounted && stored.isReachable() })
 		for _, stored := range file.copies {
 			hasOtherCopy := reachableCount > 1 || reachableCount == 1 && !stored.isReachable()
 			// A copy that its peer denies returns only when the peer reveals it.
@@ -286,14 +285,6 @@ func (o *oracle) advanceTime(isServing bool) {
 			} else if !hasOtherCopy {
 				stored.rejoinTime = 0
 				o.counts["ticks with a sole returning copy"]++
-			} else if file.lookupResult != (generationKey{}) && stored.generationKey != file.lookupResult {
-				// This exceeds promise 4, as TestReturningDeadGenerationsFitCopyLimit shows. checkConvergence still requires its removal.
-				stored.rejoinTime = 0
-				o.counts["ticks with a returning dead generation of live content"]++
-			} else if !hasCountedCopy && file.hasLostReachableCopySince(stored.disk.lastSeen) {
-				// This exceeds promise 4, as TestOnlyOneEvictedCopyStaysAfterOtherHoldersLeave shows.
-				stored.rejoinTime = 0
-				o.counts["ticks with returning copies after the others left"]++
 			} else if stored.rejoinTime += oracleInterval; stored.rejoinTime >= reconcileTimeout {
 				stored.isCounted = true
 				o.counts["returning copies kept"]++
@@ -329,7 +320,6 @@ func (o *oracle) checkAcknowledgement(file *content, key generationKey, groupCou
 // checkLookup checks the answer to a lookup, which is the zero key for an absent file.
 func (o *oracle) checkLookup(file *content, key generationKey, holderIDs []uint64) {
 	isFound := key != generationKey{}
-	file.lookupResult = key
 	switch {
 	case isFound && (file.state == contentAbsent || o.owners[key] != file):
 		o.reportViolation(ruleExactRead, file, "is found at %x/%d, which is deleted or another file", key.volumeID, key.generation)
@@ -353,19 +343,6 @@ func (o *oracle) forgetFencedReservations() {
 	}
 }
 
-// isLiveGenerationUnreachable reports whether the content has a live generation without a reachable copy, which alone could
-// justify a removal.
-func (c *content) isLiveGenerationUnreachable() bool {
-	return c.lookupResult != generationKey{} &&
-		countCopiesIf(c, func(stored *diskCopy) bool { return stored.generationKey == c.lookupResult && stored.isReachable() }) == 0
-}
-
-// hasLostReachableCopySince reports whether a holder has left, or a disk fault has destroyed a copy, at start or later.
-func (c *content) hasLostReachableCopySince(start time.Time) bool {
-	return slices.ContainsFunc(c.copies, func(stored *diskCopy) bool { return !stored.disk.isOnline && !stored.disk.lastSeen.Before(start) }) ||
-		slices.ContainsFunc(c.lostCopies, func(stored *diskCopy) bool { return !stored.lostAt.Before(start) })
-}
-
 // listBlockingPeers returns the unexpired peers that may have a copy of file, and do not confirm its removal.
 func (o *oracle) listBlockingPeers(file *content) map[uint64]bool {
 	blockingPeers := map[uint64]bool{}
@@ -379,11 +356,6 @@ func (o *oracle) listBlockingPeers(file *content) map[uint64]bool {
 	}
 	for _, stored := range file.copies {
 		addIfBlocking(stored.disk, stored.generationKey)
-		// A copy that returned over the limit is kept, but its slot takes no write. TestUploadSucceedsBesideEvictedDeadGenerations
-		// shows that bug.
-		if stored.isReachable() && !stored.isCounted && file.isLiveGenerationUnreachable() {
-			blockingPeers[stored.disk.id] = true
-		}
 	}
 	return blockingPeers
 }

@@ -236,7 +236,7 @@ func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations
 	for {
 		files, generation, err := c.readManifest(job.volumeID, generations.Intersect(c.getVolume(job.volumeID).Live), 1, unlimitedBytes)
 		if err == nil && len(files) > 0 {
-			request := &wire.ProveRequest{VolumeId: job.volumeID, File: files[0], Length: 1, Nonce: c.drawProofNonce()}
+			request := &wire.ProveRequest{VolumeId: job.volumeID, File: job.predecessors.getStoredEntry(files[0]), Length: 1, Nonce: c.drawProofNonce()}
 			_, err = wire.Prove.Call(ctx, c.Network.Route(job.sourcePeerIDs[0]), request)
 		}
 		switch {

@@ -25,7 +25,7 @@ func runInChildProcess(t *testing.T) {
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern, "-test.timeout="+flag.Lookup("test.timeout").Value.String(),
-		fmt.Sprint("-seeds=", *faultSeedCount), fmt.Sprint("-seed=", *faultSeed))
+		fmt.Sprint("-seeds=", *faultSeedCount), fmt.Sprint("-first-seed=", *firstFaultSeed), fmt.Sprint("-seed=", *faultSeed))
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
 	output, err := command.CombinedOutput()
 	if err != nil || !bytes.Contains(output, []byte("=== CONT  "+t.Name()+"\n")) {

@@ -15,6 +15,7 @@ import (
 
 var (
 	faultSeedCount = flag.Int("seeds", 200, "number of seeds of the random fault simulation")
+	firstFaultSeed = flag.Int("first-seed", 0, "first seed of the random fault simulation")
 	faultSeed      = flag.Int("seed", -1, "run only this seed of the random fault simulation, and log its events")
 )
 
@@ -38,7 +39,7 @@ func TestRandomFaultsKeepPromisesAndConvergeWithRaisedSettings(t *testing.T) {
 func listSeeds(seedCount int, extraSeeds []int) []int {
 	var seeds []int
 	for seed := range seedCount {
-		seeds = append(seeds, seed)
+		seeds = append(seeds, *firstFaultSeed+seed)
 	}
 	if seeds = append(seeds, extraSeeds...); *faultSeed >= 0 {
 		seeds = []int{*faultSeed}

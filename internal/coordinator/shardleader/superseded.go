@@ -5,10 +5,13 @@ package shardleader
 
 import (
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
@@ -90,18 +93,58 @@ func listPossibleSuccessors(volume *catalog.Volume, holder *catalog.Holder) seqs
 	return volume.ListFiles().Subtract(holder.Unreserved).Subtract(seqset.Range(0, dead.GetMinimum()))
 }
 
-// listStoredSuccessors returns the live files whose bytes the holder key has under a dead one of the generations in stored.
+// listRecordedSuccessors returns the live files of which the catalog has an earlier generation on record for a holder.
+func (a *shardAccess) listRecordedSuccessors(volume *catalog.Volume, holder *catalog.Holder) (seqset.Set, error) {
+	deadFiles, _, err := a.readManifest(volume.ID, holder.Unremoved.Subtract(volume.ListFiles()), math.MaxInt, unlimitedBytes)
+	if err != nil {
+		return "", err
+	}
+	found, err := a.findSuccessors(deadFiles)
+	return found.listLiveFiles(volume.ID), err
+}
+
+// predecessors maps live generations to the dead ones under which one peer has their bytes.
+type predecessors map[uint64]uint64
+
+func (p predecessors) listLiveFiles() seqset.Set { return seqset.Of(slices.Collect(maps.Keys(p))...) }
+
+// getStoredEntry returns file under the generation that the peer has, which a proof must name.
+func (p predecessors) getStoredEntry(file *wire.FileEntry) *wire.FileEntry {
+	if generation, isDead := p[file.Generation]; isDead {
+		file = proto.CloneOf(file)
+		file.Generation = generation
+	}
+	return file
+}
+
+// listStoredFiles returns stored, which is a listing of the peer, and the live files whose predecessors it has.
+func (p predecessors) listStoredFiles(stored seqset.Set) seqset.Set {
+	var generations []uint64
+	for live, dead := range p {
+		if stored.Contains(dead) {
+			generations = append(generations, live)
+		}
+	}
+	return stored.Union(seqset.Of(generations...))
+}
+
+// findPredecessors returns the dead ones of the generations in stored whose content is live in the volume of the holder key.
 // It takes the file IDs from the peer, because the catalog may have purged them.
-func (c *peerClient) listStoredSuccessors(ctx context.Context, key holderKey, stored seqset.Set) (files seqset.Set, err error) {
+func (c *peerClient) findPredecessors(ctx context.Context, key holderKey, stored seqset.Set) (predecessors, error) {
 	dead := stored.Intersect(c.getVolume(key.volumeID).ListDead())
 	if dead.IsEmpty() {
-		return "", nil
+		return nil, nil
 	}
+	result := predecessors{}
 	request := &wire.ListFilesRequest{VolumeId: key.volumeID, AfterGeneration: dead.GetMinimum() - 1, IncludesDamaged: true}
-	err = c.visitRequestedPages(ctx, key.peerID, request, func(page *wire.ListFilesResponse) error {
+	err := c.visitRequestedPages(ctx, key.peerID, request, func(page *wire.ListFilesResponse) error {
 		found, err := c.findSuccessors(slices.DeleteFunc(slices.Clone(page.Files), func(file *wire.FileEntry) bool { return !dead.Contains(file.Generation) }))
-		files = files.Union(found.listLiveFiles(key.volumeID))
+		for generation, successor := range found {
+			if successor.volumeID == key.volumeID {
+				result[successor.generation] = max(result[successor.generation], generation)
+			}
+		}
 		return err
 	})
-	return files, err
+	return result, err
 }

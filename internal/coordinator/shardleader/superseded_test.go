@@ -3,11 +3,9 @@ package shardleader
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -201,18 +199,16 @@ func TestReturningDeadGenerationsFitCopyLimit(t *testing.T) {
 		s.setOnline(false, holderIDs...)
 		s.setOnline(true, expiredIDs...)
 		time.Sleep(max(policyHour, 2*reconcileTimeout))
-		var symptom error
 		stored := s.listContentHolders(file)
 		if len(stored) <= len(holderIDs) {
 			s.t.Fatalf("only the offline peers %v have the content; expected one of %v too", stored, expiredIDs)
 		} else if limit := s.settings.GetCopyLimit(); len(stored) > limit {
-			symptom = fmt.Errorf("peers %v have the content; expected at most %d", stored, limit)
+			s.t.Errorf("peers %v have the content; expected at most %d", stored, limit)
 		}
-		testutil.ExpectFailure(s.t, "all returning copies of an earlier upload stay over the limit", symptom)
 	})
 }
 
-// The earlier upload's copies return over the limit, so their slots are evicted, while the guard keeps their bytes.
+// The earlier upload's copies return over the limit, while no copy of the live generation is reachable.
 func TestUploadSucceedsBesideEvictedDeadGenerations(t *testing.T) {
 	runSimulation(t, layout{24, 6, 3, 2}, func(s *simulation) {
 		first := s.uploadFiles(2, volumeFileSize)[0]
@@ -235,10 +231,6 @@ func TestUploadSucceedsBesideEvictedDeadGenerations(t *testing.T) {
 		s.setOnline(false, holderIDs...)
 		s.setOnline(true, expiredIDs...)
 		time.Sleep(departureTimeout - policyDay/4) // The first three holders expire.
-		_, symptom := s.storeFile(file.id, volumeFileSize, 3)
-		if symptom != nil && !strings.Contains(symptom.Error(), errNoSurplusCopy.Error()) {
-			s.t.Fatal(symptom)
-		}
-		testutil.ExpectFailure(s.t, "an upload is refused beside the evicted copies of an earlier upload", symptom)
+		s.requireReadable(3, s.uploadAgain(file, 3))
 	})
 }

@@ -58,12 +58,17 @@ type trimJob struct {
 	unresponsivePeerIDs []uint64
 	// readBacks is keyed by peer ID.
 	readBacks map[uint64]holderReadBack
+	// superseded is keyed by peer ID.
+	superseded map[uint64]supersededFiles
 	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
 	compared, empty evictionPlan
 	identical       map[evictionKey][]observation
 	// background has the discards and the records of bytes read. They run beside the later steps, so that they do not prolong the excess.
 	background sync.WaitGroup
 }
+
+// supersededFiles is the result of listRecordedSuccessors for a holder whose Unremoved is unremoved.
+type supersededFiles struct{ unremoved, files seqset.Set }
 
 // holderReadBack is what a trimJob has learned from reading one holder's copies.
 type holderReadBack struct {
@@ -104,6 +109,7 @@ func (j *trimJob) listVerifiedFiles(peerID uint64) seqset.Set {
 func (j *trimJob) run(ctx context.Context) error {
 	defer j.background.Wait()
 	j.readBacks, j.compared, j.empty, j.identical = map[uint64]holderReadBack{}, evictionPlan{}, evictionPlan{}, map[evictionKey][]observation{}
+	j.superseded = map[uint64]supersededFiles{}
 	for range maxTrimSteps {
 		if err := j.slots.expireHolders(ctx, j.volumeID, j.files, j.slotCount); err != nil {
 			return err
@@ -139,6 +145,9 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 			return j.finishRemoval(ctx, volume, holder)
 		}
 	}
+	if err := j.updateSupersededFiles(volume, excess); err != nil {
+		return err
+	}
 	var plan evictionPlan
 	j.PeerTable.Read(func(table *peertable.Table) { plan = j.planEvictions(table, volume, excess) })
 	switch {
@@ -148,6 +157,23 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
+}
+
+// updateSupersededFiles finds the online holders that have one of excess under an earlier generation.
+func (j *trimJob) updateSupersededFiles(volume *catalog.Volume, excess seqset.Set) error {
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		if listPossibleSuccessors(volume, holder).Intersect(excess).IsEmpty() || !j.getClass(holder).includes(classOnline) {
+			delete(j.superseded, holder.PeerID)
+		} else if j.superseded[holder.PeerID].unremoved != holder.Unremoved {
+			files, err := j.listRecordedSuccessors(volume, holder)
+			if err != nil {
+				return err
+			}
+			j.superseded[holder.PeerID] = supersededFiles{holder.Unremoved, files}
+		}
+	}
+	return nil
 }
 
 // finishRemoval sends the request that frees a holder's slots.

@@ -1,0 +1,84 @@
+package shardleader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+)
+
+// runWithSurplusDeadGenerations calls run with a file whose three slots are on offline peers. The expired peers deadHolderIDs,
+// which are in ascending order, have its earlier generation.
+func runWithSurplusDeadGenerations(t *testing.T, size int64, run func(s *simulation, file *simulatedFile, deadHolderIDs []uint64)) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		first := s.uploadFiles(1, size)[0]
+		deadHolderIDs := s.listDiskCopies(first)
+		for _, peerID := range deadHolderIDs {
+			s.setOnline(false, peerID)
+			time.Sleep(departureTimeout + policyDay)
+		}
+		s.require(s.deleteFile(first))
+		time.Sleep(policyHour)
+		file, err := s.storeFile(first.id, size, 3)
+		s.require(err)
+		s.require(s.commitFile(file))
+		s.setOnline(false, s.listDiskCopies(file)...)
+		time.Sleep(time.Second)
+		run(s, file, deadHolderIDs)
+	})
+}
+
+func (s *simulation) requireOnlineContentHolders(file *simulatedFile, expected ...uint64) {
+	s.t.Helper()
+	onlineIDs := s.ListOnlinePeers()
+	actual := slices.DeleteFunc(s.listContentHolders(file), func(peerID uint64) bool { return !slices.Contains(onlineIDs, peerID) })
+	if !slices.Equal(actual, expected) {
+		s.t.Fatalf("the online peers %v have the content; expected %v", actual, expected)
+	}
+}
+
+func TestLastDeadGenerationOverLimitKeepsWritableSlot(t *testing.T) {
+	runWithSurplusDeadGenerations(t, volumeFileSize, func(s *simulation, file *simulatedFile, deadHolderIDs []uint64) {
+		s.setOnline(true, deadHolderIDs...)
+		time.Sleep(reconcileTimeout)
+		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+		if !s.getHolder(file, deadHolderIDs[0]).CanStore(file.generation) {
+			s.t.Errorf("the slot of peer %d, whose bytes are needed, is evicted", deadHolderIDs[0])
+		}
+		time.Sleep(departureTimeout + policyDay)
+		s.requireReadable(3, file)
+	})
+}
+
+func TestDeadGenerationsFitLimitInAnyOrderOfReturn(t *testing.T) {
+	runWithSurplusDeadGenerations(t, volumeFileSize, func(s *simulation, file *simulatedFile, deadHolderIDs []uint64) {
+		for _, peerID := range slices.Backward(deadHolderIDs) {
+			s.setOnline(true, peerID)
+			time.Sleep(reconcileTimeout)
+			s.requireOnlineContentHolders(file, peerID)
+		}
+	})
+}
+
+func TestDamagedDeadGenerationJustifiesNoRemoval(t *testing.T) {
+	runWithSurplusDeadGenerations(t, volumeFileSize, func(s *simulation, file *simulatedFile, deadHolderIDs []uint64) {
+		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeCorrupt }, deadHolderIDs[:2]...)
+		s.setOnline(true, deadHolderIDs...)
+		time.Sleep(policyDay)
+		if stored := s.listContentHolders(file); !slices.Contains(stored, deadHolderIDs[2]) {
+			s.t.Errorf("peers %v have the content; expected peer %d to keep the only intact reachable bytes", stored, deadHolderIDs[2])
+		}
+	})
+}
+
+// The read-back outlasts evidenceLifetime, so proofs of the dead generation must renew it.
+func TestSlowDeadGenerationJustifiesRemoval(t *testing.T) {
+	const fileSize, readTime = maxBatchBytes, 2 * evidenceLifetime
+	runWithSurplusDeadGenerations(t, fileSize, func(s *simulation, file *simulatedFile, deadHolderIDs []uint64) {
+		s.editPeers(func(peer *mockPeer) { peer.answersProofs, peer.uplink = true, fileSize/int64(readTime/time.Second) }, deadHolderIDs...)
+		s.setOnline(true, deadHolderIDs[:2]...)
+		time.Sleep(readTime + reconcileTimeout)
+		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+	})
+}
