@@ -52,12 +52,13 @@ func (g *Generator) sendWithRetry(r *request, deadline time.Time, isFinal func(*
 		first = findLeastBusy(pools, first)
 	}
 	for attempt := range uint64(2) {
-		pool := pools[(first+attempt)%uint64(len(pools))]
+		pool, startTime := pools[(first+attempt)%uint64(len(pools))], time.Now()
 		err = pool.sendRequest(r, deadline)
 		if err == nil || !time.Now().Before(deadline) || (isFinal != nil && isFinal(pool, err)) {
 			return attempt > 0, err
 		}
-		pool.closeIdleConnections()
+		// A restart of the gateway has ended the older connections too. Closing the others would answer each failure with many dials.
+		pool.closeConnectionsIdleSince(startTime)
 	}
 	return true, err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,7 +35,8 @@ type gatewayPool struct {
 	maxIdleCount int
 
 	mutex sync.Mutex
-	idle  []*connection
+	// idle is ordered by idleSince.
+	idle []*connection
 }
 
 type connection struct {
@@ -99,10 +101,14 @@ func (p *gatewayPool) dialConnection(deadline time.Time) (*connection, error) {
 	return &connection{Conn: httpconn.New(conn)}, nil
 }
 
-func (p *gatewayPool) closeIdleConnections() {
+func (p *gatewayPool) closeIdleConnections() { p.closeConnectionsIdleSince(time.Now()) }
+
+// closeConnectionsIdleSince keeps the connections that have completed an exchange after limit.
+func (p *gatewayPool) closeConnectionsIdleSince(limit time.Time) {
 	p.mutex.Lock()
-	idle := p.idle
-	p.idle = nil
+	count := sort.Search(len(p.idle), func(index int) bool { return p.idle[index].idleSince.After(limit) })
+	idle := p.idle[:count]
+	p.idle = p.idle[count:]
 	p.mutex.Unlock()
 	for _, conn := range idle {
 		_ = conn.Close()
@@ -127,9 +133,9 @@ func (p *gatewayPool) sendOnConnection(conn *connection, r *request, deadline ti
 		_ = conn.Close()
 		return err
 	}
-	conn.idleSince = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	conn.idleSince = time.Now()
 	if p.maxIdleCount > 0 && len(p.idle) >= p.maxIdleCount {
 		_ = conn.Close()
 	} else {
