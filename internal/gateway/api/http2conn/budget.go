@@ -1,6 +1,10 @@
 package http2conn
 
 import (
+	"errors"
+	"sync"
+	"time"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/sync/semaphore"
 )
@@ -11,17 +15,71 @@ const (
 	fieldOverheadBytes = 128
 	// reservedRequestBytes belongs to each connection, so other clients cannot get all of its requests refused.
 	reservedRequestBytes = 64 << 10
+	// A request that does not fit looks for a stream to replace among reclaimSampleSize connections.
+	reclaimSampleSize = 32
 )
 
 // Budget bounds the memory that a server's connections have beyond their reserve and the protocol's initial window.
 type Budget struct {
 	requestBytes, windowBytes *semaphore.Weighted
+
+	// mutex is acquired under that of a connection, and never the other way round.
+	mutex sync.Mutex
+	// holders has the connections that exceed their reserve.
+	holders map[*conn]struct{}
 }
 
+var errReplaced = errors.New("the client does not read its responses, and another client needs their memory")
+
 // NewBudget returns a Budget with requestBytes for running requests, and windowBytes for their unread bodies. Beyond the
-// first, a request gets REFUSED_STREAM, which a client may retry. Beyond the second, its body arrives more slowly.
+// first, a request replaces a stalled one of a connection that holds more, or else gets REFUSED_STREAM, which a client may
+// retry. Beyond the second, its body arrives more slowly.
 func NewBudget(requestBytes, windowBytes int64) *Budget {
-	return &Budget{semaphore.NewWeighted(requestBytes), semaphore.NewWeighted(windowBytes)}
+	return &Budget{requestBytes: semaphore.NewWeighted(requestBytes), windowBytes: semaphore.NewWeighted(windowBytes), holders: map[*conn]struct{}{}}
+}
+
+func (b *Budget) setHolder(c *conn, isHolder bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isHolder {
+		b.holders[c] = struct{}{}
+	} else {
+		delete(b.holders, c)
+	}
+}
+
+// sampleHolders relies on the map's random order.
+func (b *Budget) sampleHolders() (sample []*conn) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for c := range b.holders {
+		if sample = append(sample, c); len(sample) == reclaimSampleSize {
+			break
+		}
+	}
+	return sample
+}
+
+// reclaimBytes frees about byteCount at connections that hold over twice heldBytes, so two connections never take
+// turns. The caller holds no connection's mutex.
+func (b *Budget) reclaimBytes(byteCount, heldBytes int64) {
+	for _, c := range b.sampleHolders() {
+		c.runLocked(func() {
+			for byteCount > 0 && c.requestBytes > 2*heldBytes {
+				s := c.findStalledStream()
+				if s == nil {
+					return
+				}
+				// The handler's write fails at once, so its memory is as good as free.
+				c.resetStream(s.id, http2.ErrCodeEnhanceYourCalm, errReplaced)
+				c.releaseRequest(s.cost)
+				byteCount, s.cost = byteCount-s.cost, 0
+			}
+		})
+		if byteCount <= 0 {
+			return
+		}
+	}
 }
 
 func getRequestCost(frame *http2.MetaHeadersFrame) int64 {
@@ -32,10 +90,39 @@ func getRequestCost(frame *http2.MetaHeadersFrame) int64 {
 	return int64(cost)
 }
 
-// chargeRequest reports whether the request may run. It requires the mutex, as do the other methods of this file.
+// findStalledStream returns the newest read that waits for the client, and whose reset cuts short no response that arrives at
+// the minimum rate. It requires the mutex, as do the remaining methods of this file.
+func (c *conn) findStalledStream() (newest *stream) {
+	_, writeDeadline := c.transport.GetDeadlines()
+	isTooSlow := time.Now().After(writeDeadline)
+	for _, s := range c.streams {
+		if s.isRead && s.isSending && s != c.writingStream && (isTooSlow || !s.hasResponse) && (newest == nil || s.id > newest.id) {
+			newest = s
+		}
+	}
+	return newest
+}
+
+// chargeRequest reports whether the request may run. It releases the mutex while it reclaims memory from other connections.
 func (c *conn) chargeRequest(cost int64) bool {
-	if sharedBytes := min(cost, c.requestBytes+cost-reservedRequestBytes); sharedBytes > 0 && !c.Budget.requestBytes.TryAcquire(sharedBytes) {
-		return false
+	if c.tryCharge(cost) {
+		return true
+	}
+	heldBytes := c.requestBytes + cost
+	c.mutex.Unlock()
+	c.Budget.reclaimBytes(cost, heldBytes)
+	c.mutex.Lock()
+	return !c.isDraining && c.tryCharge(cost)
+}
+
+func (c *conn) tryCharge(cost int64) bool {
+	if sharedBytes := min(cost, c.requestBytes+cost-reservedRequestBytes); sharedBytes > 0 {
+		if !c.Budget.requestBytes.TryAcquire(sharedBytes) {
+			return false
+		}
+		if c.requestBytes <= reservedRequestBytes {
+			c.Budget.setHolder(c, true)
+		}
 	}
 	c.requestBytes += cost
 	return true
@@ -43,7 +130,9 @@ func (c *conn) chargeRequest(cost int64) bool {
 
 func (c *conn) releaseRequest(cost int64) {
 	if sharedBytes := min(cost, c.requestBytes-reservedRequestBytes); sharedBytes > 0 {
-		c.Budget.requestBytes.Release(sharedBytes)
+		if c.Budget.requestBytes.Release(sharedBytes); c.requestBytes-cost <= reservedRequestBytes {
+			c.Budget.setHolder(c, false)
+		}
 	}
 	c.requestBytes -= cost
 }

@@ -1,7 +1,6 @@
 package http2conn
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 var zeroWindow = http2.Setting{ID: http2.SettingInitialWindowSize}
@@ -21,9 +18,14 @@ func writeText(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteStr
 func TestConnectionsShareOneBudgetOfRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewBudget(1<<20, 0)
+		// These requests wait for the server, so none can be replaced.
+		waitForEnd := func(writer http.ResponseWriter, request *http.Request) {
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		}
 		sendBlockedRequests := func(expectedCount int, fields ...string) *rawClient {
 			t.Helper()
-			client := dialRawWithBudget(t, writeText, budget, zeroWindow).startReading()
+			client := dialRawWithBudget(t, waitForEnd, budget, zeroWindow).startReading()
 			for index := range uint32(maxStreamCount) {
 				client.sendRequest(2*index+1, http.MethodGet, "/", fields...)
 			}
@@ -79,31 +81,52 @@ func TestResponseWithoutDeadlineStopsWaitingForWindow(t *testing.T) {
 
 func TestClientThatNeverReadsGetsNoOtherRequestsRefused(t *testing.T) {
 	const requestCount = 20
-	var symptom error
-	synctest.Test(t, func(t *testing.T) {
-		budget := NewBudget(1<<20, 0)
-		countRefusals := func() int {
-			client := dialRawWithBudget(t, func(writer http.ResponseWriter, request *http.Request) {
-				time.Sleep(time.Millisecond)
-				writeText(writer, request)
-			}, budget).startReading()
-			for index := range uint32(requestCount) {
-				client.sendRequest(2*index+1, http.MethodGet, "/")
+	for _, blockedCount := range []int{1, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			// Each connection's fair share exceeds requestCount.
+			budget := NewBudget(int64(blockedCount)<<20, 0)
+			countRefusals := func() int {
+				client := dialRawWithBudget(t, func(writer http.ResponseWriter, request *http.Request) {
+					time.Sleep(time.Millisecond)
+					writeText(writer, request)
+				}, budget).startReading()
+				for index := range uint32(requestCount) {
+					client.sendRequest(2*index+1, http.MethodGet, "/")
+				}
+				time.Sleep(time.Second)
+				return requestCount - strings.Count(client.takeEvents(), "status 200")
 			}
-			time.Sleep(time.Second)
-			return strings.Count(client.takeEvents(), "REFUSED_STREAM")
+			if count := countRefusals(); count > 0 {
+				t.Fatalf("an idle server refused %d requests; expected none", count)
+			}
+			for range blockedCount {
+				blocked := dialRawWithBudget(t, writeText, budget, zeroWindow).startReading()
+				for index := range uint32(maxStreamCount) {
+					blocked.sendRequest(2*index+1, http.MethodGet, "/")
+				}
+				blocked.takeEvents()
+			}
+			if count := countRefusals(); count > 0 {
+				t.Errorf("%d of %d requests were refused beside %d connections that never read; expected none", count, requestCount, blockedCount)
+			}
+		})
+	}
+}
+
+// timelyTransport keeps the minimum rate.
+type timelyTransport struct{ Transport }
+
+func (timelyTransport) GetDeadlines() (read, write time.Time) {
+	return time.Time{}, time.Now().Add(time.Second)
+}
+
+func TestOnlyStalledReadsAreReplaced(t *testing.T) {
+	unstarted, started := &stream{id: 1, isRead: true, isSending: true}, &stream{id: 3, isRead: true, isSending: true, hasResponse: true}
+	writing, change, loading := &stream{id: 5, isRead: true, isSending: true}, &stream{id: 7, isSending: true}, &stream{id: 9, isRead: true}
+	c := &conn{streams: map[uint32]*stream{1: unstarted, 3: started, 5: writing, 7: change, 9: loading}, sender: sender{writingStream: writing}}
+	for transport, expected := range map[Transport]*stream{pipeTransport{}: started, timelyTransport{}: unstarted} {
+		if c.transport = transport; c.findStalledStream() != expected {
+			t.Errorf("with a %T, the stream to replace is %+v; expected stream %d", transport, c.findStalledStream(), expected.id)
 		}
-		if count := countRefusals(); count > 0 {
-			t.Fatalf("an idle server refused %d requests; expected none", count)
-		}
-		blocked := dialRawWithBudget(t, writeText, budget, zeroWindow).startReading()
-		for index := range uint32(maxStreamCount) {
-			blocked.sendRequest(2*index+1, http.MethodGet, "/")
-		}
-		blocked.takeEvents()
-		if count := countRefusals(); count > 0 {
-			symptom = fmt.Errorf("%d of another client's %d requests were refused", count, requestCount)
-		}
-	})
-	testutil.ExpectFailure(t, "HTTP/2 connections that never read get other clients' requests refused", symptom)
+	}
 }

@@ -308,6 +308,7 @@ func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	s, request = c.openStream(id, request, frame.StreamEnded())
+	s.cost, s.isRead = cost, request.Method == http.MethodGet || request.Method == http.MethodHead
 	c.handlerCount++
 	c.goroutines.Add(1)
 	c.Workers.Go(func() {
@@ -315,7 +316,7 @@ func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
 		s.runHandler(handler, request)
 		c.runLocked(func() {
 			c.handlerCount--
-			c.releaseRequest(cost)
+			c.releaseRequest(s.cost)
 			c.restartCloseTimer()
 		})
 	})

@@ -144,6 +144,8 @@ func (s *stream) waitForWindow() {
 // sendFrames sends a header unless fields is nil, and then data as the windows allow. It does not use data after its return.
 func (s *stream) sendFrames(fields []hpack.HeaderField, data []byte, endsStream bool) error {
 	c := s.conn
+	c.runLocked(func() { s.isSending = true })
+	defer c.runLocked(func() { s.isSending = false })
 	for isDone := false; !isDone; fields = nil {
 		if fields == nil && len(data) > 0 {
 			c.runLocked(s.waitForWindow)

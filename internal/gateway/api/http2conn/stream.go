@@ -28,10 +28,12 @@ type stream struct {
 	// err is set when the stream leaves conn.streams.
 	err        error
 	sendWindow int64
-	// hasResponse is set once the final header has been sent.
-	hasResponse           bool
-	readTimer, writeTimer deadlineTimer
-	body                  bodyState
+	// cost is what the request holds of the connection's requestBytes.
+	cost int64
+	// hasResponse is set once the final header has been sent, and isSending during sendFrames. isRead marks a GET or HEAD.
+	hasResponse, isSending, isRead bool
+	readTimer, writeTimer          deadlineTimer
+	body                           bodyState
 }
 
 // openStream requires the mutex, and returns the request with its context and its body.
