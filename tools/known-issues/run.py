@@ -39,7 +39,6 @@ SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
     "slow_queued_holder_gets_503": (r"[1-9]\d* of \d+ reads were refused", TRAFFIC_CONTROL),
     "slow_downloads_block_cached_download": (r"the cached download's result after", "true"),
     "slow_readers_exhaust_memory": (r"the gateway's resident memory reached", "openssl version"),
-    "name_reads_block_hash_reads_in_outage": (r"FAULT: over 5% of these requests failed", "true"),
     "restarted_gateways_serve_nothing": (r"served: False", "true"),
 }
 

@@ -36,8 +36,10 @@ func (d *daemon) wrapReads(name readproxy.Endpoint, handler http.Handler, isProx
 	return d.files.GetReadMeter().Wrap(d.proxy.Wrap(name, handler, isProxied), isFileRead)
 }
 
-func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listener net.Listener) endpoint {
-	server := httpserver.New(httpserver.Config{Handler: d.drain.wrapHandler(handler), TLS: tlsConfig, Logger: d.config.Logger})
+func (d *daemon) newEndpoint(handler, refusalHandler http.Handler, tlsConfig *tls.Config, listener net.Listener) endpoint {
+	server := httpserver.New(httpserver.Config{
+		Handler: d.drain.wrapHandler(handler), RefusalHandler: d.drain.wrapHandler(refusalHandler), TLS: tlsConfig, Logger: d.config.Logger,
+	})
 	return endpoint{drain: server.Drain, shutdown: server.Shutdown, serve: func() error {
 		if err := server.Serve(listener); err != nil {
 			return fmt.Errorf("serve HTTP address: %w", err)
@@ -46,10 +48,9 @@ func (d *daemon) newEndpoint(handler http.Handler, tlsConfig *tls.Config, listen
 	}}
 }
 
-// newHTTPHandler returns the handler of the HTTP API and the dashboard.
-func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Registry) http.Handler {
+func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Registry) *httpapi.Handler {
 	d.peers.RegisterMetrics(metrics)
-	return d.dashboard.Wrap(httpapi.NewHandler(httpapi.Config{
+	return httpapi.NewHandler(httpapi.Config{
 		Backend: httpapi.NewGatewayBackend(files), Keyring: d.keyring, CheckHealth: d.checkHealth, Metrics: metrics,
 		Names: &httpapi.NamesConfig{
 			Store: d.names, Files: files, S3Address: d.config.S3Address, PresignRead: s3api.PresignRead,
@@ -57,7 +58,7 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 		},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
 		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress), OpenSession: d.getSessionOpener(),
-	}))
+	})
 }
 
 // getSessionOpener returns httpapi.Config.OpenSession. The cluster file's coordinators may have been replaced since the start.

@@ -31,6 +31,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cluster/datadirectory"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpapi"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpserver"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/dashboard"
 	"github.com/selwyn-commons/holdfast/internal/gateway/hub"
@@ -60,6 +61,8 @@ const (
 	directoryFileName  = "directory"
 	// Names are cached in a further one part in nameCacheShare of Config.CacheBytes.
 	nameCacheShare = 16
+	// Lookups of names may hold one part in waitingLookupShare of a port's connections, so that reads by hash outlast an outage.
+	waitingLookupShare = 2
 )
 
 // Config configures a gateway.
@@ -237,6 +240,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	defer d.proxy.Close()
 	d.names = names.New(names.Config{
 		Key: config.Cluster.Key, Files: files, Cluster: d.cluster, CacheBytes: config.CacheBytes / nameCacheShare, Metrics: metrics, Logger: config.Logger,
+		MaxWaitingLookups: httpserver.GetConnectionLimit() / waitingLookupShare,
 	})
 	defer d.names.Close()
 	d.names.RegisterHandlers(mux)
@@ -245,10 +249,11 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	metrics.MustRegister(d.dashboard, newCertificateGauge(tlsConfig))
 	api := d.newHTTPHandler(files, metrics)
 	acceptAll := func(*http.Request) bool { return true }
-	apiHandler := d.wrapReads(readproxy.EndpointAPI, api, httpapi.IsArchivePath, httpapi.IsFileRead)
+	apiHandler := d.wrapReads(readproxy.EndpointAPI, d.dashboard.Wrap(api), httpapi.IsArchivePath, httpapi.IsFileRead)
 	apiHandler = d.redirects.ServeTickets(d.addRedirects(readproxy.EndpointAPI, d.addFileBrowser(apiHandler), httpapi.IsFileRead))
+	apiRefusals := files.GetReadMeter().Wrap(http.HandlerFunc(api.ServeRefusal), httpapi.IsFileRead)
 	endpoints := []endpoint{
-		d.newEndpoint(d.routeHealthChecks(apiHandler, api, acceptAll, false), tlsConfig, httpListener),
+		d.newEndpoint(d.routeHealthChecks(apiHandler, api, acceptAll, false), d.routeHealthChecks(apiRefusals, api, acceptAll, false), tlsConfig, httpListener),
 		{serve: d.proxiedReads.Serve, shutdown: d.proxiedReads.Shutdown},
 	}
 	if config.S3Address != "" {
@@ -259,7 +264,11 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		defer s3Listener.Close()
 		handler := d.newS3Handler(files, metrics)
 		s3Handler := d.addRedirects(readproxy.EndpointS3, d.wrapReads(readproxy.EndpointS3, handler, acceptAll, handler.IsFileRead), handler.IsFileRead)
-		endpoints = append(endpoints, d.newEndpoint(d.routeHealthChecks(s3Handler, api, handler.IsAnonymousListing, true), tlsConfig, s3Listener))
+		s3Refusals := files.GetReadMeter().Wrap(http.HandlerFunc(handler.ServeRefusal), handler.IsFileRead)
+		addHealthChecks := func(next http.Handler) http.Handler {
+			return d.routeHealthChecks(next, api, handler.IsAnonymousListing, true)
+		}
+		endpoints = append(endpoints, d.newEndpoint(addHealthChecks(s3Handler), addHealthChecks(s3Refusals), tlsConfig, s3Listener))
 	}
 	config.Logger.Info("gateway listening", "http_address", httpListener.Addr().String(), "s3_address", config.S3Address, "link_address", config.AdvertiseAddress)
 	return d.serve(ctx, endpoints, linkListener)

@@ -45,10 +45,14 @@ func (s *shard) readValue(ctx context.Context, key []byte) readResult {
 }
 
 func (s *shard) loadValue(ctx context.Context, request readRequest) readResult {
+	if err := s.waiters.beginWait(); err != nil {
+		return readResult{err: err}
+	}
 	result, ok := s.reads.Load(ctx, request)
 	if !ok {
 		result.err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
 	}
+	s.waiters.endWait(result.err == nil)
 	return result
 }
 

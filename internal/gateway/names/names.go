@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"regexp"
 	"strings"
 	"sync"
@@ -36,6 +37,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/batch"
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -109,6 +111,8 @@ type Config struct {
 	Cluster gateway.Cluster
 	// CacheBytes bounds the cache of objects' descriptions. Zero disables it.
 	CacheBytes int64
+	// MaxWaitingLookups bounds the lookups that wait for the catalog. Zero is no bound.
+	MaxWaitingLookups int
 	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -134,6 +138,9 @@ type Store struct {
 	takedownCompletions singleflight.Group
 	publicScans         singleflight.Group
 	reservations        reservationTable
+	// publicWaiters wait for publicScans.
+	publicWaiters waiterGroup
+	waiterBudget  fairshare.Budget
 	// handovers orders the writes that take over the bytes of one version. failedHandovers has the buckets in which one has failed to.
 	handovers       reservationTable
 	failedHandovers sync.Map
@@ -143,6 +150,7 @@ type Store struct {
 func New(config Config) *Store {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{config: config}
+	s.waiterBudget.Limit, s.publicWaiters.budget = int64(cmp.Or(config.MaxWaitingLookups, math.MaxInt32)), &s.waiterBudget
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
@@ -167,6 +175,8 @@ type shard struct {
 	leader      link.Caller
 	reads       batch.Batcher[readRequest, readResult]
 	sharedFence sharedFence
+	// waiters wait for reads.
+	waiters waiterGroup
 	// released has an element when the shard has references to release.
 	released chan struct{}
 	// cancellations has the changes that the gateway has abandoned.
@@ -193,7 +203,7 @@ func (s *Store) startShards(shardCount uint32) {
 	shards := make([]*shard, shardCount)
 	for index := range shardCount {
 		shards[index] = &shard{
-			index: index, leader: s.config.Cluster.GetLeader(wire.GetShardGroup(index)),
+			index: index, leader: s.config.Cluster.GetLeader(wire.GetShardGroup(index)), waiters: waiterGroup{budget: &s.waiterBudget, id: fairshare.Client(index + 1)},
 			released: make(chan struct{}, 1), cancellations: make(chan *wire.FileReference, maxQueuedCancellations),
 			reads: batch.Batcher[readRequest, readResult]{
 				Call: func(keys []readRequest) []readResult {

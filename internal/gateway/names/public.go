@@ -122,15 +122,24 @@ func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
 			}
 			return snapshot, nil
 		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
-		case result := <-s.startPublicScan():
-			if result.Err != nil {
-				return nil, result.Err
-			}
+		if err := s.waitForPublicScan(ctx); err != nil {
+			return nil, err
 		}
 	}
+}
+
+func (s *Store) waitForPublicScan(ctx context.Context) (err error) {
+	if err := s.publicWaiters.beginWait(); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		err = fmt.Errorf("%w: %w", gateway.ErrUnavailable, ctx.Err())
+	case result := <-s.startPublicScan():
+		err = result.Err
+	}
+	s.publicWaiters.endWait(err == nil)
+	return err
 }
 
 // startPublicScan joins the scan in progress, if there is one.

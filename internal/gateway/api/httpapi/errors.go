@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
@@ -18,9 +19,16 @@ import (
 )
 
 const (
-	retryAfterSeconds = "1"
+	codeOverloaded = "overloaded"
 	// statusClientClosedRequest keeps abandoned requests apart from failures in the metrics.
 	statusClientClosedRequest = 499
+)
+
+// These header values are shared by all responses, and never modified.
+var (
+	jsonValue       = []string{"application/json"}
+	overloadedValue = []string{codeOverloaded}
+	retryAfterValue = []string{"1"}
 )
 
 var errorStatuses = []struct {
@@ -50,7 +58,7 @@ var errorStatuses = []struct {
 	{gateway.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{gateway.ErrIncompleteBody, http.StatusBadRequest, "incomplete_body"},
 	{gateway.ErrRefused, http.StatusServiceUnavailable, "upload_refused"},
-	{gateway.ErrOverloaded, http.StatusServiceUnavailable, "overloaded"},
+	{gateway.ErrOverloaded, http.StatusServiceUnavailable, codeOverloaded},
 	{gateway.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 	{names.ErrQuotaExceeded, http.StatusForbidden, "quota_exceeded"},
 	{auth.ErrForbidden, http.StatusForbidden, "forbidden"},
@@ -92,6 +100,9 @@ func (h *Handler) classifyError(current exchange, err error) *client.Error {
 
 // writeError answers with err and returns the status to record.
 func (h *Handler) writeError(current exchange, err error) int {
+	if refusal, ok := errors.AsType[admission.Refusal](err); ok && current.ctx.Err() == nil {
+		return h.writeRefusal(current, refusal)
+	}
 	if redirect.TryWrite(current.ctx, current.writer, err) {
 		return http.StatusTemporaryRedirect
 	}
@@ -100,7 +111,7 @@ func (h *Handler) writeError(current exchange, err error) int {
 	header.Set(client.ErrorCodeHeader, response.Code)
 	switch response.StatusCode {
 	case http.StatusServiceUnavailable:
-		header.Set("Retry-After", retryAfterSeconds)
+		header["Retry-After"] = retryAfterValue
 	case http.StatusUnsupportedMediaType:
 		header.Set("Accept-Encoding", "identity")
 	case http.StatusUnauthorized:
@@ -115,17 +126,39 @@ func (h *Handler) writeError(current exchange, err error) int {
 
 // writeJSON answers with value and returns status.
 func (h *Handler) writeJSON(current exchange, status int, value any) int {
+	return h.writeEncodedJSON(current, status, encodeJSON(value))
+}
+
+// encodedJSON is a response's body, with the value of its Content-Length.
+type encodedJSON struct {
+	body        []byte
+	lengthValue []string
+}
+
+func encodeJSON(value any) encodedJSON {
 	body, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode a response of type %T: %v", value, err))
 	}
-	body = append(body, '\n')
+	return encodedJSON{append(body, '\n'), []string{strconv.Itoa(len(body) + 1)}}
+}
+
+func (h *Handler) writeEncodedJSON(current exchange, status int, encoded encodedJSON) int {
 	header := current.writer.Header()
-	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header["X-Content-Type-Options"] = noSniffValue
+	header["Content-Type"], header["Content-Length"], header["X-Content-Type-Options"] = jsonValue, encoded.lengthValue, noSniffValue
 	current.writer.WriteHeader(status)
 	// A write fails only when the client is gone.
-	_, _ = h.newBodyWriter(current).Write(body)
+	_, _ = h.newBodyWriter(current).Write(encoded.body)
 	return status
+}
+
+// writeRefusal encodes each refusal once, because an overloaded gateway sends thousands in a second.
+func (h *Handler) writeRefusal(current exchange, refusal admission.Refusal) int {
+	encoded, ok := h.refusalBodies.Load(refusal)
+	if !ok {
+		encoded, _ = h.refusalBodies.LoadOrStore(refusal, encodeJSON(h.classifyError(current, refusal)))
+	}
+	header := current.writer.Header()
+	header[client.ErrorCodeHeader], header["Retry-After"] = overloadedValue, retryAfterValue
+	return h.writeEncodedJSON(current, http.StatusServiceUnavailable, encoded.(encodedJSON))
 }

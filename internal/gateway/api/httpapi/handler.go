@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -99,7 +100,7 @@ type operation struct {
 // route maps the methods of one path to operations. HEAD uses get.
 type route struct {
 	get, put, post, delete, options *operation
-	hasHash, hasKey                 bool
+	hasHash, hasKey, isMonitoring   bool
 	allow                           string
 }
 
@@ -117,8 +118,10 @@ type Handler struct {
 	gatewayIDValue    []string
 	blockLimiter      blockLimiter
 	redactor          httperror.Redactor
-	bulkRunner        names.BulkRunner
-	bulkMemory        httpbody.Budget
+	// refusalBodies maps an admission.Refusal to its encodedJSON.
+	refusalBodies sync.Map
+	bulkRunner    names.BulkRunner
+	bulkMemory    httpbody.Budget
 }
 
 // NewHandler returns a Handler and registers its metrics.
@@ -144,9 +147,9 @@ func NewHandler(config Config) *Handler {
 	addSubresource("copies", define("copies", auth.ActionMonitor, h.serveCopies))
 	h.fixedRoutes = map[string]*route{
 		filesPath:    {allow: "PUT", put: define("upload", auth.ActionWrite, h.serveUpload)},
-		"/v1/status": {allow: "GET, HEAD", get: define("status", auth.ActionMonitor, h.serveStatus)},
-		"/metrics":   {allow: "GET, HEAD", get: define("metrics", auth.ActionMonitor, h.serveMetrics)},
-		"/healthz":   {allow: "GET, HEAD", get: define("health", noAction, h.serveHealth)},
+		"/v1/status": {isMonitoring: true, allow: "GET, HEAD", get: define("status", auth.ActionMonitor, h.serveStatus)},
+		"/metrics":   {isMonitoring: true, allow: "GET, HEAD", get: define("metrics", auth.ActionMonitor, h.serveMetrics)},
+		"/healthz":   {isMonitoring: true, allow: "GET, HEAD", get: define("health", noAction, h.serveHealth)},
 	}
 	h.fileRoute.get.hasValidators = true
 	h.fileRoute.delete.honoursHeader = func(name string) bool { return strings.HasPrefix(name, "If-") }
@@ -168,6 +171,20 @@ func NewHandler(config Config) *Handler {
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.serveRequest(writer, request, nil)
+}
+
+// ServeRefusal is httpserver.Config.RefusalHandler. It still serves the routes that monitor the gateway.
+func (h *Handler) ServeRefusal(writer http.ResponseWriter, request *http.Request) {
+	if found := h.fixedRoutes[request.URL.Path]; found != nil && found.isMonitoring {
+		h.serveRequest(writer, request, nil)
+	} else {
+		h.serveRequest(writer, request, httperror.ErrNoConnections)
+	}
+}
+
+// serveRequest answers with refusal, unless that is nil, before it authenticates the request or asks the catalog.
+func (h *Handler) serveRequest(writer http.ResponseWriter, request *http.Request, refusal error) {
 	startTime := time.Now()
 	current := exchange{ctx: admission.WithForwardedClient(request), writer: writer, request: request, requestID: httperror.NewRequestID()}
 	// No cache may store a response, unless its operation replaces Cache-Control.
@@ -179,9 +196,13 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	status, metrics := 0, h.unroutedMetrics
 	operation, err := h.findOperation(&current)
-	err = cmp.Or(h.allowOrigin(&current), err)
+	if refusal == nil {
+		refusal = h.allowOrigin(&current)
+	}
 	if err == nil {
 		metrics = operation.metrics
+	}
+	if err = cmp.Or(refusal, err); err == nil {
 		if err = h.authorizeRequest(&current, operation); err == nil {
 			current.query, err = operation.checkRequest(request)
 		}

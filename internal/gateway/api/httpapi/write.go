@@ -56,7 +56,7 @@ func (h *Handler) serveDelete(current exchange) (int, error) {
 	}
 	switch {
 	case errors.Is(err, gateway.ErrDeletePending):
-		current.writer.Header().Set("Retry-After", retryAfterSeconds)
+		current.writer.Header()["Retry-After"] = retryAfterValue
 		message := h.redactor.RedactError(h.config.Logger, current.requestID, err, true)
 		return h.writeJSON(current, http.StatusAccepted, newError(http.StatusAccepted, "delete_pending", "%s", message)), nil
 	case errors.Is(err, gateway.ErrReferenced) && h.config.Names != nil:

@@ -17,6 +17,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 )
 
+// ErrNoConnections is the refusal of a request that would hold one of a server's last connections.
+const ErrNoConnections admission.Refusal = "gateway overloaded: running requests hold too many of its connections"
+
 // maxLogsPerSecond keeps an outage from writing a line for every request.
 const maxLogsPerSecond = 10
 

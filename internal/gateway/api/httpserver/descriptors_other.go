@@ -2,4 +2,5 @@
 
 package httpserver
 
-func getConnectionLimit() int { return defaultMaxConnections }
+// GetConnectionLimit returns the default of Config.MaxConnections.
+func GetConnectionLimit() int { return defaultMaxConnections }

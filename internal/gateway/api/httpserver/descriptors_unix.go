@@ -4,8 +4,8 @@ package httpserver
 
 import "golang.org/x/sys/unix"
 
-// getConnectionLimit leaves a fifth of the file descriptors to links and files, when both of a gateway's servers are full.
-func getConnectionLimit() int {
+// GetConnectionLimit returns the default of Config.MaxConnections. It leaves a fifth of the file descriptors to links and files, when both of a gateway's servers are full.
+func GetConnectionLimit() int {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return defaultMaxConnections

@@ -104,13 +104,13 @@ func (c *replayConn) sendRejection(status int) {
 
 // serveWithinLimit applies maxHeaderFields to the headers that no headerMeter saw whole: those of HTTP/2, and those
 // that were already buffered.
-func (s *Server) serveWithinLimit(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) serveWithinLimit(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
 	fieldCount := 1 // Host
 	for _, values := range request.Header {
 		fieldCount += len(values)
 	}
 	if fieldCount <= maxHeaderFields {
-		s.handler.ServeHTTP(writer, request)
+		handler.ServeHTTP(writer, request)
 		return
 	}
 	controller, deadline := http.NewResponseController(writer), time.Now().Add(s.standard.ReadHeaderTimeout)

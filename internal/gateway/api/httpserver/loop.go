@@ -13,8 +13,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 )
 
-// watchDelay is how long a request runs before a goroutine watches for its client to leave.
-const watchDelay = 50 * time.Millisecond
+// A goroutine watches for the client to leave once a request for a range has run for watchDelay, because players often
+// abandon those. Any other has wholeWatchDelay, within which most reads from peers end without that goroutine.
+const (
+	watchDelay      = 50 * time.Millisecond
+	wholeWatchDelay = 500 * time.Millisecond
+)
 
 var pastDeadline = time.Unix(1, 0)
 
@@ -25,6 +29,8 @@ type readLoop struct {
 	reader   *bufio.Reader
 	parser   readParser
 	response response
+	// clientContext is the parent of the requests' contexts.
+	clientContext context.Context
 	// isIdle is set while the loop waits for a request. Shutdown clears it to end the loop.
 	isIdle atomic.Bool
 
@@ -39,6 +45,7 @@ func newReadLoop(server *Server, conn net.Conn, buffers *bufio.ReadWriter) *read
 	l.conn.unreadBuffered(l.reader)
 	l.reader.Reset(l.conn)
 	l.response = response{conn: l.conn.Conn, draining: l.conn.entry.draining, header: http.Header{}, output: buffers.AvailableBuffer()}
+	l.clientContext = admission.WithClient(context.Background(), conn.RemoteAddr(), false)
 	l.watchTimer = time.AfterFunc(time.Hour, l.watchClient)
 	return l
 }
@@ -64,16 +71,23 @@ func (l *readLoop) serveRequests(first *http.Request) {
 
 // serveRequest reports whether the connection can serve another request.
 func (l *readLoop) serveRequest(request *http.Request) bool {
-	ctx, cancel := context.WithCancel(admission.WithClient(context.Background(), l.conn.RemoteAddr(), false))
+	ctx, cancel := context.WithCancel(l.clientContext)
 	defer cancel()
 	*request, l.cancelRequest = *request.WithContext(ctx), cancel
 	l.response.reset(request.Method == http.MethodHead)
 	l.isHandling.Store(true)
-	l.watchTimer.Reset(watchDelay)
+	if request.Header["Range"] != nil {
+		l.watchTimer.Reset(watchDelay)
+	} else {
+		l.watchTimer.Reset(wholeWatchDelay)
+	}
 	defer l.stopWatching()
-	l.conn.entry.beginRequest(request)
-	defer l.conn.entry.endRequest()
-	l.server.serveWithinLimit(&l.response, request)
+	handler := l.server.refusalHandler
+	if l.conn.entry.beginRequest(request) {
+		defer l.conn.entry.endRequest()
+		handler = l.server.handler
+	}
+	l.server.serveWithinLimit(handler, &l.response, request)
 	return l.response.finish()
 }
 

@@ -160,7 +160,9 @@ func (r *response) finish() bool {
 func (r *response) send(data []byte) error {
 	if r.err == nil && len(r.output)+len(data) > 0 {
 		_ = r.conn.SetWriteDeadline(r.deadline) // It fails only on a closed connection, which the write reports.
-		r.vector = append(r.vectorStorage[:0], r.output, data)
+		if r.vector = append(r.vectorStorage[:0], r.output); len(data) > 0 {
+			r.vector = append(r.vector, data)
+		}
 		if secure, ok := r.conn.(*tls.Conn); ok {
 			r.err = writeRecords(secure, func(output io.Writer) error { _, err := r.vector.WriteTo(output); return err })
 		} else {

@@ -41,6 +41,9 @@ const (
 type Config struct {
 	// Handler sets its own deadlines for the bodies of requests and responses.
 	Handler http.Handler
+	// RefusalHandler answers, without waiting, a request whose client holds too many connections with running requests. The
+	// default is Handler, whose connection may then be closed for a new one.
+	RefusalHandler http.Handler
 	// TLS, if not nil, enables HTTPS and HTTP/2.
 	TLS *tls.Config
 	// HeaderTimeout is the time that a client has for a request's header. The default is 15 s.
@@ -55,15 +58,15 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	handler  http.Handler
-	standard *http.Server
-	returned *returnListener
+	handler, refusalHandler http.Handler
+	standard                *http.Server
+	returned                *returnListener
 	// loops counts the connections that net/http does not have, and workers runs the handlers of HTTP/2.
 	loops       sync.WaitGroup
 	workers     goroutine.Pool
 	tlsConfig   *tls.Config
 	logger      *slog.Logger
-	connections connectionTable
+	connections *connectionTable
 	// headerBytes is headerMeter.sharedBytes.
 	headerBytes atomic.Int64
 	http2Budget *http2conn.Budget
@@ -83,7 +86,10 @@ func New(config Config) *Server {
 	s.draining, s.startDraining = context.WithCancel(s.stopping)
 	s.closed, s.closeLoops = context.WithCancel(context.Background())
 	context.AfterFunc(s.closed, s.workers.Close)
-	s.connections.maxCount, s.connections.entries = cmp.Or(config.MaxConnections, getConnectionLimit()), map[*connectionEntry]struct{}{}
+	s.connections = newConnectionTable(cmp.Or(config.MaxConnections, GetConnectionLimit()))
+	if s.refusalHandler = config.RefusalHandler; s.refusalHandler == nil {
+		s.refusalHandler = config.Handler
+	}
 	s.standard = &http.Server{
 		Handler:           http.HandlerFunc(s.dispatchRequest),
 		ReadHeaderTimeout: cmp.Or(config.HeaderTimeout, defaultHeaderTimeout),
@@ -172,12 +178,15 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) serveOnEntry(entry *connectionEntry, writer http.ResponseWriter, request *http.Request) {
-	entry.beginRequest(request)
-	defer entry.endRequest()
+	handler := s.refusalHandler
+	if entry.beginRequest(request) {
+		defer entry.endRequest()
+		handler = s.handler
+	}
 	if request.ProtoAtLeast(1, 1) {
-		s.serveWithinLimit(writer, request)
+		s.serveWithinLimit(handler, writer, request)
 	} else {
-		entry.runWithReset(func() { s.serveWithinLimit(writer, request) })
+		entry.runWithReset(func() { s.serveWithinLimit(handler, writer, request) })
 	}
 }
 

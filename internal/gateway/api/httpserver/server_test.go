@@ -160,7 +160,7 @@ func TestMixedRequestsOnOneConnection(t *testing.T) {
 				fmt.Fprintf(&stream, "&Content-Length=%d", expected.size)
 			}
 			if index%100 < 2 {
-				fmt.Fprintf(&stream, "&delay=%d", (watchDelay + 10*time.Millisecond).Milliseconds())
+				fmt.Fprintf(&stream, "&delay=%d", (wholeWatchDelay + 10*time.Millisecond).Milliseconds())
 			}
 			fmt.Fprintf(&stream, " HTTP/1.1\r\nHost: test\r\nX-Padding: %s\r\n", strings.Repeat("x", []int{1, 1, 1, 2000, 5000}[random.IntN(5)]))
 			// A body that looks like a request must not be served as one.

@@ -147,6 +147,15 @@ func (e *exchange) writeEmpty(status int) error {
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.serveRequest(writer, request, h.admitRequest)
+}
+
+// ServeRefusal is httpserver.Config.RefusalHandler.
+func (h *Handler) ServeRefusal(writer http.ResponseWriter, request *http.Request) {
+	h.serveRequest(writer, request, func(*exchange, time.Time) (*operation, error) { return nil, httperror.ErrNoConnections })
+}
+
+func (h *Handler) serveRequest(writer http.ResponseWriter, request *http.Request, admitRequest func(*exchange, time.Time) (*operation, error)) {
 	startTime := time.Now()
 	e := &exchange{ctx: admission.WithForwardedClient(request), writer: writer, request: request, requestID: httperror.NewRequestID(), xmlMemory: httpbody.Charge{Budget: &h.xmlMemory}}
 	defer e.xmlMemory.Release()
@@ -162,7 +171,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		e.body = httpbody.NewReader(writer, request, httpbody.DefaultStallTimeout)
 	}
 	operationName := "unknown"
-	found, err := h.admitRequest(e, startTime)
+	found, err := admitRequest(e, startTime)
 	if found != nil {
 		operationName = found.name
 	}

@@ -1,0 +1,72 @@
+package httpserver
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+func serveRefusal(writer http.ResponseWriter, _ *http.Request) {
+	writer.WriteHeader(http.StatusServiceUnavailable)
+}
+
+func TestWaitingRequestsLeaveConnectionsForRefusals(t *testing.T) {
+	const maxConnections = 64
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		var waitingCount atomic.Int64
+		handler := newHandler(func(http.ResponseWriter, *http.Request) { waitingCount.Add(1); <-release })
+		server := startServerOn(t, testutil.NewPipeListener(), Config{
+			Handler: handler, RefusalHandler: http.HandlerFunc(serveRefusal), MaxConnections: maxConnections,
+		}, false)
+		var waitingConns []testConn
+		for index := range 3 * maxConnections {
+			conn := server.dial()
+			conn.sendRead("/special")
+			if synctest.Wait(); int(waitingCount.Load()) > index {
+				waitingConns = append(waitingConns, conn)
+				continue
+			}
+			// A refusal keeps its connection, in both servers of HTTP/1.
+			conn.receive("GET", http.StatusServiceUnavailable)
+			_, _ = io.WriteString(conn, "DELETE /special HTTP/1.1\r\nHost: test\r\n\r\n")
+			conn.receive("DELETE", http.StatusServiceUnavailable)
+		}
+		if count := len(waitingConns); count < maxConnections*3/4 || count > maxConnections*7/8 {
+			t.Errorf("%d of %d connections have a running request; expected 3/4 to 7/8", count, maxConnections)
+		}
+		close(release)
+		for _, conn := range waitingConns {
+			conn.receive("GET", http.StatusOK)
+		}
+		synctest.Wait()
+		server.dialReadLoop()
+	})
+}
+
+func TestNewConnectionsReplaceRecentOnesSlowly(t *testing.T) {
+	const maxConnections, newCount = 16, 100
+	synctest.Test(t, func(t *testing.T) {
+		server := startServerOn(t, testutil.NewPipeListener(), Config{Handler: http.HandlerFunc(serveContent), MaxConnections: maxConnections}, false)
+		measureDials := func(count int) time.Duration {
+			startTime := time.Now()
+			for range count {
+				server.dialReadLoop()
+			}
+			return time.Since(startTime)
+		}
+		measureDials(maxConnections)
+		time.Sleep(minIdleTime)
+		if duration := measureDials(maxConnections); duration != 0 {
+			t.Errorf("replacing idle connections took %v; expected no wait", duration)
+		}
+		if duration := measureDials(newCount); duration != newCount*evictionInterval {
+			t.Errorf("replacing %d recent connections took %v; expected %v each", newCount, duration, evictionInterval)
+		}
+	})
+}
