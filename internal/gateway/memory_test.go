@@ -46,8 +46,12 @@ func TestGatewaysWithoutResponseMemoryDoNotDeadlock(t *testing.T) {
 
 // startSlowDownloads uses up the window memory with downloads of length bytes from peer 1, until the test's cleanup.
 func startSlowDownloads(t *testing.T, c *mockCluster, g *Gateway, length int64, count int) {
-	video := c.addFile(100, 2*maxBufferedBytes, 1)
 	g.reader.WindowMemory = semaphore.NewWeighted(windowPartBytes)
+	startDownloadsFromSlowHolder(t, c, g, length, count)
+}
+
+func startDownloadsFromSlowHolder(t *testing.T, c *mockCluster, g *Gateway, length int64, count int) {
+	video := c.addFile(100, 2*maxBufferedBytes, 1)
 	c.peers[0].uplink.Store(20_000)
 	var downloads sync.WaitGroup
 	t.Cleanup(func() {
@@ -77,6 +81,30 @@ func TestSlowDownloadsDelayNoPhoto(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowDownloadsDelayNoCachedDownload(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, maxBufferedBytes+1, 2)
+		content, err := g.Read(t.Context(), file.sha256, 0, -1)
+		testutil.RequireNoError(t, err)
+		defer content.Close()
+		startSlowDownloads(t, c, g, -1, 1)
+		startedAt := time.Now()
+		if expectRead(t, g, file, nil); time.Since(startedAt) > time.Second {
+			t.Errorf("a download that is on the disk took %v; expected at most 1s", time.Since(startedAt))
+		}
+	})
+}
+
+func TestSlowDownloadsLeaveWindowMemoryToOthers(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		startDownloadsFromSlowHolder(t, c, g, -1, 64)
+		startedAt := time.Now()
+		if expectRead(t, g, c.addFile(1, maxBufferedBytes+1, 2), nil); time.Since(startedAt) > time.Second {
+			t.Errorf("a download from a fast holder took %v; expected at most 1s", time.Since(startedAt))
+		}
+	})
 }
 
 func TestWaitForWindowMemoryEnds(t *testing.T) {

@@ -24,7 +24,6 @@ SETUP_FAILURE_EXIT_CODE = 2
 
 # Each prerequisite is a shell command that succeeds if the machine has it. It runs in an empty directory.
 TMPFS = "unshare --mount mount -t tmpfs tmpfs ."
-LOOP_DISK = "truncate -s 16M image && mkfs.ext4 -q image && mkdir disk && unshare --mount mount -o loop image disk"
 TRAFFIC_CONTROL = "unshare --net sh -c 'ip link set lo up && tc qdisc add dev lo root htb && tc qdisc replace dev lo root tbf rate 1mbit burst 4k latency 1s'"
 
 # The symptom is a regular expression for the script's output. The slowest scripts come first.
@@ -35,9 +34,7 @@ SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
     "full_coordinator_disk_floods_network": (r"FAULT: \d+ Mbit/s of duplicates", TMPFS),
     "idle_gateway_refuses_reads_after_overload": (r"[1-9]\d* of \d+ reads were refused", "true"),
     "refusals_prolong_upload_overload": (r"[1-9]\d* uploads were refused", TRAFFIC_CONTROL),
-    "cancelled_downloads_fill_disk_and_stop_catalog": (r"log store has failed.*no space left", LOOP_DISK),
     "slow_queued_holder_gets_503": (r"[1-9]\d* of \d+ reads were refused", TRAFFIC_CONTROL),
-    "slow_downloads_block_cached_download": (r"the cached download's result after", "true"),
     "slow_readers_exhaust_memory": (r"the gateway's resident memory reached", "openssl version"),
     "restarted_gateways_serve_nothing": (r"served: False", "true"),
 }

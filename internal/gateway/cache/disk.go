@@ -29,12 +29,17 @@ type Disk struct {
 	directory string
 	policy    policy
 	// guard runs every operation after OpenDisk. None starts during a stall, so a late write cannot reach a reused slot.
-	guard               fsutil.StallGuard
-	space               atomic.Pointer[diskSpace]
-	reads, offers, pins admission.Budget
-	errorCount          atomic.Int64
+	guard        fsutil.StallGuard
+	measureSpace func() *diskSpace
+	space        atomic.Pointer[diskSpace]
+	// grantedBytes sums the lengths of the calls of WriteWithinSpace, and finishedBytes of those that have written.
+	grantedBytes, finishedBytes atomic.Int64
+	reads, offers, pins         admission.Budget
+	errorCount                  atomic.Int64
 	// hasGarbage wakes Run.
 	hasGarbage chan struct{}
+	// erasureLock has an element while eraseGarbage runs.
+	erasureLock chan struct{}
 
 	mutex sync.Mutex
 	// index is replaced when its files have been removed.
@@ -48,6 +53,7 @@ func OpenDisk(directory string, capacityBytes int64) (*Disk, error) {
 	}
 	d := &Disk{
 		directory: directory, policy: newPolicy(capacityBytes), guard: fsutil.StallGuard{Timeout: stallTimeout}, hasGarbage: make(chan struct{}, 1),
+		measureSpace: func() *diskSpace { return measureSpace(directory) }, erasureLock: make(chan struct{}, 1),
 		reads: admission.Budget{Limit: maxConcurrentReads}, offers: admission.Budget{Limit: maxConcurrentOffers}, pins: admission.Budget{Limit: maxConcurrentPins},
 	}
 	files, err := openSlotFiles(directory)
@@ -116,17 +122,23 @@ func (d *Disk) Offer(key Key, cipher *crypt.FileCipher, plain []byte, cost float
 	if d.guard.IsStalled() || d.relieveShortage(1) {
 		return
 	}
-	var pin Pin
 	r := newRecord(key, len(plain), cost)
-	d.editIndex(func(x *index) {
-		if _, isPresent := x.slots[r.id]; !isPresent && x.evictFor(r) {
-			pin = d.newPin(x, x.addEntry(r), key)
-			x.cacheEntry(pin.slot)
+	// A failure costs only a later hit.
+	_ = d.WriteWithinSpace(r.getDiskBytes(), func() (err error) {
+		var pin Pin
+		d.editIndex(func(x *index) {
+			if _, isPresent := x.slots[r.id]; !isPresent && x.evictFor(r) {
+				pin = d.newPin(x, x.addEntry(r), key)
+				x.cacheEntry(pin.slot)
+			}
+		})
+		if pin.disk != nil {
+			if err = pin.writeSegment(r, cipher, plain); err == nil {
+				pin.Cancel()
+			}
 		}
+		return err
 	})
-	if pin.disk != nil && pin.writeSegment(r, cipher, plain) == nil {
-		pin.Cancel()
-	}
 }
 
 // SetHashed notes that the segments of chunks were part of a whole read that had the expected SHA-256. The note is
@@ -162,6 +174,12 @@ func (d *Disk) DropFile(id crypt.FileID) {
 // GetCachedBytes returns the disk space of the cached segments.
 func (d *Disk) GetCachedBytes() (size int64) {
 	d.editIndex(func(x *index) { size = x.cachedBytes })
+	return size
+}
+
+// GetPinnedBytes returns the disk space of the segments that cannot be removed.
+func (d *Disk) GetPinnedBytes() (size int64) {
+	d.editIndex(func(x *index) { size = x.pinnedBytes })
 	return size
 }
 

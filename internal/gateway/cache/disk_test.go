@@ -17,6 +17,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
@@ -56,9 +57,19 @@ func openDiskIn(t testing.TB, directory string, capacityBytes int64) *Disk {
 	testutil.RequireNoError(t, err)
 	files := disk.index.files
 	t.Cleanup(func() { _ = files.closeFiles() })
-	disk.space.Store(&diskSpace{1 << 30, 1 << 30, time.Now().Add(time.Hour)})
+	setSpace(disk, 1<<30, 1<<30)
 	return disk
 }
+
+// setSpace fixes the result of the disk's measurements.
+func setSpace(disk *Disk, freeBytes, totalBytes int64) {
+	disk.measureSpace = func() *diskSpace {
+		return &diskSpace{freeBytes: freeBytes, totalBytes: totalBytes, measuredAt: time.Now()}
+	}
+	disk.space.Store(nil)
+}
+
+func writeNothing() error { return nil }
 
 func runDisk(t *testing.T, disk *Disk) {
 	var running sync.WaitGroup
@@ -223,7 +234,7 @@ func TestCheckSpaceCountsExactlyTheUnpinnedSegments(t *testing.T) {
 			return pin
 		}
 		pinSegment().Release(true)
-		disk.space.Store(&diskSpace{measuredAt: time.Now().Add(time.Hour)})
+		setSpace(disk, 0, 0)
 		if err := disk.CheckSpace(smallBytes); err != nil {
 			t.Errorf("capacity %d: a full disk with a retained segment returned %v", capacityBytes, err)
 		}
@@ -232,7 +243,9 @@ func TestCheckSpaceCountsExactlyTheUnpinnedSegments(t *testing.T) {
 			t.Errorf("capacity %d: a full disk with a pinned segment returned %v; expected %v", capacityBytes, err, ErrNoSpace)
 		}
 		pin.Release(true)
-		testutil.RequireNoError(t, disk.ReclaimSpace(smallBytes))
+		if err := disk.WriteWithinSpace(smallBytes, writeNothing); (err == nil) != fsutil.CanPunchHoles {
+			t.Errorf("capacity %d: a write in place of the retained segment returned %v", capacityBytes, err)
+		}
 	}
 }
 
@@ -242,16 +255,15 @@ func TestRetainedPartEndsWithDeleteExpiryOrLowSpace(t *testing.T) {
 	for name, endRetention := range map[string]func(*Disk){
 		"delete":   func(disk *Disk) { disk.DropFile(key.ID) },
 		"expiry":   func(disk *Disk) { disk.index.expireRetentions(time.Now().Add(partRetentionTime)) },
-		"transfer": func(disk *Disk) { testutil.RequireNoError(t, disk.ReclaimSpace(1)) },
+		"transfer": func(disk *Disk) { _ = disk.WriteWithinSpace(1, writeNothing) },
 		"offer":    func(disk *Disk) { disk.Offer(otherKey, cipher, []byte{1}, 1) },
 	} {
-		disk, measuredAt := openTestDisk(t, SegmentBytes), time.Now().Add(time.Hour)
-		disk.space.Store(&diskSpace{1 << 30, 1 << 30, measuredAt})
+		disk := openTestDisk(t, SegmentBytes)
 		testutil.RequireNoError(t, disk.RetainPart(key, cipher, []byte{1}))
 		if disk.index.expireRetentions(time.Now().Add(time.Hour)); disk.Get(key, cipher) == nil || disk.GetCachedBytes() != 0 {
 			t.Fatal("after an hour, the part is missing or uses the cache's capacity")
 		}
-		disk.space.Store(&diskSpace{0, 1 << 30, measuredAt})
+		setSpace(disk, 1<<20, reservedDivisor<<20)
 		if err := disk.RetainPart(otherKey, cipher, []byte{1}); !errors.Is(err, ErrNoSpace) {
 			t.Errorf("RetainPart on a full disk returned %v; expected %v", err, ErrNoSpace)
 		}
@@ -265,7 +277,7 @@ func TestCacheShrinksWhileSpaceIsLow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := openTestDisk(t, 100*smallBytes)
 		setShortage := func(blockCount int64) {
-			disk.space.Store(&diskSpace{1<<20 - blockCount*smallBytes, lowSpaceDivisor << 20, time.Now().Add(time.Hour)})
+			setSpace(disk, 1<<20-blockCount*smallBytes, lowSpaceDivisor<<20)
 		}
 		transferSegments := func(first, count int) {
 			for number := range count {

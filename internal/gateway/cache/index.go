@@ -229,6 +229,25 @@ func (x *index) collectIfUnused(slot int32) {
 	}
 }
 
+// discardBytes turns segments into garbage until length bytes are unused. It takes parts first, then with
+// endsRetentions the retained segments of reads, and then cached ones.
+func (x *index) discardBytes(length int64, endsRetentions bool) {
+	defer x.discardSpareSlots()
+	for x.unusedBytes < length {
+		switch {
+		case x.partRetentions.Len() > 0:
+			x.expireOldestRetention(&x.partRetentions)
+		case x.retentions.Len() > 0 && endsRetentions:
+			x.expireOldestRetention(&x.retentions)
+		case len(x.cached) > 0:
+			victim, _ := x.selectVictim()
+			x.evictEntry(victim)
+		default:
+			return
+		}
+	}
+}
+
 func (x *index) discardSpareSlots() {
 	x.garbageSlots, x.spareSlots = append(x.garbageSlots, x.spareSlots...), x.spareSlots[:0]
 }

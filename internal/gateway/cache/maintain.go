@@ -41,6 +41,7 @@ func (d *Disk) Run(done <-chan struct{}) {
 				x.discardSpareSlots()
 			})
 			d.relieveShortage(math.MaxInt64)
+			d.restoreReserve()
 		case <-done:
 			for _, x := range append(replaced, d.index) {
 				_ = d.guard.Run(x.files.closeFiles) // Nothing is synced, so a failure loses nothing.
@@ -57,8 +58,10 @@ func (d *Disk) reportGarbage() {
 	}
 }
 
-// eraseGarbage erases a batch of slots. hasMore is false once none remains or the disk has stalled.
+// eraseGarbage erases a batch of slots, after any batch in progress. hasMore is false once none remains or the disk has stalled.
 func (d *Disk) eraseGarbage() (erasedBytes int64, hasMore bool) {
+	d.erasureLock <- struct{}{}
+	defer func() { <-d.erasureLock }()
 	var erased *index
 	diskBytesBySlot := map[int32]int64{}
 	d.editIndex(func(x *index) {
@@ -70,19 +73,21 @@ func (d *Disk) eraseGarbage() (erasedBytes int64, hasMore bool) {
 	if len(diskBytesBySlot) == 0 {
 		return 0, false
 	}
-	err := d.guard.Run(func() (err error) {
+	space := d.space.Load()
+	err := d.guard.Run(func() error {
 		for slot, diskBytes := range diskBytesBySlot {
-			err = errors.Join(err, erased.files.eraseSlot(slot, diskBytes))
+			if erased.files.eraseSlot(slot, diskBytes) && space != nil {
+				space.erasedBytes.Add(diskBytes)
+			}
 		}
-		return err
+		return nil
 	})
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if errors.Is(err, fsutil.ErrStalled) {
+	if err != nil {
 		erased.garbageSlots = slices.AppendSeq(erased.garbageSlots, maps.Keys(diskBytesBySlot))
 		return 0, false
 	}
-	// A slot that could not be erased is overwritten by its next segment.
 	for slot, diskBytes := range diskBytesBySlot {
 		erased.emptySlots, erasedBytes = append(erased.emptySlots, slot), erasedBytes+diskBytes
 	}

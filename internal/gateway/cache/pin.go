@@ -64,26 +64,35 @@ func (d *Disk) Pin(key Key, cipher *crypt.FileCipher, plain []byte, cost float32
 		return Pin{}, fmt.Errorf("the gateway's disk has %d unfinished writes", maxConcurrentPins)
 	}
 	defer d.pins.Release(1)
-	if !d.Contains(key) {
-		d.relieveShortage(int64(len(plain)))
-		if err := d.ReclaimSpace(int64(len(plain))); err != nil {
-			return Pin{}, err
-		}
+	r := newRecord(key, len(plain), cost)
+	if pin, isWritten := d.pinRecord(key, r, false); isWritten {
+		return pin, nil
 	}
+	d.relieveShortage(int64(len(plain)))
 	var pin Pin
-	r, isWritten := newRecord(key, len(plain), cost), false
+	err := d.WriteWithinSpace(r.getDiskBytes(), func() error {
+		var isWritten bool
+		if pin, isWritten = d.pinRecord(key, r, true); isWritten {
+			return nil
+		}
+		return pin.writeSegment(r, cipher, plain)
+	})
+	return pin, err
+}
+
+// pinRecord pins a segment that is written, and with mayWrite also one that the caller must write.
+func (d *Disk) pinRecord(key Key, r record, mayWrite bool) (pin Pin, isWritten bool) {
 	d.editIndex(func(x *index) {
 		slot, ok := x.slots[r.id]
+		if isWritten = ok && x.entries[slot].isWritten; !isWritten && !mayWrite {
+			return
+		}
 		if !ok {
 			slot = x.addEntry(r)
 		}
-		e := &x.entries[slot]
-		pin, e.cost, isWritten = d.newPin(x, slot, key), max(e.cost, r.cost), e.isWritten
+		pin, x.entries[slot].cost = d.newPin(x, slot, key), max(x.entries[slot].cost, r.cost)
 	})
-	if isWritten {
-		return pin, nil
-	}
-	return pin, pin.writeSegment(r, cipher, plain)
+	return pin, isWritten
 }
 
 // writeSegment ends the pin if it fails. A concurrent writer of the slot writes the same bytes.
@@ -176,6 +185,15 @@ func (d *Disk) EndRetention(key Key) {
 	d.editIndex(func(x *index) {
 		if slot, ok := x.slots[key.getSegmentID()]; ok && x.retentionsBySlot[slot] != nil {
 			x.settleEntry(slot, false)
+		}
+	})
+}
+
+// RenewRetention keeps a segment for RetentionTime from now, if the disk has it.
+func (d *Disk) RenewRetention(key Key) {
+	d.editIndex(func(x *index) {
+		if slot, ok := x.findWritten(key.getSegmentID()); ok {
+			x.settleEntry(slot, true)
 		}
 	})
 }

@@ -150,12 +150,15 @@ func (f *slotFiles) readCachedSlot(slot int32, sealed []byte) bool {
 	return file.ReadCached(sealed, offset)
 }
 
-// eraseSlot frees a slot's space. If the file system cannot, it overwrites diskBytes of it.
-func (f *slotFiles) eraseSlot(slot int32, diskBytes int64) (err error) {
-	if file, offset := f.locateSlot(slot); fsutil.PunchHole(file, offset, slotBytes) != nil {
-		_, err = file.WriteAt(make([]byte, diskBytes), offset)
+// eraseSlot reports whether it has freed a slot's space. If the file system cannot, it overwrites diskBytes of it.
+// After a failure, the slot's next segment overwrites it.
+func (f *slotFiles) eraseSlot(slot int32, diskBytes int64) (isFreed bool) {
+	file, offset := f.locateSlot(slot)
+	if isFreed = fsutil.PunchHole(file, offset, slotBytes) == nil; !isFreed {
+		_, _ = file.WriteAt(make([]byte, diskBytes), offset)
 	}
-	return errors.Join(err, f.writeRecord(slot, make([]byte, recordBytes)))
+	_ = f.writeRecord(slot, make([]byte, recordBytes))
+	return isFreed
 }
 
 // countRecords returns 0 for an index file that cannot be examined.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
@@ -14,7 +15,7 @@ const (
 	// The cache shrinks while less than a twentieth of the disk, and less than maxLowSpaceBytes, is free.
 	lowSpaceDivisor  = 20
 	maxLowSpaceBytes = 8 << 30
-	// Transfers leave a hundredth of the disk free, and at most maxReservedBytes.
+	// All writes leave a reserve for the log store: a hundredth of the disk, and at most maxReservedBytes.
 	reservedDivisor  = 100
 	maxReservedBytes = 1 << 30
 	spaceLifetime    = 50 * time.Millisecond
@@ -26,6 +27,10 @@ var ErrNoSpace = errors.New("the gateway's disk is full")
 type diskSpace struct {
 	freeBytes, totalBytes int64
 	measuredAt            time.Time
+	// finishedBytes is Disk.finishedBytes from before the measurement, which includes those writes.
+	finishedBytes int64
+	// erasedBytes were freed by erasures that began after the measurement.
+	erasedBytes atomic.Int64
 }
 
 // measureSpace reports no free space for a disk that cannot be measured.
@@ -47,20 +52,26 @@ func (s *diskSpace) getShortageBytes() int64 {
 
 func (s *diskSpace) isLow() bool { return s.getShortageBytes() > 0 }
 
-func (s *diskSpace) getUsableBytes() int64 {
-	return s.freeBytes - min(s.totalBytes/reservedDivisor, maxReservedBytes)
+// computeUsableBytes returns the free space beyond the reserve. It counts every write that space may not include.
+func (d *Disk) computeUsableBytes(space *diskSpace) int64 {
+	freeBytes := space.freeBytes + space.erasedBytes.Load() - (d.grantedBytes.Load() - space.finishedBytes)
+	return freeBytes - min(space.totalBytes/reservedDivisor, maxReservedBytes)
 }
 
-// getSpace returns the last measurement of a stalled disk.
-func (d *Disk) getSpace() *diskSpace {
+func (d *Disk) getSpace() *diskSpace { return d.getRecentSpace(spaceLifetime) }
+
+// getRecentSpace returns a measurement of at most maxAge, or the last one of a stalled disk.
+func (d *Disk) getRecentSpace(maxAge time.Duration) *diskSpace {
 	space := d.space.Load()
-	if space != nil && time.Since(space.measuredAt) <= spaceLifetime {
+	if space != nil && time.Since(space.measuredAt) < maxAge {
 		return space
 	}
 	var measured *diskSpace
-	if d.guard.Run(func() error { measured = measureSpace(d.directory); return nil }) != nil {
+	finishedBytes := d.finishedBytes.Load()
+	if d.guard.Run(func() error { measured = d.measureSpace(); return nil }) != nil {
 		return cmp.Or(space, &diskSpace{})
 	}
+	measured.finishedBytes = finishedBytes
 	d.space.Store(measured)
 	return measured
 }
@@ -69,52 +80,54 @@ func (d *Disk) getSpace() *diskSpace {
 // as it lacks, but stops after maxBytes.
 func (d *Disk) relieveShortage(maxBytes int64) bool {
 	shortageBytes := d.getSpace().getShortageBytes()
-	if shortageBytes > 0 && !d.guard.IsStalled() {
-		d.freeBytes(min(shortageBytes, maxBytes), false)
+	if length := min(shortageBytes, maxBytes); length > 0 && !d.guard.IsStalled() {
+		d.editIndex(func(x *index) { x.discardBytes(length, false) })
+		for erasedBytes := int64(1); erasedBytes > 0 && length > 0; length -= erasedBytes {
+			erasedBytes, _ = d.eraseGarbage()
+		}
 	}
 	return shortageBytes > 0
 }
 
-// freeBytes reports whether it has returned length bytes to the file system. It takes unused slots first, then parts,
-// then with endsRetentions the retained segments of reads, and then cached ones.
-func (d *Disk) freeBytes(length int64, endsRetentions bool) (isFreed bool) {
-	d.editIndex(func(x *index) {
-		for isFreed = true; x.unusedBytes < length && isFreed; {
-			switch {
-			case x.partRetentions.Len() > 0:
-				x.expireOldestRetention(&x.partRetentions)
-			case x.retentions.Len() > 0 && endsRetentions:
-				x.expireOldestRetention(&x.retentions)
-			case len(x.cached) > 0:
-				victim, _ := x.selectVictim()
-				x.evictEntry(victim)
-			default:
-				isFreed = false
-			}
+// restoreReserve removes segments that are not pinned until the reserve and all granted writes fit, and reports whether they do.
+func (d *Disk) restoreReserve() bool {
+	for {
+		missingBytes := -d.computeUsableBytes(d.getSpace())
+		if missingBytes <= 0 {
+			return true
 		}
-		x.discardSpareSlots()
-	})
-	for erasedBytes := int64(1); erasedBytes > 0 && length > 0; length -= erasedBytes {
-		erasedBytes, _ = d.eraseGarbage()
+		if d.guard.IsStalled() {
+			return false
+		}
+		var hasUnusedSlots bool
+		d.editIndex(func(x *index) {
+			x.discardBytes(missingBytes, true)
+			hasUnusedSlots = x.unusedBytes > 0
+		})
+		if !hasUnusedSlots {
+			return d.computeUsableBytes(d.getRecentSpace(0)) >= 0
+		}
+		d.eraseGarbage()
 	}
-	return isFreed
 }
 
 // CheckSpace fails with ErrNoSpace if length bytes would not fit even after the removal of every segment that is not pinned.
 func (d *Disk) CheckSpace(length int64) error {
-	var unpinnedBytes int64
-	d.editIndex(func(x *index) { unpinnedBytes = x.totalBytes + x.unusedBytes - x.pinnedBytes })
-	if usableBytes := d.getSpace().getUsableBytes() + unpinnedBytes; length > usableBytes {
+	unpinnedBytes := -d.GetPinnedBytes()
+	d.editIndex(func(x *index) { unpinnedBytes += x.totalBytes + x.unusedBytes })
+	if usableBytes := d.computeUsableBytes(d.getSpace()) + unpinnedBytes; length > usableBytes {
 		return fmt.Errorf("%w: the request needs %d bytes, and %d are free", ErrNoSpace, length, max(usableBytes, 0))
 	}
 	return nil
 }
 
-// ReclaimSpace precedes a write of length bytes for a transfer. If the disk is full, it removes as many bytes of
-// retained and cached segments, or fails with ErrNoSpace.
-func (d *Disk) ReclaimSpace(length int64) error {
-	if d.getSpace().getUsableBytes() < length && !d.freeBytes(length, true) {
+// WriteWithinSpace calls write, which adds at most length bytes to the disk, if that leaves the reserve free. It removes
+// retained and cached segments as needed, or fails with ErrNoSpace. Every write of the cache and the spool passes here.
+func (d *Disk) WriteWithinSpace(length int64, write func() error) error {
+	if d.grantedBytes.Add(length); !d.restoreReserve() {
+		d.grantedBytes.Add(-length)
 		return ErrNoSpace
 	}
-	return nil
+	defer d.finishedBytes.Add(length)
+	return write()
 }

@@ -43,7 +43,7 @@ const (
 	sourceHolders
 )
 
-// piece is consecutive chunks of a response, which are in buffer or else in pin.
+// piece is consecutive chunks of a response, which are in buffer or else in pin. One that was sent from the disk has neither.
 type piece struct {
 	chunks crypt.ChunkRange
 	buffer *cache.Buffer
@@ -116,9 +116,13 @@ func (c *Content) checkHash(digest hash.Hash) error {
 	return fmt.Errorf("%w: the stored content has SHA-256 %x; expected %x", fetch.ErrUnavailable, actual, c.file.SHA256)
 }
 
-// WriteTo writes the whole response to writer.
+// WriteTo writes the whole response to writer. A slow writer pins only the segments that it has not yet taken.
 func (c *Content) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
-	for _, p := range c.pieces {
+	return c.writePieces(writer, false)
+}
+
+func (c *Content) writePieces(writer io.Writer, keepsPins bool) (writtenBytes int64, err error) {
+	for index, p := range c.pieces {
 		buffer := p.buffer
 		if buffer == nil {
 			if buffer, err = c.readPinned(p); err != nil {
@@ -132,6 +136,10 @@ func (c *Content) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		if writtenBytes += int64(count); err != nil {
 			c.hasFailedWrite = true
 			return writtenBytes, err
+		}
+		if p.pin != (cache.Pin{}) && !keepsPins {
+			p.pin.Release(true)
+			c.pieces[index].pin = cache.Pin{}
 		}
 	}
 	return writtenBytes, nil
@@ -147,10 +155,15 @@ func (c *Content) Close() {
 // releasePieces keeps the segments on disk for a retry if isUnfinished.
 func (c *Content) releasePieces(isUnfinished bool) {
 	for _, p := range c.pieces {
-		if p.pin != (cache.Pin{}) {
+		switch {
+		case p.pin != (cache.Pin{}):
 			p.pin.Release(isUnfinished)
-		} else if p.buffer != nil {
+		case p.buffer != nil:
 			p.buffer.Release()
+		case isUnfinished:
+			c.reader.Disk.RenewRetention(cache.GetKey(c.file.ID, p.chunks))
+		default:
+			c.reader.Disk.EndRetention(cache.GetKey(c.file.ID, p.chunks))
 		}
 	}
 	if c.reservedBytes > 0 {

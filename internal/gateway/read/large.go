@@ -63,7 +63,7 @@ func (c *Content) buildOnDisk(ctx context.Context) error {
 		return err
 	}
 	// A segment was damaged or evicted meanwhile, and has been replaced.
-	if _, err := c.WriteTo(digest); err != nil {
+	if _, err := c.writePieces(digest, true); err != nil {
 		return err
 	}
 	return c.checkHash(digest)
@@ -76,7 +76,7 @@ func (c *Content) pinRange(ctx context.Context, rest crypt.ChunkRange, digest ha
 	for window := []*part(nil); len(window) > 0 || err == nil && rest.First < rest.End; {
 		if next := rest.GetPrefix(partChunks); err == nil && rest.First < rest.End && len(window) < windowPartCount {
 			// Only a response that holds no window memory waits for it, so responses cannot deadlock.
-			pool, err := c.acquireWindowMemory(ctx, next.GetPlainLength(c.FileSize), len(window) == 0)
+			pool, err := c.acquireWindowMemory(ctx, next, len(window) == 0)
 			if err != nil {
 				return err
 			}
@@ -96,7 +96,7 @@ func (c *Content) pinRange(ctx context.Context, rest crypt.ChunkRange, digest ha
 			}
 			err = cmp.Or(err, c.keepPiece(p))
 		}
-		if oldest.pool.Release(oldest.reservedBytes); err != nil {
+		if c.reader.releaseWindowMemory(oldest.pool, oldest.reservedBytes); err != nil {
 			cancel()
 		} else {
 			c.permit.AddProgress(oldest.reservedBytes)
@@ -183,10 +183,12 @@ func (c *Content) keepPiece(p piece) error {
 	return nil
 }
 
-// readPinned loads a segment again if the disk has damaged it since its verification.
+// readPinned loads a segment again if its pin has ended, or the disk has damaged it since its verification.
 func (c *Content) readPinned(p piece) (*cache.Buffer, error) {
-	if buffer := p.pin.Read(c.cipher); buffer != nil {
-		return buffer, nil
+	if p.pin != (cache.Pin{}) {
+		if buffer := p.pin.Read(c.cipher); buffer != nil {
+			return buffer, nil
+		}
 	}
 	for startedAt := time.Now(); ; {
 		c.Terms = fetch.Terms{Deadline: time.Now().Add(deadlineBase), IsContinuation: true}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
 
 // A response waits for its client in response memory, which is never waited for. One that does not fit goes to the
@@ -20,6 +21,10 @@ const (
 	// Downloads use only windowMemoryBytes, so slow ones delay no photo.
 	windowMemoryBytes      = 512 << 20
 	photoWindowMemoryBytes = 64 << 20
+	// A cached part waits for no holder, so it has a pool that slow holders cannot occupy.
+	cachedWindowMemoryBytes = 64 << 20
+	// A response loads several parts at a time only while all responses use at most maxParallelWindowBytes.
+	maxParallelWindowBytes = windowMemoryBytes / 2
 	// windowMemoryTimeout bounds the wait for the memory of one part.
 	windowMemoryTimeout = 30 * time.Second
 )
@@ -51,25 +56,54 @@ func (c *Content) tryAcquireResponseMemory(size int64) bool {
 	return true
 }
 
-// acquireWindowMemory returns the pool from which it took size bytes. Without mayWait, that is nil if none is free.
-func (c *Content) acquireWindowMemory(ctx context.Context, size int64, mayWait bool) (*semaphore.Weighted, error) {
-	pool := c.reader.WindowMemory
-	if pool.TryAcquire(size) {
-		return pool, nil
-	}
-	if !mayWait {
+// acquireWindowMemory returns the pool from which it took the length of chunks. If the response holds other parts, so
+// that mayWait is false, the pool can be nil.
+func (c *Content) acquireWindowMemory(ctx context.Context, chunks crypt.ChunkRange, mayWait bool) (pool *semaphore.Weighted, err error) {
+	r, size := c.reader, chunks.GetPlainLength(c.FileSize)
+	switch {
+	case !mayWait && r.usedWindowBytes.Load()+size > maxParallelWindowBytes:
 		return nil, nil
+	case r.WindowMemory.TryAcquire(size):
+		pool = r.WindowMemory
+	case !mayWait:
+		return nil, nil
+	default:
+		pool = c.selectWindowPool(ctx, chunks)
+		if err := waitForWindowMemory(ctx, pool, size); err != nil {
+			return nil, err
+		}
 	}
-	if !c.isDownload() {
-		pool = c.reader.photoWindowMemory
+	r.usedWindowBytes.Add(size)
+	return pool, nil
+}
+
+func (r *Reader) releaseWindowMemory(pool *semaphore.Weighted, size int64) {
+	r.usedWindowBytes.Add(-size)
+	pool.Release(size)
+}
+
+// selectWindowPool returns the pool for which a part waits while WindowMemory is full.
+func (c *Content) selectWindowPool(ctx context.Context, chunks crypt.ChunkRange) *semaphore.Weighted {
+	r, query := c.reader, Request{Offset: chunks.GetPlainOffset(), Length: chunks.GetPlainLength(c.FileSize)}
+	switch {
+	case r.containsChunks(&c.file, chunks):
+		return r.cachedWindowMemory
+	case !c.isDownload():
+		return r.photoWindowMemory
+	case r.GetOwner != nil && r.queryOwnerCache(ctx, &c.file, &query):
+		return r.cachedWindowMemory
 	}
+	return r.WindowMemory
+}
+
+func waitForWindowMemory(ctx context.Context, pool *semaphore.Weighted, size int64) error {
 	waitCtx, cancel := context.WithTimeout(ctx, windowMemoryTimeout)
 	defer cancel()
 	switch {
 	case pool.Acquire(waitCtx, size) == nil:
-		return pool, nil
+		return nil
 	case ctx.Err() != nil:
-		return nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
+		return fmt.Errorf("%w: %w", fetch.ErrUnavailable, ctx.Err())
 	}
-	return nil, fmt.Errorf("%w: other responses have used the gateway's memory for %v", fetch.ErrOverloaded, windowMemoryTimeout)
+	return fmt.Errorf("%w: other responses have used the gateway's memory for %v", fetch.ErrOverloaded, windowMemoryTimeout)
 }

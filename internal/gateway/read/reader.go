@@ -82,8 +82,10 @@ type Reader struct {
 	// ResponseMemory bounds the bytes that wait in memory for clients.
 	ResponseMemory admission.Budget
 	// WindowMemory bounds the bytes on their way to the disk.
-	WindowMemory, photoWindowMemory *semaphore.Weighted
-	flights                         flightTable
+	WindowMemory, photoWindowMemory, cachedWindowMemory *semaphore.Weighted
+	// usedWindowBytes counts all three pools.
+	usedWindowBytes atomic.Int64
+	flights         flightTable
 	// popularity counts this gateway's requests, and forwardedPopularity those that it receives as an owner.
 	popularity, forwardedPopularity popularityTable
 }
@@ -92,7 +94,8 @@ type Reader struct {
 func NewReader(config Config) *Reader {
 	return &Reader{
 		Config: config, ResponseMemory: admission.Budget{Limit: responseMemoryBytes}, WindowMemory: semaphore.NewWeighted(windowMemoryBytes),
-		photoWindowMemory: semaphore.NewWeighted(photoWindowMemoryBytes), flights: flightTable{entries: map[flightKey]*flight{}},
+		photoWindowMemory: semaphore.NewWeighted(photoWindowMemoryBytes), cachedWindowMemory: semaphore.NewWeighted(cachedWindowMemoryBytes),
+		flights: flightTable{entries: map[flightKey]*flight{}},
 	}
 }
 

@@ -99,17 +99,16 @@ func (f *spoolFile) applyKeyStream(destination, source []byte, offset int64) {
 }
 
 func (f *spoolFile) appendBytes(data []byte) error {
-	err := f.spool.disk.ReclaimSpace(int64(len(data)))
-	if err == nil {
+	err := f.spool.disk.WriteWithinSpace(int64(len(data)), func() error {
 		sealed := bufferpool.Get(len(data))
 		f.applyKeyStream(sealed, data, f.size)
-		err = f.spool.guard.Run(func() error {
+		return f.spool.guard.Run(func() error {
 			// A write that has stalled must not find other bytes in its buffer later.
 			defer bufferpool.Put(sealed)
 			_, err := f.file.Write(sealed)
 			return err
 		})
-	}
+	})
 	if err != nil {
 		return fmt.Errorf("%w: write spool file: %w", fetch.ErrOverloaded, err)
 	}
