@@ -109,7 +109,7 @@ func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
 		if t.dropVersion(name, version); t.hasCatalogVersion5() {
 			t.remove(makeDeletedKey(change.Bucket, change.Key)) // The row may be a later history record.
 			// The version was not current in between.
-			t.writeHistory(name, version, name)
+			version.RestorationId = t.writeHistory(name, version, name).Retention.HistoryId
 			version.CurrentSinceMs = change.ProposedMs
 		}
 		// A later version may have been served under any date from this version's until now.

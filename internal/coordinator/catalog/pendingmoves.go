@@ -15,25 +15,34 @@ func makePendingMoveKey(reference []byte) []byte {
 // addPendingMove takes the reference of a version that has just been retained. move may be nil.
 func (t *shardTransaction) addPendingMove(reference []byte, move *wire.PendingMove) {
 	if move.GetConsumption() != nil && t.hasCatalogVersion5() {
+		move.Consumption.ObservedId = t.meta.Versions.LastVersionId
 		t.write(makePendingMoveKey(reference), move)
 		t.meta.Versions.PendingMoveCount++
 	}
 }
 
-// removePendingMove returns the removed row, or nil if reference has none.
-func (t *shardTransaction) removePendingMove(reference []byte) *wire.PendingMove {
-	move := &wire.PendingMove{}
-	if t.meta.Versions.GetPendingMoveCount() == 0 || !t.read(makePendingMoveKey(reference), move) {
-		return nil
+// readPendingMove returns nil if reference has none.
+func (t *shardTransaction) readPendingMove(reference []byte) *wire.PendingMove {
+	if move := (&wire.PendingMove{}); t.meta.Versions.GetPendingMoveCount() > 0 && t.read(makePendingMoveKey(reference), move) {
+		return move
 	}
-	t.remove(makePendingMoveKey(reference))
-	t.meta.Versions.PendingMoveCount--
-	return move
+	return nil
+}
+
+func (t *shardTransaction) removePendingMove(reference []byte) {
+	if t.readPendingMove(reference) != nil {
+		t.remove(makePendingMoveKey(reference))
+		t.meta.Versions.PendingMoveCount--
+	}
 }
 
 func (t *shardTransaction) finishMove(command *wire.FinishMove) *wire.NameResult {
-	if move := t.removePendingMove(command.Reference); move != nil && command.HasContentHolder {
-		return t.consumeVersionOnce(move.Consumption)
+	move := t.readPendingMove(command.Reference)
+	if move == nil || move.Consumption.ObservedId != command.ObservedId {
+		return &wire.NameResult{}
 	}
-	return &wire.NameResult{}
+	if t.removePendingMove(command.Reference); !command.HasContentHolder {
+		return &wire.NameResult{}
+	}
+	return t.consumeVersionOnce(move.Consumption)
 }

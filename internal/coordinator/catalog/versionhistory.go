@@ -83,6 +83,7 @@ func (t *shardTransaction) consumeVersion(name *wire.VersionName, command *wire.
 	}
 }
 
+// consumeVersionOnce is the only way in which a later step of a move or an undelete ends a version.
 func (t *shardTransaction) consumeVersionOnce(command *wire.ConsumeVersion) *wire.NameResult {
 	log := t.openChangeLog(true)
 	if first := log.findRequest(command.RequestKey); first != nil {
@@ -91,7 +92,7 @@ func (t *shardTransaction) consumeVersionOnce(command *wire.ConsumeVersion) *wir
 	log.recordRequest(command.RequestKey, &wire.NameResult{})
 	result, name := &wire.NameResult{}, &wire.VersionName{}
 	if t.read(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, command.FileId, command.Reference), name) &&
-		(command.DeleteMarkerId == 0 || t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId)).FindDeleteMarker(command.DeleteMarkerId) >= 0) {
+		t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId)).GetRestorationId() <= command.ObservedId {
 		t.consumeVersion(name, command, result)
 	}
 	return result

@@ -3,42 +3,94 @@
 package namechanges
 
 import (
+	"errors"
+	"net/http"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
+var moveSource, moveDestination = names.Name{Bucket: bucket, Key: "source"}, names.Name{Bucket: bucket, Key: "destination"}
+
+// delayCommand returns a cluster that calls before when the first command that matches is about to be sent.
+func delayCommand(cluster gateway.Cluster, matches func(*wire.NameCommand) bool, before func()) gateway.Cluster {
+	return &interceptingCluster{Cluster: cluster, matches: matches, intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+		before()
+		return deliver()
+	}}
+}
+
+func isConsumption(command *wire.NameCommand) bool { return command.GetConsumeVersion() != nil }
+
+// removeDeleteMarker reports whether name has an object afterwards.
+func (c testCluster) removeDeleteMarker(store *names.Store, name names.Name) (isRestored bool) {
+	marker, err := store.FindDeleteMarker(c.T.Context(), name)
+	if c.Require(err); marker != nil {
+		_, err = store.RemoveVersion(c.T.Context(), name, marker.VersionId)
+		c.Require(err)
+	}
+	return c.WaitForAnswer(0, http.MethodHead, makeObjectPath(name.Key), nil).StatusCode == http.StatusOK
+}
+
+// retainAgain restores a deleted name's version, purges the content's other name, and deletes the first again.
+func (c testCluster) retainAgain(store *names.Store, deleted, other names.Name) (isRestored bool) {
+	isRestored = c.removeDeleteMarker(store, deleted)
+	c.Require(errors.Join(store.Purge(c.T.Context(), other), store.Delete(c.T.Context(), deleted, nil)))
+	return isRestored
+}
+
 func TestLateMoveStepKeepsVersionOfLaterDelete(t *testing.T) {
 	c := startCluster(t)
-	source, destination := names.Name{Bucket: bucket, Key: "source"}, names.Name{Bucket: bucket, Key: "destination"}
 	store := c.openStore(c.Client())
 	// The leader's background step can finish a move before its source is restored. The next attempt then starts.
 	for range 10 {
 		content, isRestored := makeContent(), false
-		c.putObject(source.Key, content)
-		delayingStore := c.openStore(&interceptingCluster{
-			Cluster: c.Client(),
-			matches: func(command *wire.NameCommand) bool { return command.GetConsumeVersion() != nil },
-			intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
-				marker, err := store.FindDeleteMarker(t.Context(), source)
-				if c.Require(err); marker != nil {
-					_, err = store.RemoveVersion(t.Context(), source, marker.VersionId)
-					c.Require(err)
-				}
-				_, err = store.Stat(t.Context(), source)
-				isRestored = err == nil
-				c.Require(store.Purge(t.Context(), destination))
-				c.Require(store.Delete(t.Context(), source, nil))
-				return deliver()
-			},
-		})
-		_, err := delayingStore.Transfer(t.Context(), source, destination, moveOptions)
+		c.putObject(moveSource.Key, content)
+		delayingStore := c.openStore(delayCommand(c.Client(), isConsumption, func() { isRestored = c.retainAgain(store, moveSource, moveDestination) }))
+		_, err := delayingStore.Transfer(t.Context(), moveSource, moveDestination, moveOptions)
 		if c.Require(err); isRestored {
-			c.requireUndelete(source.Key, content)
+			c.requireUndelete(moveSource.Key, content)
 			return
 		}
 	}
 	t.Fatal("no attempt of 10 restored the source")
+}
+
+func TestLateStepOfMoveWithChangedSourceKeepsVersionOfLaterDelete(t *testing.T) {
+	c, content, isRestored := startCluster(t), makeContent(), false
+	store := c.openStore(c.Client())
+	c.putObject(moveSource.Key, content)
+	c.setQuotaOfOneObject()
+	isDelete := func(command *wire.NameCommand) bool {
+		return command.GetChangeName().GetKind() == wire.ChangeName_KIND_DELETE
+	}
+	cluster := delayCommand(c.Client(), isDelete, func() { c.deleteObject(moveSource.Key) })
+	cluster = delayCommand(cluster, isConsumption, func() { isRestored = c.retainAgain(store, moveSource, moveDestination) })
+	if _, err := c.openStore(cluster).Transfer(t.Context(), moveSource, moveDestination, moveOptions); err != nil || !isRestored {
+		t.Fatalf("the move returned %v, and its source was restored: %v; expected a success with a restored source", err, isRestored)
+	}
+	c.requireUndelete(moveSource.Key, content)
+}
+
+func TestLateStepOfUndeleteKeepsVersionOfLaterDelete(t *testing.T) {
+	c, content, isRestored := startCluster(t), makeContent(), false
+	store := c.openStore(c.Client())
+	c.putObject(moveSource.Key, content)
+	original, err := store.Stat(t.Context(), moveSource)
+	c.Require(err)
+	c.setQuotaOfOneObject()
+	c.RequireCommand(cliutil.ExitSuccess, "mv", bucket+"/"+moveSource.Key, bucket+"/"+moveDestination.Key)
+	c.deleteObject(moveDestination.Key)
+	delayingStore := c.openStore(delayCommand(c.Client(), isConsumption, func() {
+		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", bucket, "10000B")
+		isRestored = c.retainAgain(store, moveDestination, moveSource)
+	}))
+	if _, _, err := delayingStore.Undelete(t.Context(), moveSource, names.UndeleteOptions{VersionID: &original.VersionId}); err != nil || !isRestored {
+		t.Fatalf("the undelete returned %v, and the other key was restored: %v; expected a success with a restored key", err, isRestored)
+	}
+	c.requireUndelete(moveDestination.Key, content)
 }

@@ -40,7 +40,7 @@ func (s *Store) finishMoves(ctx context.Context, shard *shard, destination Name)
 func (s *Store) finishMove(ctx context.Context, shard *shard, move *wire.PendingMove) error {
 	_, holder, err := s.findContentHolder(ctx, move.Destination)
 	if err == nil {
-		command := &wire.FinishMove{Reference: move.Consumption.Reference, HasContentHolder: holder != nil}
+		command := &wire.FinishMove{Reference: move.Consumption.Reference, ObservedId: move.Consumption.ObservedId, HasContentHolder: holder != nil}
 		_, err = s.commitConsumption(ctx, shard, &wire.NameCommand{Command: &wire.NameCommand_FinishMove{FinishMove: command}})
 	}
 	return err

@@ -44,6 +44,8 @@ type transfer struct {
 	requestKey          []byte
 	// isHandover is that of objectWrite.
 	isHandover bool
+	// restorationID is that of the source's version if this attempt has copied it, and otherwise zero.
+	restorationID uint64
 }
 
 // Transfer copies or moves an object unchanged. It always commits a new reference for the destination, and deletes
@@ -113,7 +115,9 @@ func (t *transfer) copySource(ctx context.Context) (result *wire.NameResult, err
 			}
 			write.change.SourceReference = object.Reference
 		}
-		_, result, err = t.writeObject(ctx, write)
+		if _, result, err = t.writeObject(ctx, write); err == nil && !result.IsRepeated {
+			t.restorationID = object.RestorationId
+		}
 		return err
 	})
 	if errors.Is(err, ErrNoObject) && len(t.MovedSHA256) > 0 && checkAccess(ctx, auth.ActionRead, t.destination) == nil {
@@ -168,9 +172,7 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 	needsHolder := retention > 0 || silenceStart.Before(now) || changeguard.CheckClient(ctx) != nil
 	ctx = context.WithoutCancel(ctx) // The client's departure must not leave the version charged.
 	command.RequestKey = changeguard.ComputeRequestKey(ctx, "consume", t.source, t.destination)
-	if !isWritten {
-		command.DeleteMarkerId = deleted.GetVersionId()
-	}
+	command.ObservedId = cmp.Or(deleted.GetVersionId(), t.restorationID)
 	if needsHolder {
 		if _, holder, err := t.findContentHolder(ctx, successor); err != nil {
 			return false, err

@@ -258,7 +258,7 @@ func (s *Store) commitUndeleteHandover(ctx context.Context, write objectWrite, s
 	if write.isHandover && err == nil && !result.IsRepeated {
 		// The name is restored, whatever the outcome of this.
 		isConsumed, _ = s.consumeVersion(context.WithoutCancel(ctx), holderName, &wire.ConsumeVersion{
-			FileId: holder.FileId, Reference: holder.Reference, KeepsOrder: true,
+			FileId: holder.FileId, Reference: holder.Reference, ObservedId: holder.RestorationId, KeepsOrder: true,
 			Successor: &wire.VersionName{Bucket: bucket, Key: write.change.Key, VersionId: object.VersionId},
 		})
 	}

@@ -679,8 +679,10 @@ type ObjectRecord struct {
 	// The leader's Unix time when the version became current.
 	CurrentSinceMs int64 `protobuf:"varint,151,opt,name=current_since_ms,json=currentSinceMs,proto3" json:"current_since_ms,omitempty"`
 	// Set only in a retained version.
-	Retention     *VersionRetention `protobuf:"bytes,152,opt,name=retention,proto3" json:"retention,omitempty"`
-	Tags          []*Tag            `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
+	Retention *VersionRetention `protobuf:"bytes,152,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The history_id that the shard issued when it last made this version the object again, or zero. The reference stays the same then.
+	RestorationId uint64 `protobuf:"fixed64,500,opt,name=restoration_id,json=restorationId,proto3" json:"restoration_id,omitempty"`
+	Tags          []*Tag `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +848,13 @@ func (x *ObjectRecord) GetRetention() *VersionRetention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *ObjectRecord) GetRestorationId() uint64 {
+	if x != nil {
+		return x.RestorationId
+	}
+	return 0
 }
 
 func (x *ObjectRecord) GetTags() []*Tag {
@@ -3244,7 +3253,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"_max_age_s\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xea\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x92\x06\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -3270,7 +3279,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x96\x01 \x01(\x06R\tversionId\x12)\n" +
 	"\x10current_since_ms\x18\x97\x01 \x01(\x03R\x0ecurrentSinceMs\x12>\n" +
-	"\tretention\x18\x98\x01 \x01(\v2\x1f.holdfast.wire.VersionRetentionR\tretention\x12'\n" +
+	"\tretention\x18\x98\x01 \x01(\v2\x1f.holdfast.wire.VersionRetentionR\tretention\x12&\n" +
+	"\x0erestoration_id\x18\xf4\x03 \x01(\x06R\rrestorationId\x12'\n" +
 	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -464,10 +464,11 @@ type ConsumeVersion struct {
 	RequestKey []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// True if the history record keeps the version's position: its key stays listed as deleted, and it can be the latest version.
 	KeepsOrder bool `protobuf:"varint,5,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
-	// If not zero, the version must have this delete marker. It lacks it after it was restored, even if it is retained again.
-	DeleteMarkerId uint64 `protobuf:"varint,6,opt,name=delete_marker_id,json=deleteMarkerId,proto3" json:"delete_marker_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An ID that the shard had issued when the sender read or deleted the version, and at least its ObjectRecord.restoration_id at that
+	// time. A version that was restored since is not consumed, even if it is retained again.
+	ObservedId    uint64 `protobuf:"fixed64,7,opt,name=observed_id,json=observedId,proto3" json:"observed_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsumeVersion) Reset() {
@@ -535,9 +536,9 @@ func (x *ConsumeVersion) GetKeepsOrder() bool {
 	return false
 }
 
-func (x *ConsumeVersion) GetDeleteMarkerId() uint64 {
+func (x *ConsumeVersion) GetObservedId() uint64 {
 	if x != nil {
-		return x.DeleteMarkerId
+		return x.ObservedId
 	}
 	return 0
 }
@@ -546,7 +547,7 @@ func (x *ConsumeVersion) GetDeleteMarkerId() uint64 {
 type PendingMove struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Destination *VersionName           `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
-	// The last step. Its request_key is empty.
+	// The last step. Its request_key is empty, and the shard sets its observed_id.
 	Consumption   *ConsumeVersion `protobuf:"bytes,2,opt,name=consumption,proto3" json:"consumption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -602,8 +603,10 @@ type FinishMove struct {
 	Reference []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
 	// True if the gateway has seen the destination's content after it read the PendingMove. Otherwise the version stays retained.
 	HasContentHolder bool `protobuf:"varint,2,opt,name=has_content_holder,json=hasContentHolder,proto3" json:"has_content_holder,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the PendingMove that the gateway has read. A later move of the restored version has a higher one.
+	ObservedId    uint64 `protobuf:"fixed64,3,opt,name=observed_id,json=observedId,proto3" json:"observed_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishMove) Reset() {
@@ -648,6 +651,13 @@ func (x *FinishMove) GetHasContentHolder() bool {
 		return x.HasContentHolder
 	}
 	return false
+}
+
+func (x *FinishMove) GetObservedId() uint64 {
+	if x != nil {
+		return x.ObservedId
+	}
+	return 0
 }
 
 // PurgeVersions removes those of the retained versions that exist, and releases their references.
@@ -930,7 +940,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
 	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
-	"isConsumed\"\xed\x01\n" +
+	"isConsumed\"\xea\x01\n" +
 	"\x0eConsumeVersion\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
@@ -938,15 +948,18 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
 	"requestKey\x12\x1f\n" +
 	"\vkeeps_order\x18\x05 \x01(\bR\n" +
-	"keepsOrder\x12(\n" +
-	"\x10delete_marker_id\x18\x06 \x01(\x04R\x0edeleteMarkerId\"\x8c\x01\n" +
+	"keepsOrder\x12\x1f\n" +
+	"\vobserved_id\x18\a \x01(\x06R\n" +
+	"observedIdJ\x04\b\x06\x10\a\"\x8c\x01\n" +
 	"\vPendingMove\x12<\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\vdestination\x12?\n" +
-	"\vconsumption\x18\x02 \x01(\v2\x1d.holdfast.wire.ConsumeVersionR\vconsumption\"X\n" +
+	"\vconsumption\x18\x02 \x01(\v2\x1d.holdfast.wire.ConsumeVersionR\vconsumption\"y\n" +
 	"\n" +
 	"FinishMove\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12,\n" +
-	"\x12has_content_holder\x18\x02 \x01(\bR\x10hasContentHolder\"G\n" +
+	"\x12has_content_holder\x18\x02 \x01(\bR\x10hasContentHolder\x12\x1f\n" +
+	"\vobserved_id\x18\x03 \x01(\x06R\n" +
+	"observedId\"G\n" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
