@@ -123,6 +123,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [A fair rival, and a demo without root](rival.md)
 - [Load generator](load-generator.md)
 - [Swarms, and the walls that they found](swarm.md)
+- [The main job at the archive's size: where the time goes](full-size.md)
 - [From 8 to 64 gateways](gateway-scaling.md)
 - [Running the archive's full size](scale.md)
 - [Runs of the first release](first-release-runs.md)
