@@ -62,7 +62,7 @@ func (t *shardTransaction) updateNameIndex(name *wire.FileName, current, next *w
 }
 
 func (t *shardTransaction) writeNameIndex(name *wire.FileName, current, next *wire.ObjectRecord) {
-	usage, usageKey := &wire.BucketUsage{}, wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, name.Bucket)
+	usage, usageKey := &wire.BucketUsage{}, makeUsageKey(name.Bucket)
 	t.read(usageKey, usage)
 	if current != nil {
 		usage.AddRecord(name.Kind, current.Size, -1)

@@ -99,6 +99,9 @@ func (t *shardTransaction) applyVersion5Command(command any) Result {
 			return Result{Name: t.finishMove(command.FinishMove)}
 		case *wire.NameCommand_RecordClock:
 			return Result{Name: t.recordClock(command.RecordClock)}
+		case *wire.NameCommand_GrantCredit:
+			t.grantCredit(command.GrantCredit)
+			return Result{Name: &wire.NameResult{}}
 		}
 	}
 	return reject(link.CodeInvalid, "the name command has an unknown type")
@@ -148,7 +151,8 @@ func makeUploadKey(change *wire.ChangeName) []byte {
 // isFinal reports whether no later attempt of a change can alter its result.
 func isFinal(result *wire.NameResult) bool {
 	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN &&
-		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE && result.Status != wire.NameResult_STATUS_TAKEDOWN_LIFTED
+		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE && result.Status != wire.NameResult_STATUS_TAKEDOWN_LIFTED &&
+		result.Status != wire.NameResult_STATUS_CREDIT_CHANGED
 }
 
 // changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
@@ -299,7 +303,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	if !change.Condition.GetIsEqual() && (current != nil || next != nil || change.IsPurge) && log.isChangedInSilence(key, change, current) {
 		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
-	if status := t.checkGrowth(change, current, result); status != wire.NameResult_STATUS_OK {
+	if status := t.admitGrowth(change, current, result); status != wire.NameResult_STATUS_OK {
 		return status
 	}
 	log.recordChange(key, change, result, max(deletedMs, replaced.GetModifiedMs(), replaced.GetEarlierModifiedMs()))

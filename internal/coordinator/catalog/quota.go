@@ -2,8 +2,13 @@ package catalog
 
 import "github.com/selwyn-commons/holdfast/internal/protocol/wire"
 
-// checkGrowth implements wire.ChangeName.MaxGrowthBytes for a change that replaces current, which may be nil.
-func (t *shardTransaction) checkGrowth(change *wire.ChangeName, current *wire.ObjectRecord, result *wire.NameResult) wire.NameResult_Status {
+func makeUsageKey(bucket string) []byte {
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, bucket)
+}
+
+// admitGrowth implements MaxGrowthBytes, CreditRound and UsesCredit of a change that replaces current, which may be nil. It is the
+// change's last check, because it charges the credit.
+func (t *shardTransaction) admitGrowth(change *wire.ChangeName, current *wire.ObjectRecord, result *wire.NameResult) wire.NameResult_Status {
 	if change.MaxGrowthBytes == nil || change.Object == nil || !t.hasCatalogVersion5() {
 		return wire.NameResult_STATUS_OK
 	}
@@ -11,9 +16,29 @@ func (t *shardTransaction) checkGrowth(change *wire.ChangeName, current *wire.Ob
 	if change.IsObjectChange() && change.UploadId != "" {
 		t.visitParts(makeUploadKey(change), func(_ *wire.FileName, part *wire.ObjectRecord) { growthBytes -= part.Size })
 	}
-	if growthBytes <= *change.MaxGrowthBytes {
+	if growthBytes > *change.MaxGrowthBytes {
+		result.GrowthBytes = growthBytes
+		return wire.NameResult_STATUS_QUOTA_EXCEEDED
+	}
+	if change.CreditRound == nil {
 		return wire.NameResult_STATUS_OK
 	}
-	result.GrowthBytes = growthBytes
-	return wire.NameResult_STATUS_QUOTA_EXCEEDED
+	usage := &wire.BucketUsage{}
+	t.read(makeUsageKey(change.Bucket), usage)
+	if usage.Credit.GetRound() != *change.CreditRound || change.UsesCredit && growthBytes > usage.Credit.GetRemainingBytes() {
+		return wire.NameResult_STATUS_CREDIT_CHANGED
+	}
+	if change.UsesCredit && growthBytes > 0 {
+		usage.Credit.RemainingBytes -= growthBytes
+		t.write(makeUsageKey(change.Bucket), usage)
+	}
+	return wire.NameResult_STATUS_OK
+}
+
+func (t *shardTransaction) grantCredit(command *wire.GrantCredit) {
+	usage := &wire.BucketUsage{}
+	if t.read(makeUsageKey(command.Bucket), usage); command.Round > usage.Credit.GetRound() {
+		usage.Credit = &wire.QuotaCredit{Round: command.Round, GrantedBytes: command.GrantedBytes, RemainingBytes: command.GrantedBytes}
+		t.write(makeUsageKey(command.Bucket), usage)
+	}
 }

@@ -84,6 +84,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		return nil, newNoUploadError(name, change.UploadId)
 	case wire.NameResult_STATUS_QUOTA_EXCEEDED:
 		return nil, s.describeExcess(change, result.GrowthBytes)
+	case wire.NameResult_STATUS_CREDIT_CHANGED:
+		return nil, errCreditChanged
 	case wire.NameResult_STATUS_CONDITION_FAILED:
 		return nil, fmt.Errorf("%w for %v", ErrConditionFailed, name)
 	}
@@ -130,7 +132,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	}
 	guard := changeGuard{firstFence: shard.sharedFence.findFence(name), disconnectEnd: disconnectEnd, check: checkVersion}
 	// On a key with many writers, the number of attempts has no useful limit.
-	for attempt, startedAt := uint32(0), time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
+	for attempt, startedAt := change.Attempt, time.Now(); attempt < maxAttempts || time.Since(startedAt) < callTimeout; attempt++ {
 		result, err := s.sendFenced(ctx, shard, guard, func(sequence uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
 			change.Attempt, change.FenceSequence, change.Deadline, change.SilentSinceMs = attempt, &sequence, deadline, 0
 			if usesBucketRetention {

@@ -47,8 +47,12 @@ func (s *Store) checkNameIndex(ctx context.Context) error {
 }
 
 func (s *shard) checkNameIndex(ctx context.Context) error {
+	return s.checkIndexState(s.readValue(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_INDEX_STATE)))
+}
+
+func (s *shard) checkIndexState(result readResult) error {
 	state := &wire.NameIndexState{}
-	_, err := s.readRecord(ctx, wire.MakeNameKey(wire.NameTable_NAME_TABLE_INDEX_STATE), state)
+	_, err := result.decodeInto(state)
 	if err == nil && !state.IsComplete {
 		err = fmt.Errorf("%w: shard %d is still indexing the names that an earlier release stored", gateway.ErrUnavailable, s.index)
 	}

@@ -144,6 +144,10 @@ type Store struct {
 	// handovers orders the writes that take over the bytes of one version. failedHandovers has the buckets in which one has failed to.
 	handovers       reservationTable
 	failedHandovers sync.Map
+	usageReads      batch.Batcher[string, usageResult]
+	// quotaReadings maps a bucket to its latest *quotaReading.
+	quotaReadings sync.Map
+	creditGrants  singleflight.Group
 }
 
 // New returns a Store, which releases references and renews its leases in the background until Close.
@@ -152,6 +156,7 @@ func New(config Config) *Store {
 	s := &Store{config: config}
 	s.waiterBudget.Limit, s.publicWaiters.budget = int64(cmp.Or(config.MaxWaitingLookups, math.MaxInt32)), &s.waiterBudget
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.usageReads = batch.Batcher[string, usageResult]{Call: s.readUsageBatch, Go: s.readers.Go, MaxSize: maxReadBatchSize, MaxDelay: maxUsageBatchDelay}
 	s.lookups = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "holdfast_gateway_name_lookups_total", Help: "Names, buckets and multipart uploads that were looked up on a coordinator.",
 	})

@@ -1,8 +1,8 @@
 package names
 
-// A write to a bucket with a quota reads the bucket's exact usage just before it commits its name, and adds the other commits in
-// progress at this gateway. So only commits that overlap at different gateways can exceed the quota. Each further gateway
-// adds at most one write or the result of getOverlapLimit, and at most the space that was left.
+// A write to a bucket with a quota uses its shard's credit. While there are no credits, it reads the bucket's exact usage just before it
+// commits its name, and adds the other commits in progress at this gateway. So only commits that overlap at different gateways can exceed
+// the quota. Each further gateway adds at most one write or the result of getOverlapLimit, and at most the space that was left.
 
 import (
 	"cmp"
@@ -59,11 +59,11 @@ func (t *reservationTable) addReservation(bucket string, byteCount int64) (earli
 
 // readFreeBytes returns what is left of a quota, which is negative for a bucket above it.
 func (s *Store) readFreeBytes(ctx context.Context, bucket string, quotaBytes int64) (int64, error) {
-	if err := s.checkNameIndex(ctx); err != nil {
+	reading, err := s.readQuota(ctx, bucket)
+	if err != nil {
 		return 0, err
 	}
-	usage, err := s.readUsage(ctx, bucket)
-	return quotaBytes - usage.SumBytes(), err
+	return quotaBytes - reading.usedBytes, nil
 }
 
 func newQuotaError(bucket string, byteCount, freeBytes, quotaBytes int64) error {
@@ -79,7 +79,7 @@ func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, part
 		return err
 	}
 	quotaBytes := s.getDirectory().GetQuota(name.Bucket)
-	if quotaBytes == nil || size <= 0 {
+	if quotaBytes == nil || size <= 0 || s.findCreditRound(name.Bucket, shard, size) != nil {
 		return nil
 	}
 	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
@@ -147,31 +147,55 @@ func (s *Store) findQuota(write objectWrite) *int64 {
 	return s.getDirectory().GetQuota(write.change.Bucket)
 }
 
-// checkFit fails if write does not fit its bucket's quota now. It only saves the work of a write that reserveQuota would refuse.
-func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) (err error) {
-	if quotaBytes := s.findQuota(write); quotaBytes != nil && !endsEqualBytes(write.change) {
-		_, err = s.checkReservation(ctx, shard, write, *quotaBytes, nil)
+// checkFit fails if write does not fit its bucket's quota now. It changes nothing, and reserves nothing.
+func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) error {
+	quotaBytes := s.findQuota(write)
+	if quotaBytes == nil || endsEqualBytes(write.change) {
+		return nil
+	}
+	freeBytes, err := s.readFreeBytes(ctx, write.change.Bucket, *quotaBytes)
+	if err != nil || write.change.Object.Size <= freeBytes {
+		return err
+	}
+	return s.checkGrowth(ctx, shard, write, freeBytes, *quotaBytes)
+}
+
+// checkGrowth fails if write would now add more than freeBytes.
+func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) error {
+	growthBytes, err := s.estimateGrowth(ctx, shard, write)
+	if err == nil && growthBytes > max(freeBytes, 0) {
+		err = newQuotaError(write.change.Bucket, growthBytes, freeBytes, quotaBytes)
 	}
 	return err
 }
 
-// reserveQuota fails if write does not fit its bucket's quota, and otherwise returns its wire.ChangeName.MaxGrowthBytes. The caller calls
-// release once the commit of its name has ended.
-func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite) (maxGrowthBytes *int64, release func(), err error) {
-	quotaBytes := s.findQuota(write)
+// quotaTerms has the fields of wire.ChangeName under which a write is admitted.
+type quotaTerms struct {
+	maxGrowthBytes *int64
+	creditRound    *uint64
+	usesCredit     bool
+}
+
+func (t quotaTerms) applyTo(change *wire.ChangeName) {
+	change.MaxGrowthBytes, change.CreditRound, change.UsesCredit = t.maxGrowthBytes, t.creditRound, t.usesCredit
+}
+
+// reserveQuota fails if write does not fit its bucket's quota. isRepeated means that its shard has refused the earlier terms. The caller
+// always calls release, once the commit of its name has ended.
+func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrite, isRepeated bool) (terms quotaTerms, release func(), err error) {
+	quotaBytes, bucket, size := s.findQuota(write), write.change.Bucket, write.change.Object.Size
 	switch {
 	case quotaBytes == nil:
-		return nil, func() {}, nil
+		return terms, func() {}, nil
 	case endsEqualBytes(write.change):
-		return new(int64), func() {}, nil
+		return quotaTerms{maxGrowthBytes: new(int64)}, func() {}, nil
 	}
-	earlier, release := s.reservations.addReservation(write.change.Bucket, write.change.Object.Size)
-	admittedBytes, err := s.checkReservation(ctx, shard, write, *quotaBytes, earlier)
-	if err != nil {
-		release()
-		return nil, nil, err
+	if round := s.findCreditRound(bucket, shard, size); round != nil && !isRepeated {
+		return quotaTerms{&size, round, true}, func() {}, nil
 	}
-	return &admittedBytes, release, nil
+	earlier, release := s.reservations.addReservation(bucket, size)
+	terms, err = s.checkReservation(ctx, shard, write, *quotaBytes, earlier)
+	return terms, release, err
 }
 
 // beginHandover precedes a write that may be exempt from the quota of bucket, because it then ends the version that subject identifies. It
@@ -202,6 +226,7 @@ func (s *Store) beginHandover(ctx context.Context, bucket, subject string) (isEx
 func (s *Store) recordFailedHandover(bucket string) {
 	if s.getDirectory().GetQuota(bucket) != nil {
 		s.failedHandovers.Store(bucket, struct{}{})
+		s.quotaReadings.Delete(bucket)
 	}
 }
 
@@ -221,27 +246,33 @@ func waitForReservations(ctx context.Context, earlier []*reservation, maxBytes i
 	return rest, restBytes, nil
 }
 
-// checkReservation returns the bytes that write may add.
-func (s *Store) checkReservation(ctx context.Context, shard *shard, write objectWrite, quotaBytes int64, earlier []*reservation) (admittedBytes int64, err error) {
-	change := write.change
-	earlier, earlierBytes, err := waitForReservations(ctx, earlier, getOverlapLimit(quotaBytes, len(s.getDirectory().GatewayAddresses))-change.Object.Size)
-	if err != nil {
-		return 0, err
-	}
-	freeBytes, err := s.readFreeBytes(ctx, change.Bucket, quotaBytes)
-	if err != nil || earlierBytes+change.Object.Size <= freeBytes {
-		return change.Object.Size, err
-	}
-	// An earlier write may be counted twice, or may fail, so only its end decides.
-	if len(earlier) > 0 {
-		if _, _, err := waitForReservations(ctx, earlier, 0); err != nil {
-			return 0, err
+// checkReservation admits write after a reading of all shards. If its shard lacks the credit, it first renews or revokes all credits.
+func (s *Store) checkReservation(ctx context.Context, shard *shard, write objectWrite, quotaBytes int64, earlier []*reservation) (quotaTerms, error) {
+	bucket, size := write.change.Bucket, write.change.Object.Size
+	earlier, earlierBytes, err := waitForReservations(ctx, earlier, getOverlapLimit(quotaBytes, len(s.getDirectory().GatewayAddresses))-size)
+	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
+		var reading *quotaReading
+		if reading, err = s.readQuota(ctx, bucket); err != nil {
+			break
 		}
-		return s.checkReservation(ctx, shard, write, quotaBytes, nil)
+		freeBytes, grantedBytes := quotaBytes-reading.usedBytes, reading.computeGrant(shard, size, quotaBytes)
+		switch {
+		case reading.hasCredit(shard, size, quotaBytes):
+			return quotaTerms{&size, &reading.round, true}, nil
+		case grantedBytes > 0 && attempt == 0:
+			err = s.grantCredits(ctx, bucket, reading.round+1, grantedBytes)
+		case reading.creditBytes > 0:
+			if err = s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes); err == nil {
+				err = s.grantCredits(ctx, bucket, reading.round+1, 0)
+			}
+		case earlierBytes+size <= freeBytes:
+			return quotaTerms{maxGrowthBytes: &size, creditRound: &reading.round}, nil
+		case len(earlier) > 0:
+			// An earlier write may be counted twice, or may fail, so only its end decides.
+			earlier, earlierBytes, err = waitForReservations(ctx, earlier, 0)
+		default:
+			return quotaTerms{maxGrowthBytes: new(max(freeBytes, 0)), creditRound: &reading.round}, s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes)
+		}
 	}
-	growthBytes, err := s.estimateGrowth(ctx, shard, write)
-	if err == nil && growthBytes > max(freeBytes, 0) {
-		err = newQuotaError(change.Bucket, growthBytes, freeBytes, quotaBytes)
-	}
-	return max(freeBytes, 0), err
+	return quotaTerms{}, cmp.Or(err, newQuotaContentionError(bucket))
 }

@@ -39,7 +39,7 @@ func TestWritesThatOtherGatewaysCannotCountAreBounded(t *testing.T) {
 		releases := make(chan func(), 3)
 		for _, size := range []int64{overlapBytes - 1, 1, 2 * overlapBytes} {
 			go func() {
-				_, release, err := store.reserveQuota(t.Context(), shard, objectWrite{change: newPutChange(name, &Object{Size: size}, nil)})
+				_, release, err := store.reserveQuota(t.Context(), shard, objectWrite{change: newPutChange(name, &Object{Size: size}, nil)}, false)
 				if releases <- release; err != nil {
 					t.Errorf("a write of %d bytes returned %v", size, err)
 				}

@@ -77,8 +77,11 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 	if err := write.applyLimits(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.checkFit(ctx, shard, write); err != nil {
-		return nil, err
+	// This only saves the upload of a write that commitWithinQuota would refuse.
+	if s.findCreditRound(write.change.Bucket, shard, write.change.Object.Size) == nil {
+		if err := s.checkFit(ctx, shard, write); err != nil {
+			return nil, err
+		}
 	}
 	// The upload to the peers fills the wait.
 	uploadKey, disconnectEnd := deriveUploadKey(write.change.RequestKey), changeguard.BeginDisconnectWait(ctx)
@@ -101,14 +104,8 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 		if err != nil {
 			return nil, err
 		}
-		maxGrowthBytes, release, err := s.reserveQuota(ctx, shard, write)
-		if err != nil {
-			s.cancelChange(shard, change.Object.FileId, change.Object.Reference)
-			return nil, err
-		}
-		change.MaxGrowthBytes = maxGrowthBytes
-		result, err := s.commitChange(ctx, shard, change, disconnectEnd, nil)
-		if release(); err == nil {
+		result, err := s.commitWithinQuota(ctx, shard, write, change, disconnectEnd)
+		if err == nil {
 			unused := result.References
 			if result.IsRepeated && result.HasReleased {
 				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
@@ -122,6 +119,28 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 		}
 	}
 	return nil, newContentionError(Name{write.change.Bucket, write.change.Key})
+}
+
+// commitWithinQuota is commitChange for the change of write, whose reference is on its file.
+func (s *Store) commitWithinQuota(ctx context.Context, shard *shard, write objectWrite, change *wire.ChangeName, disconnectEnd time.Time) (*wire.NameResult, error) {
+	retentionMs := change.RetentionMs
+	for attempt := 0; ; attempt++ {
+		terms, release, err := s.reserveQuota(ctx, shard, write, attempt > 0)
+		if err == nil && attempt == maxAttempts {
+			err = newQuotaContentionError(change.Bucket)
+		}
+		if err != nil {
+			release()
+			s.cancelChange(shard, change.Object.FileId, change.Object.Reference)
+			return nil, err
+		}
+		terms.applyTo(change)
+		result, err := s.commitChange(ctx, shard, change, disconnectEnd, nil)
+		if release(); !errors.Is(err, errCreditChanged) {
+			return result, err
+		}
+		change.Attempt, change.RetentionMs = change.Attempt+1, retentionMs
+	}
 }
 
 // deriveUploadKey returns the request key under which the file's shard records a write's upload. key is that of the

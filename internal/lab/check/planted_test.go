@@ -250,10 +250,10 @@ var plantedBugs = []struct {
 		{"internal/gateway/names/quota.go", "slices.Clone(t.buckets[bucket])", "[]*reservation(nil)"},
 	}},
 	{"QuotaOmitsVersions", RuleQuota, smallCluster, fillQuotas, []SourceEdit{
-		{"internal/gateway/names/quota.go", "quotaBytes - usage.SumBytes()", "quotaBytes - usage.ObjectBytes"},
+		{"internal/gateway/names/credit.go", "reading.usedBytes+usage.SumBytes()", "reading.usedBytes+usage.ObjectBytes"},
 	}},
 	{"QuotaRefusesLastObject", RuleQuota, smallCluster, fillQuotas, []SourceEdit{
-		{"internal/gateway/names/quota.go", "quotaBytes - usage.SumBytes()", "quotaBytes - usage.SumBytes() - 1"},
+		{"internal/gateway/names/credit.go", "roundSeenAt: time.Now()}", "roundSeenAt: time.Now(), usedBytes: 1}"},
 	}},
 	{"FeedOmitsDeletes", RuleFeed, smallCluster, changeAlbums, []SourceEdit{
 		{"internal/coordinator/catalog/feed.go", "|| current == next ||", "|| next == nil ||"},
