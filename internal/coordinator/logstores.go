@@ -167,6 +167,7 @@ func (c *coordinator) describeLog(group *consensus.Group) *logstorepb.ReplicaSta
 		progress := status.StoreProgress[address]
 		store := &logstorepb.StoreStatus{
 			Address: address, IsLeaving: !slices.Contains(status.Stores, address), SyncedIndex: progress.SyncedIndex, IsFilling: progress.SnapshotIndex > 0,
+			IsLagging: status.StoreProgress != nil && progress.SyncedIndex < status.RequiredIndex,
 		}
 		if progress.Err != nil {
 			store.Error = progress.Err.Error()

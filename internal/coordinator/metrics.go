@@ -82,6 +82,9 @@ func (c *coordinator) serveMetrics(ctx context.Context) error {
 			} else if status.WaitReason != "" {
 				http.Error(writer, fmt.Sprintf("group %d is waiting: %s", group.ID(), status.WaitReason), http.StatusServiceUnavailable)
 				return
+			} else if status.AppliedIndex < status.RequiredIndex {
+				http.Error(writer, fmt.Sprintf("the replica of group %d is catching up, and lacks %d entries", group.ID(), status.RequiredIndex-status.AppliedIndex), http.StatusServiceUnavailable)
+				return
 			}
 		}
 		_, root := c.getRoot()

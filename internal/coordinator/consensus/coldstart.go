@@ -112,12 +112,12 @@ func (g *Group) makeCall(ctx context.Context, call recovery.Call) recovery.Reply
 // entry of that log that it had before.
 type logInstaller struct {
 	*Group
-	store       link.Caller
+	address     string
 	incarnation uint64
 }
 
 func (g *Group) installLog(ctx context.Context, address string, install *recovery.Install) error {
-	installer := logInstaller{g, g.host.config.Pool.Get(address), install.Incarnation}
+	installer := logInstaller{g, address, install.Incarnation}
 	if install.Source != nil {
 		if err := installer.copyLog(ctx, install.Source); err != nil {
 			return err
@@ -136,6 +136,22 @@ func (g *Group) installLog(ctx context.Context, address string, install *recover
 	}
 	return installer.callInIncarnation(ctx, func(r *replica) error {
 		return r.storeEntries([]*logstorepb.Entry{{Term: r.member.Ballot, Index: install.Restored.Index, Type: uint32(raftpb.EntryConfChange), Data: data}})
+	})
+}
+
+// makeReadCaller returns a Caller of the store whose calls take turns with those of the other groups. They end with ctx, because
+// their own timeout would include that wait.
+func (i logInstaller) makeReadCaller(ctx context.Context) link.Caller {
+	store, window := link.WithBackground(i.host.config.Pool.Get(i.address)), i.host.storeWindows.GetWindow(i.address)
+	return link.CallerFunc(func(_ context.Context, request link.Request) (response link.Response, err error) {
+		turn, err := window.WaitForTurn(ctx)
+		if err == nil {
+			err = turn.RunCall(ctx, logstore.MaxBatchBytes, snapshotChunkTimeout, func(ctx context.Context) (err error) {
+				response, err = store.Call(ctx, request)
+				return err
+			})
+		}
+		return response, err
 	})
 }
 
@@ -175,7 +191,7 @@ func (i logInstaller) copyLog(ctx context.Context, source *logstorepb.State) err
 	if err != nil {
 		return err
 	}
-	err = logstore.ReadEntries(ctx, i.store, i.id, previous, source.Last, func(stored []logstore.StoredEntry) error {
+	err = logstore.ReadEntries(ctx, i.makeReadCaller(ctx), i.id, previous, source.Last, func(stored []logstore.StoredEntry) error {
 		entries := make([]*logstorepb.Entry, len(stored))
 		for offset := range stored {
 			entries[offset] = stored[offset].Entry
@@ -192,7 +208,7 @@ func (i logInstaller) copyLog(ctx context.Context, source *logstorepb.State) err
 func (i logInstaller) isUnchanged(ctx context.Context, source *logstorepb.State) bool {
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	response, err := logstore.ReportMethod.Call(ctx, i.store, &logstorepb.ReportRequest{GroupIds: []uint32{i.id}})
+	response, err := logstore.ReportMethod.Call(ctx, i.host.config.Pool.Get(i.address), &logstorepb.ReportRequest{GroupIds: []uint32{i.id}})
 	return err == nil && proto.Equal(response.States[i.id], source)
 }
 
@@ -230,7 +246,7 @@ func (i logInstaller) copySnapshot(ctx context.Context, snapshot *logstorepb.Sna
 		return err
 	}
 	staged := i.receiver.staged
-	err = logstore.ReadSnapshot(ctx, i.store, i.id, snapshot.Position, func(chunk []byte, _ bool) error { return DecodeRecords(chunk, staged.addRecord) })
+	err = logstore.ReadSnapshot(ctx, i.makeReadCaller(ctx), i.id, snapshot.Position, func(chunk []byte, _ bool) error { return DecodeRecords(chunk, staged.addRecord) })
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -125,7 +126,7 @@ func (g *Group) runExport(exportID uint64, iterator *pebbleutil.Iterator, export
 		delete(g.exports.byID, exportID)
 	}()
 	for sequence, isLast := uint64(0), false; !isLast; sequence++ {
-		records, err := readSnapshotPayload(iterator)
+		records, err := readSnapshotPayload(iterator, flowcontrol.MaxTurnBytes)
 		isLast = err != nil || !iterator.Valid()
 		select {
 		case export.results <- exportResult{Chunk{sequence, isLast, records}, err}:

@@ -88,7 +88,8 @@ func (r *replica) followLeadership() {
 	started.announcedIndex = r.log.committedIndex
 	started.replicator = replicator.New(replicator.Config{
 		GroupID: r.id, Authority: &logstorepb.Authority{Ballot: r.member.Ballot, LossBallot: r.log.membership.LossBallot},
-		Pool: r.host.config.Pool, Confirmer: r.host.confirmer, Logger: r.logger, Source: logSource{r.Group, started}, Notify: func() { syncutil.Notify(r.storeWakeup) },
+		Pool: r.host.config.Pool, Confirmer: r.host.confirmer, Windows: r.host.storeWindows,
+		Logger: r.logger, Source: logSource{r.Group, started}, Notify: func() { syncutil.Notify(r.storeWakeup) },
 	})
 	r.gate, r.durableIndex = started, max(r.durableIndex, recovery.ComputeInitialCommit(r.log.applied.Index, r.log.pendingMemberships))
 	r.goroutines.Go(func() { started.replicator.Run(ctx) })

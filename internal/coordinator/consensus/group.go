@@ -41,7 +41,9 @@ type Status struct {
 	// HasState is false until an empty replica receives its snapshot.
 	HasState           bool
 	Term, AppliedIndex uint64
-	Voters, Learners   []string
+	// RequiredIndex is the last entry that could be applied lagTimeout ago, as far as this replica knows. A replica or store without it is lagging.
+	RequiredIndex    uint64
+	Voters, Learners []string
 	// Ballot is the highest that the replica has synced.
 	Ballot uint64
 	// TrustedBallot is the latest ballot of the applied history whose cold start needed Config.TrustDisk, or zero.

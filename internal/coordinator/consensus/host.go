@@ -30,6 +30,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -80,6 +81,8 @@ type Host struct {
 	cache     *blockCache
 	transport *transport
 	confirmer *replicator.Confirmer
+	// storeWindows limits the entries and snapshots for log stores.
+	storeWindows *flowcontrol.Table
 	// instanceID is consensuspb.StateQueryResponse.InstanceId.
 	instanceID uint64
 
@@ -133,7 +136,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		tombstones: map[uint32]*logstorepb.Configuration{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.transport = &transport{host: h, lanes: map[laneKey]*lane{}}
+	h.transport, h.storeWindows = newTransport(h), replicator.NewWindows(config.Pool)
 	h.confirmer = replicator.NewConfirmer(h.ctx, config.Pool, func(run func()) { h.startGoroutine(run) })
 	if err := h.openGroups(); err != nil {
 		return nil, errors.Join(err, h.Close())

@@ -49,6 +49,8 @@ type raftLog struct {
 	// cachedEntries is a suffix of the log.
 	cachedEntries []*raftpb.Entry
 	cachedBytes   uint64
+	// readsOneEntry lowers the size limit of Entries to zero.
+	readsOneEntry bool
 }
 
 // logReadError is the panic value with which a failed read leaves Raft, which has no error path for one.
@@ -143,7 +145,7 @@ func estimateEntryBytes(entry *raftpb.Entry) uint64 {
 // computeCacheCharge lets the cache keep a few entries that exceed its size. The Raft loop would otherwise read such an entry
 // from the disk for its apply and for each resend, and send no heartbeat meanwhile.
 func computeCacheCharge(entry *raftpb.Entry) uint64 {
-	return min(estimateEntryBytes(entry), maxAppendMessageBytes)
+	return min(estimateEntryBytes(entry), maxCachedEntryBytes/4)
 }
 
 // appendEntries replaces the log from the first of entries onward.
@@ -234,7 +236,7 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var totalBytes uint64
 	collect := func(entry *raftpb.Entry) bool {
 		totalBytes += uint64(proto.Size(entry))
-		if len(entries) > 0 && totalBytes > maxBytes {
+		if len(entries) > 0 && (totalBytes > maxBytes || l.readsOneEntry) {
 			return false
 		}
 		entries = append(entries, entry)

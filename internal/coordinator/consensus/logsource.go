@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
-	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
 )
@@ -29,8 +28,12 @@ type entryBatch struct {
 // ReadEntries implements replicator.Source. A store that keeps up needs the latest commit, which costs no turn of the Raft loop.
 func (s logSource) ReadEntries(ctx context.Context, afterIndex, maxBytes uint64) (*logstorepb.Position, []*logstorepb.Entry, error) {
 	batch := s.gate.latestCommit.Load()
-	if batch != nil && batch.previous.Index == afterIndex && maxBytes >= logstore.MaxBatchBytes {
-		return batch.previous, batch.entries, nil
+	if batch != nil && batch.previous.Index == afterIndex {
+		count := 0
+		for byteCount := uint64(0); count < len(batch.entries) && byteCount < maxBytes; count++ {
+			byteCount += uint64(len(batch.entries[count].Data))
+		}
+		return batch.previous, batch.entries[:count], nil
 	}
 	var readErr error
 	err := s.group.callInLoop(ctx, func(r *replica) error {
@@ -103,7 +106,7 @@ type snapshotReader struct {
 
 func (r snapshotReader) Describe() *logstorepb.Snapshot { return r.snapshot }
 
-func (r snapshotReader) ReadChunk() (payload []byte, isLast bool, err error) {
-	payload, err = readSnapshotPayload(r.Iterator)
-	return payload, !r.Valid(), err
+func (r snapshotReader) ReadChunk(maxBytes int) (payload []byte, hasMore bool, err error) {
+	payload, err = readSnapshotPayload(r.Iterator, maxBytes)
+	return payload, r.Valid(), err
 }

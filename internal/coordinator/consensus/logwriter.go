@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,12 +39,25 @@ func (r *replica) queueWrite(message *raftpb.Message, mustSync bool) error {
 		}
 		task.deleteFrom = r.log.last.Index + 1
 	}
-	if !mustSync && r.writer.isIdle() {
+	switch count := len(r.writer.queued); {
+	case !mustSync && r.writer.isIdle():
 		r.deliverResponses(task.responses)
-	} else if mustSync || len(task.responses) > 0 {
+	case !mustSync && count > 0:
+		r.writer.queued[count-1].addResponses(task.responses)
+	case mustSync || len(task.responses) > 0:
 		r.writer.queued = append(r.writer.queued, task)
 	}
 	return nil
+}
+
+// addResponses replaces the earlier responses of the same kind, so that the messages that arrive during a stalled write take no memory.
+func (t *writeTask) addResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		t.responses = append(slices.DeleteFunc(t.responses, func(earlier *raftpb.Message) bool {
+			return earlier.GetTo() == response.GetTo() && earlier.GetType() == response.GetType() && earlier.GetReject() == response.GetReject() &&
+				earlier.GetTerm() == response.GetTerm() && earlier.Snapshot == nil && (earlier.GetIndex() <= response.GetIndex() || earlier.GetReject())
+		}), response)
+	}
 }
 
 // writeLog runs in the writer. It commits all tasks in one batch with at most one sync.

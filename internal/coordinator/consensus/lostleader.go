@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-
-	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 )
 
 const (
@@ -49,12 +47,12 @@ func (r *replica) watchLeader() {
 
 // probeLeader forgets a leader whose host refuses connections, unless a message from it arrives meanwhile.
 func (r *replica) probeLeader(leader *contact) {
-	heardAt, caller := leader.heardAt, r.host.config.Pool.Get(leader.address)
+	heardAt := leader.heardAt
 	r.leaderWatch.isProbing = true
 	r.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, electionTicks*tickInterval)
 		defer cancel()
-		_, err := deliverMethod.Call(ctx, caller, &consensuspb.DeliverRequest{Sender: r.address})
+		err := r.host.pingMember(ctx, leader.address)
 		// An error here means that the replica has stopped.
 		_ = r.callInLoop(r.ctx, func(r *replica) error {
 			if r.leaderWatch.isProbing = false; errors.Is(err, syscall.ECONNREFUSED) && r.contacts[r.softState.Lead] == leader && leader.heardAt.Equal(heardAt) {

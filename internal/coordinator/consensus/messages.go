@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
@@ -18,6 +19,8 @@ type contact struct {
 	acknowledged entryID
 	// appended is the end of the last append that this replica sent since the contact's last rejection or answer to a heartbeat.
 	appended entryID
+	// appendTerm is the term of the last append that this replica sent.
+	appendTerm uint64
 	// The other fields are from the contact's latest message.
 	heardAt         time.Time
 	incarnation     uint64
@@ -108,7 +111,10 @@ func (r *replica) handleMessage(inbound inboundMessage) error {
 			return nil
 		}
 	}
+	// Raft reads the entries of a probe after each answer to a heartbeat, and sendMessage omits them.
+	r.log.readsOneEntry = message.GetType() == raftpb.MsgHeartbeatResp
 	r.stepMessage(message)
+	r.log.readsOneEntry = false
 	return nil
 }
 
@@ -122,8 +128,13 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		r.startSnapshotTransfer(receiver.address, message.GetTerm())
 		return
 	case raftpb.MsgApp:
+		// Raft repeats a probe after each heartbeat, outside its flow control. So only a term's first carries its entry.
+		if len(message.Entries) > 0 && receiver.appendTerm == message.GetTerm() && r.isProbing(message.GetTo()) {
+			message.Entries = nil
+		}
+		receiver.appendTerm = message.GetTerm()
 		// An append that only announces a commit is of no use before the stores have the entry. The next heartbeat announces both.
-		appended := entryID{Term: message.GetTerm(), Index: message.GetIndex() + uint64(len(message.Entries))}
+		appended := getAppendEnd(message)
 		if len(message.Entries) == 0 && appended == receiver.appended {
 			return
 		}
@@ -156,7 +167,13 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		HasStorageFault: r.hasStorageFault(),
 		StoreAccess:     r.storeProbe.access,
 	}
-	if !r.host.transport.send(receiver.address, envelope, message) {
-		r.node.ReportUnreachable(message.GetTo())
-	}
+	r.host.transport.send(receiver.address, envelope, message)
+}
+
+// isProbing reports whether the leader has yet to find where a member's log matches its own.
+func (r *replica) isProbing(memberID uint64) (isProbing bool) {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || id == memberID && progress.State == tracker.StateProbe
+	})
+	return isProbing
 }

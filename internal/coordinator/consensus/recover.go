@@ -89,6 +89,7 @@ func (g *Group) ConfirmCurrent() {
 // beginIncarnation puts the replica outside Raft, as after a start. Both workers are idle.
 func (r *replica) beginIncarnation() error {
 	r.member, r.durableIndex = recovery.Member{Ballot: recovery.GetBallot(r.getTerm()), Incarnation: rand.Uint64() | 1}, 0
+	clear(r.durableHistory[:])
 	now := time.Now()
 	r.recovery.postponePreemption(now, preemptionDelay)
 	r.recovery.incarnationCount++

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -18,10 +19,11 @@ const (
 	// electionTicks makes a follower campaign after 700 ms without a leader, and again every 700 to 1,400 ms.
 	electionTicks = 28
 
-	maxAppendMessageBytes = 1 << 20
+	maxAppendMessageBytes = 256 << 10
 	maxInflightMessages   = 256
-	maxInflightBytes      = 32 << 20
-	maxApplyingBytes      = 4 << 20
+	// maxInflightBytes bounds the entries that a leader holds for one follower, and that wait for the follower's disk.
+	maxInflightBytes = 1 << 20
+	maxApplyingBytes = 4 << 20
 )
 
 // replica is the state of a Group that only its Raft loop may use.
@@ -49,6 +51,8 @@ type replica struct {
 	leadership   *leadership // nil unless the replica leads and has applied an entry of its term
 	// commitHistory has the commit index at the latest heartbeats, oldest first.
 	commitHistory [maxLagHeartbeats]uint64
+	// durableHistory has durableIndex at the latest heartbeats, oldest first.
+	durableHistory [lagTimeout / heartbeatInterval]uint64
 	// nextTransferTime delays the repetition of a leadership transfer that was started in transferTerm.
 	nextTransferTime time.Time
 	transferTerm     uint64
@@ -255,6 +259,7 @@ func (r *replica) publishStatus() {
 		HasState:      r.log.applied.Index > 0,
 		Term:          r.getTerm(),
 		AppliedIndex:  r.log.applied.Index,
+		RequiredIndex: cmp.Or(r.durableHistory[0], r.durableIndex),
 		Voters:        r.log.membership.GetVoters(),
 		Learners:      r.log.membership.GetLearners(),
 		Ballot:        r.member.Ballot,

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -248,7 +249,7 @@ func startBlockedSnapshot(t *testing.T) (*testCluster, *testNode) {
 	c.retention = shortRetention
 	c.bootstrap(3)
 	for range 3 {
-		testutil.WaitUntil(t, "a large command is acknowledged", func() bool { return c.proposeCommand(snapshotChunkBytes) })
+		testutil.WaitUntil(t, "a large command is acknowledged", func() bool { return c.proposeCommand(flowcontrol.MaxTurnBytes) })
 	}
 	c.verifyReplicas(c.nodes...)
 	follower := c.listOtherNodes(c.waitForLeader())[0]

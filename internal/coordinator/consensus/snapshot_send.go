@@ -8,18 +8,17 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 const (
-	snapshotChunkBytes   = 1 << 20
 	snapshotChunkTimeout = time.Minute
 	// snapshotInstallTimeout applies to the last chunk, whose response waits for StateMachine.Load.
 	snapshotInstallTimeout = 10 * time.Minute
@@ -70,45 +69,38 @@ func (g *Group) openState() (*pebbleutil.Iterator, *consensuspb.AppliedState, er
 	return iterator, state, nil
 }
 
-// sendSnapshot streams one iterator's view of the state. It reads the next chunk while the previous one is in flight.
+// sendSnapshot streams one iterator's view of the state.
 func (g *Group) sendSnapshot(address string, term uint64) (err error) {
-	iterator, state, err := g.openState()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var iterator *pebbleutil.Iterator
+	defer func() {
+		if iterator != nil {
+			err = errors.Join(err, iterator.Close())
+		}
+	}()
 	caller := link.WithBackground(g.host.config.Pool.Get(address))
-	calls, ctx := errgroup.WithContext(g.ctx)
-	calls.SetLimit(1)
-	transferID := rand.Uint64()
-	for sequence, isLast := uint64(0), false; !isLast && ctx.Err() == nil; sequence++ {
-		payload, err := readSnapshotPayload(iterator)
-		if err != nil {
-			return errors.Join(err, calls.Wait())
-		}
-		isLast = !iterator.Valid()
-		chunk := &consensuspb.SnapshotChunk{
-			GroupId: g.id, TransferId: transferID, Sequence: sequence, IsLast: isLast,
-			Sender: g.host.config.Address, Term: term, State: state, FormatVersion: formatVersion,
-		}
-		calls.Go(func() error {
-			timeout := snapshotChunkTimeout
-			if chunk.IsLast {
-				timeout = snapshotInstallTimeout
-			}
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			_, _, err := snapshotMethod.CallWithPayload(ctx, caller, chunk, payload)
+	chunk := &consensuspb.SnapshotChunk{GroupId: g.id, TransferId: rand.Uint64(), Sender: g.host.config.Address, Term: term, FormatVersion: formatVersion}
+	return g.host.transport.windows.GetWindow(address).SendStream(g.ctx, flowcontrol.Stream{
+		Open: func() (err error) {
+			iterator, chunk.State, err = g.openState()
 			return err
-		})
-	}
-	return errors.Join(calls.Wait(), g.ctx.Err())
+		},
+		ReadChunk: func(maxBytes int) ([]byte, bool, error) {
+			return snapshotReader{Iterator: iterator}.ReadChunk(maxBytes)
+		},
+		SendChunk: func(ctx context.Context, payload []byte, isLast bool) error {
+			chunk.IsLast = isLast
+			_, _, err := snapshotMethod.CallWithPayload(ctx, caller, chunk, payload)
+			chunk.Sequence++
+			return err
+		},
+		ChunkTimeout: snapshotChunkTimeout, LastChunkTimeout: snapshotInstallTimeout,
+	})
 }
 
-// readSnapshotPayload encodes keys and values from the iterator's position until the payload has snapshotChunkBytes.
-func readSnapshotPayload(iterator *pebbleutil.Iterator) ([]byte, error) {
-	payload := make([]byte, 0, snapshotChunkBytes+snapshotChunkBytes/16)
-	for ; iterator.Valid() && len(payload) < snapshotChunkBytes; iterator.Next() {
+// readSnapshotPayload encodes keys and values from the iterator's position until the payload has maxBytes.
+func readSnapshotPayload(iterator *pebbleutil.Iterator, maxBytes int) ([]byte, error) {
+	payload := make([]byte, 0, maxBytes+maxBytes/16)
+	for ; iterator.Valid() && len(payload) < maxBytes; iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return nil, err

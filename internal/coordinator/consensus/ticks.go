@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -8,7 +9,11 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 )
 
-const heartbeatInterval = heartbeatTicks * tickInterval
+const (
+	heartbeatInterval = heartbeatTicks * tickInterval
+	// lagTimeout is the delay from which a replica or a log store counts as lagging.
+	lagTimeout = 2 * time.Second
+)
 
 // handleTimer runs the due ticks, and returns the time until the next. Only an election needs each tick at its time. Otherwise a
 // replica wakes once for each heartbeat, together with all others of its host, whose messages then share calls.
@@ -40,6 +45,7 @@ func (r *replica) handleTick(isTimed bool) {
 	}
 	r.startAttemptIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
+		r.recordDurableIndex()
 		r.checkStorage()
 		r.checkStoreAccess()
 		r.campaignAtStart()
@@ -60,4 +66,14 @@ func (r *replica) advanceElectionClock() {
 		r.node.TickQuiesced()
 	}
 	r.watchLeader()
+}
+
+// recordDurableIndex runs once per heartbeat. The first index that a replica learns also stands for the time before.
+func (r *replica) recordDurableIndex() {
+	history := r.durableHistory[:]
+	copy(history, history[1:])
+	history[len(history)-1] = r.durableIndex
+	for i := range history {
+		history[i] = cmp.Or(history[i], r.durableIndex)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -23,140 +24,159 @@ var (
 )
 
 const (
-	// maxLaneBytes bounds one lane's queue. A message beyond it is dropped, and its receiver reported as unreachable.
-	maxLaneBytes         = 64 << 20
-	maxDeliveryBytes     = 2 << 20
-	messageOverheadBytes = 512
-	deliveryTimeout      = 10 * time.Second
-	laneIdleTimeout      = time.Minute
+	// maxControlMessages bounds a route's queue of the messages other than appends. Raft repeats those that are dropped.
+	maxControlMessages = 1 << 14
+	maxDeliveryBytes   = 2 << 20
+	deliveryTimeout    = 10 * time.Second
+	// backlogCallCount calls carry the appends of backlogged groups, so that the link stays busy while one is answered.
+	backlogCallCount = 2
 	// heartbeatDelay lets the heartbeats of a host's groups, and then their responses, share one call. No read waits for those.
 	heartbeatDelay = 5 * time.Millisecond
 )
 
 // transport sends the messages of all of a host's groups. Sending never blocks.
 type transport struct {
-	host  *Host
-	mutex sync.Mutex
-	lanes map[laneKey]*lane
+	host *Host
+	// windows also limits the snapshots for members.
+	windows *flowcontrol.Table
+	mutex   sync.Mutex
+	routes  map[string]*route
 }
 
-// laneKey gives each address two lanes, so that heartbeats, votes and acknowledgements do not queue behind entries.
-type laneKey struct {
-	address  string
-	isAppend bool
-}
+// route is the traffic to one address. Heartbeats, votes and acknowledgements have calls of their own, so they never queue behind entries.
+// Each call carries the messages that were queued during the previous one.
+type route struct {
+	host    *Host
+	address string
+	window  *flowcontrol.Window
+	appends *appendQueues
 
-// lane is an ordered queue with one call in flight, which carries the messages queued during the previous call.
-type lane struct {
-	queue       []outboundMessage
-	queuedBytes uint64
-	wakeup      chan struct{}
-	// delayTimer notifies wakeup.
+	mutex           sync.Mutex
+	controlMessages []outboundMessage
+	controlWakeup   chan struct{}
+	// delayTimer notifies controlWakeup.
 	delayTimer *time.Timer
 }
 
 type outboundMessage struct {
 	envelope *consensuspb.Envelope
 	message  *raftpb.Message
-	size     uint64
 }
 
-// send queues message and reports whether there was room for it.
-func (t *transport) send(address string, envelope *consensuspb.Envelope, message *raftpb.Message) bool {
-	size := uint64(messageOverheadBytes)
-	for _, entry := range message.Entries {
-		size += estimateEntryBytes(entry)
-	}
-	key := laneKey{address, message.GetType() == raftpb.MsgApp}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	l := t.lanes[key]
-	if l == nil {
-		l = &lane{wakeup: make(chan struct{}, 1)}
-		l.delayTimer = time.AfterFunc(heartbeatDelay, func() { syncutil.Notify(l.wakeup) })
-		t.lanes[key] = l
-		t.host.startGoroutine(func() { t.runLane(key, l) })
-	}
-	if l.queuedBytes+size > maxLaneBytes {
-		return false
-	}
-	l.queue, l.queuedBytes = append(l.queue, outboundMessage{envelope, message, size}), l.queuedBytes+size
-	if isHeartbeat := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp; !isHeartbeat || len(message.Context) > 0 {
-		syncutil.Notify(l.wakeup)
-	} else if len(l.queue) == 1 {
-		l.delayTimer.Reset(heartbeatDelay)
-	}
-	return true
+func newTransport(host *Host) *transport {
+	return &transport{host: host, routes: map[string]*route{}, windows: flowcontrol.NewTable(host.pingMember)}
 }
 
-func (t *transport) runLane(key laneKey, l *lane) {
-	idleTimer := time.NewTimer(laneIdleTimeout)
-	defer idleTimer.Stop()
-	for {
-		select {
-		case <-t.host.ctx.Done():
-			return
-		case <-idleTimer.C:
-			if t.deleteLaneIfEmpty(key, l) {
-				return
-			}
-		case <-l.wakeup:
-		}
-		for batch := t.takeBatch(l, maxDeliveryBytes); len(batch) > 0; batch = t.takeBatch(l, maxDeliveryBytes) {
-			if err := t.deliverBatch(key.address, batch); err != nil {
-				t.reportUnreachable(key.address, append(batch, t.takeBatch(l, maxLaneBytes)...))
-			}
-		}
-		idleTimer.Reset(laneIdleTimeout)
-	}
-}
-
-func (t *transport) deleteLaneIfEmpty(key laneKey, l *lane) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(l.queue) == 0 {
-		delete(t.lanes, key)
-	}
-	return len(l.queue) == 0
-}
-
-// takeBatch dequeues up to maxBytes of messages, or one larger message.
-func (t *transport) takeBatch(l *lane, maxBytes uint64) []outboundMessage {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var count int
-	var size uint64
-	for ; count < len(l.queue) && (count == 0 || size+l.queue[count].size <= maxBytes); count++ {
-		size += l.queue[count].size
-	}
-	batch := l.queue[:count:count]
-	l.queue, l.queuedBytes = l.queue[count:], l.queuedBytes-size
-	if len(l.queue) == 0 {
-		l.queue = nil
-	}
-	return batch
-}
-
-func (t *transport) deliverBatch(address string, batch []outboundMessage) (err error) {
-	request := &consensuspb.DeliverRequest{Sender: t.host.config.Address}
-	for _, outbound := range batch {
-		if outbound.envelope.Message, err = proto.Marshal(outbound.message); err != nil {
-			return err
-		}
-		request.Envelopes = append(request.Envelopes, outbound.envelope)
-	}
-	ctx, cancel := context.WithTimeout(t.host.ctx, deliveryTimeout)
-	defer cancel()
-	_, err = deliverMethod.Call(ctx, t.host.config.Pool.Get(address), request)
+func (h *Host) pingMember(ctx context.Context, address string) error {
+	_, err := deliverMethod.Call(ctx, h.config.Pool.Get(address), &consensuspb.DeliverRequest{Sender: h.config.Address})
 	return err
 }
 
-func (t *transport) reportUnreachable(address string, dropped []outboundMessage) {
+func (t *transport) getRoute(address string) *route {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if existing := t.routes[address]; existing != nil {
+		return existing
+	}
+	r := &route{host: t.host, address: address, window: t.windows.GetWindow(address), appends: newAppendQueues(), controlWakeup: make(chan struct{}, 1)}
+	r.delayTimer = time.AfterFunc(heartbeatDelay, func() { syncutil.Notify(r.controlWakeup) })
+	t.routes[address] = r
+	r.startSender(r.controlWakeup, r.deliverControlMessages)
+	r.startSender(r.appends.current.wakeup, r.deliverCurrentAppends)
+	for range backlogCallCount {
+		r.startSender(r.appends.backlogged.wakeup, r.deliverBackloggedAppends)
+	}
+	return r
+}
+
+func (r *route) startSender(wakeup <-chan struct{}, deliver func()) {
+	r.host.startGoroutine(func() {
+		for {
+			select {
+			case <-r.host.ctx.Done():
+				return
+			case <-wakeup:
+				deliver()
+			}
+		}
+	})
+}
+
+// send takes ownership of envelope and message.
+func (t *transport) send(address string, envelope *consensuspb.Envelope, message *raftpb.Message) {
+	r, outbound := t.getRoute(address), outboundMessage{envelope, message}
+	if message.GetType() == raftpb.MsgApp {
+		r.appends.addAppend(outbound)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.controlMessages) == maxControlMessages {
+		return
+	}
+	r.controlMessages = append(r.controlMessages, outbound)
+	if isHeartbeat := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp; !isHeartbeat || len(message.Context) > 0 {
+		syncutil.Notify(r.controlWakeup)
+	} else if len(r.controlMessages) == 1 {
+		r.delayTimer.Reset(heartbeatDelay)
+	}
+}
+
+func (r *route) deliverControlMessages() {
+	r.mutex.Lock()
+	messages := r.controlMessages
+	r.controlMessages = nil
+	r.mutex.Unlock()
+	if len(messages) > 0 && r.window.RunExemptCall(r.host.ctx, deliveryTimeout, r.makeDelivery(messages)) != nil {
+		r.reportUnreachable(messages)
+	}
+}
+
+func (r *route) deliverCurrentAppends() {
+	if batch := r.appends.takeBatch(&r.appends.current, maxDeliveryBytes); len(batch.messages) > 0 {
+		r.finishAppends(batch, r.window.RunExemptCall(r.host.ctx, deliveryTimeout, r.makeDelivery(batch.messages)))
+	}
+}
+
+func (r *route) deliverBackloggedAppends() {
+	turn, err := r.window.WaitForTurn(r.host.ctx)
+	if err != nil {
+		return
+	}
+	if batch := r.appends.takeBatch(&r.appends.backlogged, turn.MaxBytes); len(batch.messages) > 0 {
+		r.finishAppends(batch, turn.RunCall(r.host.ctx, batch.entryBytes, deliveryTimeout, r.makeDelivery(batch.messages)))
+	} else {
+		turn.Cancel()
+	}
+}
+
+func (r *route) finishAppends(batch appendBatch, err error) {
+	if r.appends.finishBatch(batch, err == nil); err != nil {
+		r.reportUnreachable(batch.messages)
+	}
+}
+
+// makeDelivery returns the call that carries messages.
+func (r *route) makeDelivery(messages []outboundMessage) func(context.Context) error {
+	return func(ctx context.Context) (err error) {
+		request := &consensuspb.DeliverRequest{Sender: r.host.config.Address}
+		for _, outbound := range messages {
+			if outbound.envelope.Message, err = proto.Marshal(outbound.message); err != nil {
+				return err
+			}
+			request.Envelopes = append(request.Envelopes, outbound.envelope)
+		}
+		_, err = deliverMethod.Call(ctx, r.host.config.Pool.Get(r.address), request)
+		return err
+	}
+}
+
+func (r *route) reportUnreachable(dropped []outboundMessage) {
 	isReported := map[uint32]bool{}
 	for _, outbound := range dropped {
 		groupID := outbound.envelope.GroupId
-		if group := t.host.GetGroup(groupID); group != nil && !isReported[groupID] {
-			group.enqueueMessage(inboundMessage{sender: address})
+		if group := r.host.GetGroup(groupID); group != nil && !isReported[groupID] {
+			group.enqueueMessage(inboundMessage{sender: r.address})
 		}
 		isReported[groupID] = true
 	}

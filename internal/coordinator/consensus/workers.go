@@ -10,7 +10,7 @@ import (
 const stallTimeout = 2 * time.Second
 
 // worker runs one batch of tasks at a time outside the Raft loop. Tasks queued meanwhile form the next batch, so
-// batching adds no delay while the worker is idle. Raft's flow control bounds the queue. The fields belong to the loop.
+// batching adds no delay while the worker is idle. Raft's flow control bounds the queued entries. The fields belong to the loop.
 type worker[Task, Result any] struct {
 	queued, running []Task
 	batches         chan []Task

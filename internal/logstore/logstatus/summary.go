@@ -97,7 +97,7 @@ func describeCopy(replica *logstorepb.ReplicaStatus, store *logstorepb.StoreStat
 		result.State = client.LogCopyUnknown
 	case store.Error != "" && !store.IsFilling:
 		result.State, result.Error = client.LogCopyFailing, store.Error
-	case store.SyncedIndex == 0:
+	case store.SyncedIndex == 0 || store.IsLagging:
 		result.State = client.LogCopyFilling
 	}
 	return result

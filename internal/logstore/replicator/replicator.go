@@ -1,7 +1,8 @@
 // Package replicator sends a Raft leader's committed entries to its group's log stores.
 //
 // It reports facts about each store, from which the leader computes quorums. Each store has its own goroutine and
-// reads the leader's log by itself, so a slow one delays no other, and nothing is queued for it.
+// reads the leader's log by itself, so a slow one delays no other, and nothing is queued for it. The groups that have
+// a backlog for one store share its flowcontrol.Window.
 package replicator
 
 import (
@@ -16,7 +17,9 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -37,10 +40,11 @@ type Source interface {
 	OpenSnapshot() (SnapshotReader, error)
 }
 
-// SnapshotReader streams a snapshot in chunks, each of which fits in a message.
+// SnapshotReader streams a snapshot in chunks.
 type SnapshotReader interface {
 	Describe() *logstorepb.Snapshot
-	ReadChunk() (payload []byte, isLast bool, err error)
+	// ReadChunk is flowcontrol.Stream.ReadChunk.
+	ReadChunk(maxBytes int) (payload []byte, hasMore bool, err error)
 	Close() error
 }
 
@@ -49,12 +53,22 @@ type Pool interface {
 	Get(address string) link.Caller
 }
 
+// NewWindows returns the flow control of one host's calls to the stores.
+func NewWindows(pool Pool) *flowcontrol.Table {
+	return flowcontrol.NewTable(func(ctx context.Context, address string) error {
+		_, err := logstore.ConfirmMethod.Call(ctx, pool.Get(address), &logstorepb.ConfirmBatchRequest{})
+		return err
+	})
+}
+
 // Config describes one leadership.
 type Config struct {
 	GroupID   uint32
 	Authority *logstorepb.Authority
 	Pool      Pool
+	// Confirmer and Windows are shared by all of the host's groups.
 	Confirmer *Confirmer
+	Windows   *flowcontrol.Table
 	Logger    *slog.Logger
 	Source    Source
 	// Notify is called after a Progress has changed. It must not block.
@@ -69,7 +83,7 @@ type Progress struct {
 	// SyncedIndex is the index through which the store has synced the leader's history, at the leader's ballot. It is
 	// zero until the store has said so, and again once the store is found to have lost entries.
 	SyncedIndex uint64
-	// SnapshotIndex is the index of the snapshot that is refilling the store, or zero. The store will need every later entry.
+	// SnapshotIndex is zero unless the store awaits a snapshot in place of its log. It then needs no entry up to this index.
 	SnapshotIndex uint64
 	// ConfirmedRound is the highest round for which the store has confirmed the ballot.
 	ConfirmedRound uint64
@@ -77,7 +91,7 @@ type Progress struct {
 	HigherBallot uint64
 	// Conflict is set for good once the store's log contradicts the leader's.
 	Conflict error
-	// Err is why the latest attempt to replicate failed. It is nil again once the store has caught up.
+	// Err is why the latest attempt to replicate failed. It is nil again once the store has caught up, and while it is catching up.
 	Err     error
 	HeardAt time.Time
 }
@@ -156,7 +170,7 @@ func (r *Replicator) GetProgress() map[string]Progress {
 	defer r.mutex.Unlock()
 	progress := make(map[string]Progress, len(r.senders))
 	for address, s := range r.senders {
-		progress[address] = s.progress
+		progress[address] = s.describeProgress()
 	}
 	return progress
 }

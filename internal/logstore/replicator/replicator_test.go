@@ -91,7 +91,7 @@ func startLeaderOfStores(t *testing.T, stores testStores, addresses []string, ba
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	l.Replicator = New(Config{
-		Confirmer: NewConfirmer(ctx, stores, func(run func()) { go run() }),
+		Confirmer: NewConfirmer(ctx, stores, func(run func()) { go run() }), Windows: NewWindows(stores),
 		Authority: &logstorepb.Authority{Ballot: ballot}, Pool: stores, Logger: slog.New(slog.DiscardHandler), Source: l, Notify: func() {}, MinSnapshotIntervalBytes: 1,
 	})
 	l.SetStores(addresses)
@@ -129,9 +129,9 @@ func (s *testSnapshot) Describe() *logstorepb.Snapshot { return s.snapshot }
 
 func (s *testSnapshot) Close() error { return nil }
 
-func (s *testSnapshot) ReadChunk() ([]byte, bool, error) {
+func (s *testSnapshot) ReadChunk(int) ([]byte, bool, error) {
 	s.readCount++
-	return make([]byte, snapshotChunkBytes), s.readCount == snapshotChunkCount, nil
+	return make([]byte, snapshotChunkBytes), s.readCount < snapshotChunkCount, nil
 }
 
 // commitEntry applies the previous entries, and returns the index of the new one.

@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -32,7 +33,10 @@ type sender struct {
 	address        string
 	logger         *slog.Logger
 	commitAdvanced chan struct{}
+	window         *flowcontrol.Window
 	progress       Progress
+	// failedAt is when the latest attempt ended. The mutex guards it.
+	failedAt time.Time
 	// isQueued is set while the sender waits for the Confirmer's next call, or for a retry. isStopped is set once its store is no longer used.
 	isQueued, isStopped atomic.Bool
 	// confirmedState is the store's state at its last confirmation. The next probe clears it.
@@ -42,15 +46,19 @@ type sender struct {
 func newSender(r *Replicator, address string) *sender {
 	return &sender{
 		Replicator: r, address: address, logger: r.config.Logger.With("log_store", address),
-		commitAdvanced: make(chan struct{}, 1),
+		commitAdvanced: make(chan struct{}, 1), window: r.config.Windows.GetWindow(address),
 	}
 }
 
-// callStore makes one call within callTimeout.
-func callStore[Request, Response any](ctx context.Context, s *sender, method link.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return method.Call(ctx, s.config.Pool.Get(s.address), request)
+// describeProgress requires the mutex. It omits the error of an attempt if the next has lasted, while the store took some group's
+// data: on a slow link, that attempt may wait long for its turn. Only the end of a snapshot shows that a full disk has room again.
+func (s *sender) describeProgress() Progress {
+	progress := s.progress
+	if progress.Err != nil && link.GetCode(progress.Err) != link.CodeFull &&
+		time.Since(s.failedAt) > callTimeout && time.Since(s.window.GetDeliveryTime()) < callTimeout {
+		progress.Err = nil
+	}
+	return progress
 }
 
 func (s *sender) getProgress() Progress {
@@ -109,7 +117,7 @@ func (s *sender) replicateLog(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s.updateProgress(func(progress *Progress) { progress.Err = err })
+		s.updateProgress(func(progress *Progress) { progress.Err, s.failedAt = err, time.Now() })
 		if link.GetCode(err) == link.CodeFull {
 			syncutil.Sleep(ctx, fullDiskRetryDelay)
 		} else {
@@ -127,7 +135,11 @@ func (s *sender) findStartIndex(ctx context.Context) (uint64, error) {
 		case <-s.commitAdvanced:
 		}
 	}
-	report, err := callStore(ctx, s, logstore.ReportMethod, &logstorepb.ReportRequest{GroupIds: []uint32{s.config.GroupID}})
+	var report *logstorepb.ReportResponse
+	err := s.window.RunExemptCall(ctx, callTimeout, func(ctx context.Context) (err error) {
+		report, err = logstore.ReportMethod.Call(ctx, s.config.Pool.Get(s.address), &logstorepb.ReportRequest{GroupIds: []uint32{s.config.GroupID}})
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/flowcontrol"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -27,10 +28,12 @@ func (s *sender) refillStore(ctx context.Context) (index uint64, err error) {
 		return 0, errors.New("the store needs a snapshot, but the leader has yet to apply the entry that retired it")
 	}
 	startTime := time.Now()
-	err = s.sendSnapshot(ctx, func(snapshotIndex uint64) {
+	recordIndex := func(snapshotIndex uint64) {
 		index = snapshotIndex
 		s.updateProgress(func(progress *Progress) { progress.SyncedIndex, progress.SnapshotIndex = 0, index })
-	})
+	}
+	recordIndex(max(1, s.appliedIndex.Load()))
+	err = s.sendSnapshot(ctx, recordIndex)
 	if err != nil {
 		index = 0
 	} else {
@@ -71,30 +74,31 @@ func (s *sender) compactStore(ctx context.Context) {
 
 // sendSnapshot streams the applied state, after it has passed the state's index to prepare.
 func (s *sender) sendSnapshot(ctx context.Context, prepare func(snapshotIndex uint64)) (err error) {
-	reader, err := s.config.Source.OpenSnapshot()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, reader.Close()) }()
-	request := &logstorepb.InstallRequest{
-		GroupId: s.config.GroupID, Authority: s.config.Authority, Snapshot: reader.Describe(),
-		TimeMs: time.Now().UnixMilli(), TransferId: rand.Uint64(),
-	}
-	prepare(request.Snapshot.GetPosition().GetIndex())
-	for store := link.WithBackground(s.config.Pool.Get(s.address)); !request.IsLast; request.Sequence++ {
-		var payload []byte
-		if payload, request.IsLast, err = reader.ReadChunk(); err != nil {
+	var reader SnapshotReader
+	defer func() {
+		if reader != nil {
+			err = errors.Join(err, reader.Close())
+		}
+	}()
+	store := link.WithBackground(s.config.Pool.Get(s.address))
+	request := &logstorepb.InstallRequest{GroupId: s.config.GroupID, Authority: s.config.Authority, TransferId: rand.Uint64()}
+	return s.window.SendStream(ctx, flowcontrol.Stream{
+		Open: func() (err error) {
+			if reader, err = s.config.Source.OpenSnapshot(); err == nil {
+				request.Snapshot, request.TimeMs = reader.Describe(), time.Now().UnixMilli()
+				prepare(request.Snapshot.GetPosition().GetIndex())
+			}
 			return err
-		}
-		callCtx, cancel := context.WithTimeout(ctx, chunkTimeout)
-		result, _, err := logstore.InstallMethod.CallWithPayload(callCtx, store, request, payload)
-		cancel()
-		if err == nil {
-			err = s.checkResult(result, func(*Progress) {})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		},
+		ReadChunk: func(maxBytes int) ([]byte, bool, error) { return reader.ReadChunk(maxBytes) },
+		SendChunk: func(ctx context.Context, payload []byte, isLast bool) error {
+			request.IsLast = isLast
+			result, _, err := logstore.InstallMethod.CallWithPayload(ctx, store, request, payload)
+			if request.Sequence++; err != nil {
+				return err
+			}
+			return s.checkResult(result, func(*Progress) {})
+		},
+		ChunkTimeout: chunkTimeout, LastChunkTimeout: chunkTimeout,
+	})
 }

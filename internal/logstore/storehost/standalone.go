@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/logstore/logstatus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -80,12 +82,30 @@ func (h *Host) serveMetrics(ctx context.Context, address string) error {
 	registry.MustRegister(h, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
-		if fault := h.GetFault(); fault != nil {
-			http.Error(writer, "the log store has failed: "+fault.Error(), http.StatusServiceUnavailable)
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
+		if err := h.checkHealth(request.Context()); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	return fmt.Errorf("metrics address: %w", server.ListenAndServe())
+}
+
+// checkHealth returns nil if every leader that uses the store can count on it, so that another store may be stopped.
+func (h *Host) checkHealth(ctx context.Context) error {
+	if fault := h.GetFault(); fault != nil {
+		return fmt.Errorf("the log store has failed: %w", fault)
+	}
+	h.mutex.Lock()
+	addresses := slices.Clone(h.coordinatorAddresses)
+	h.mutex.Unlock()
+	progress := logstatus.CollectViews(ctx, h.pool.Get, addresses).GetStoreProgress(h.config.AdvertiseAddress)
+	switch {
+	case progress.LaggingCount > 0:
+		return fmt.Errorf("the log store is catching up in %d groups", progress.LaggingCount)
+	case !progress.HasAllLeaders:
+		return errors.New("the leader of a group does not answer, so the log store may lack entries")
+	}
+	return nil
 }
