@@ -23,15 +23,10 @@ MAX_SETUP_ATTEMPTS = 3
 SETUP_FAILURE_EXIT_CODE = 2
 
 # Each prerequisite is a shell command that succeeds if the machine has it. It runs in an empty directory.
-TMPFS = "unshare --mount mount -t tmpfs tmpfs ."
 TRAFFIC_CONTROL = "unshare --net sh -c 'ip link set lo up && tc qdisc add dev lo root htb && tc qdisc replace dev lo root tbf rate 1mbit burst 4k latency 1s'"
 
 # The symptom is a regular expression for the script's output. The slowest scripts come first.
 SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
-    "slow_log_store_never_refilled": (r"FAULT: the store is not refilled", "true"),
-    "returned_coordinator_never_catches_up": (r"FAULT: the coordinator has not caught up", "true"),
-    "full_coordinator_disk_leaks_memory": (r"FAULT: the live heap grows by", TMPFS),
-    "full_coordinator_disk_floods_network": (r"FAULT: \d+ Mbit/s of duplicates", TMPFS),
     "idle_gateway_refuses_reads_after_overload": (r"[1-9]\d* of \d+ reads were refused", "true"),
     "refusals_prolong_upload_overload": (r"[1-9]\d* uploads were refused", TRAFFIC_CONTROL),
     "slow_queued_holder_gets_503": (r"[1-9]\d* of \d+ reads were refused", TRAFFIC_CONTROL),
