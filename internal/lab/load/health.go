@@ -32,7 +32,6 @@ func (g *Generator) startHealthChecks(ctx context.Context) (stop func()) {
 				if isFailing := err != nil || !isOK; isFailing != hasFailed[pool] {
 					g.options.Logger.Info("gateway health changed", "gateway", pool.address, "healthy", !isFailing)
 					hasFailed[pool] = isFailing
-					pool.closeIdleConnections()
 					g.selectHealthyPools(hasFailed)
 				}
 				mutex.Unlock()
