@@ -113,7 +113,10 @@ func (r *response) FlushError() error {
 	return r.sendBytes(r.buffered, false)
 }
 
-// finishResponse leaves the stream open if its body is short or a write fails.
+// FinishResponse sends the last bytes of the response of a Config.Handler, which otherwise follow its return.
+func FinishResponse(writer http.ResponseWriter) { writer.(*response).finishResponse() }
+
+// finishResponse leaves the stream open if its body is short or a write fails. A second call sends nothing.
 func (r *response) finishResponse() {
 	if r.WriteHeader(http.StatusOK); r.fields != nil && r.hasBody && r.missingBytes < 0 {
 		r.fields = append(r.fields, hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(r.buffered))})

@@ -9,17 +9,24 @@ import (
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/base/bufferpool"
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
-// heldBufferBytes takes the records of half a segment.
-const heldBufferBytes = 144 << 10
+const (
+	// heldBufferBytes takes the records of half a segment.
+	heldBufferBytes = 144 << 10
+	// A write to a slow client keeps its buffer while it waits. Beyond heldMemoryBytes, a server writes each record by itself.
+	heldMemoryBytes = 128 << 20
+)
 
 // coalescingConn goes below crypto/tls, which makes one write for each record of at most 16 KiB. It merges the records
 // of one call to writeRecords.
 type coalescingConn struct {
 	net.Conn
 	entry *connectionEntry
+	// heldMemory is shared by the server's connections.
+	heldMemory *fairshare.Budget
 	// mutex orders the handler's writes and those that TLS makes while it reads.
 	mutex sync.Mutex
 	// held is nil unless writes are being merged.
@@ -41,6 +48,10 @@ func (c *coalescingConn) Read(buffer []byte) (int, error) {
 // writeRecords calls write with secure, which a limitingListener accepted.
 func writeRecords(secure *tls.Conn, write func(io.Writer) error) error {
 	conn := secure.NetConn().(*coalescingConn)
+	if !conn.heldMemory.TryAcquire(conn.entry.client, heldBufferBytes) {
+		return write(secure)
+	}
+	defer conn.heldMemory.Release(conn.entry.client, heldBufferBytes)
 	conn.mutex.Lock()
 	conn.held = bufferpool.Get(heldBufferBytes)[:0]
 	conn.mutex.Unlock()

@@ -16,6 +16,8 @@ type replayConn struct {
 	unread []byte
 	entry  *connectionEntry
 	header headerMeter
+	// verdict is that of the request that net/http is serving.
+	verdict requestVerdict
 }
 
 // secureReplayConn makes net/http set Request.TLS.

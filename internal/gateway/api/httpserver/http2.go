@@ -44,7 +44,12 @@ func (s *Server) serveHTTP2(secure *tls.Conn) {
 	// With this value, a reverse proxy aborts a response whose source fails.
 	ctx = context.WithValue(ctx, http.ServerContextKey, s.standard)
 	http2conn.Serve(ctx, http2Transport{secure, &socket.progress}, http2conn.Config{
-		Handler:        http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.serveOnEntry(socket.entry, writer, request) }),
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			verdict := socket.entry.beginRequest(request)
+			defer socket.entry.endRequest(verdict)
+			s.serveOnEntry(socket.entry, verdict, writer, request)
+			http2conn.FinishResponse(writer)
+		}),
 		PrefaceTimeout: s.standard.ReadHeaderTimeout, IdleTimeout: s.standard.IdleTimeout, MaxHeaderBytes: maxHeaderBytes + 10*http2FieldBytes,
 		Workers: &s.workers, Budget: s.http2Budget, Draining: socket.entry.draining, Logger: s.logger,
 	})

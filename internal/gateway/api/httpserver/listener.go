@@ -51,7 +51,7 @@ func (s *Server) acceptSecureConn(entry *connectionEntry) {
 	goroutine.GrowStack()
 	ctx, cancel := context.WithTimeout(entry.draining, s.standard.ReadHeaderTimeout)
 	defer cancel()
-	secure := tls.Server(&coalescingConn{Conn: rawsocket.Wrap(entry.socket), entry: entry}, s.tlsConfig)
+	secure := tls.Server(&coalescingConn{Conn: rawsocket.Wrap(entry.socket), entry: entry, heldMemory: &s.heldMemory}, s.tlsConfig)
 	// net/http also gets a failed connection, to log the error and to answer a client that sent plain HTTP.
 	conn := net.Conn(secure)
 	switch {
@@ -74,11 +74,17 @@ func trackState(conn net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
 		getEntry(conn).removeEntry()
 	}
-	switch replay := getReplayConn(conn); {
-	case replay == nil:
-	case state == http.StateNew || state == http.StateIdle:
+	replay := getReplayConn(conn)
+	if replay == nil {
+		return
+	}
+	if state != http.StateActive {
+		replay.entry.endRequest(replay.verdict)
+		replay.verdict = verdictNone
+	}
+	if state == http.StateNew || state == http.StateIdle {
 		replay.header.beginHeader()
-	default:
+	} else {
 		replay.header.endHeader()
 	}
 }

@@ -82,12 +82,9 @@ func (l *readLoop) serveRequest(request *http.Request) bool {
 		l.watchTimer.Reset(wholeWatchDelay)
 	}
 	defer l.stopWatching()
-	handler := l.server.refusalHandler
-	if l.conn.entry.beginRequest(request) {
-		defer l.conn.entry.endRequest()
-		handler = l.server.handler
-	}
-	l.server.serveWithinLimit(handler, &l.response, request)
+	verdict := l.conn.entry.beginRequest(request)
+	defer l.conn.entry.endRequest(verdict)
+	l.server.serveOnEntry(l.conn.entry, verdict, &l.response, request)
 	return l.response.finish()
 }
 

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
@@ -42,7 +43,7 @@ type Config struct {
 	// Handler sets its own deadlines for the bodies of requests and responses.
 	Handler http.Handler
 	// RefusalHandler answers, without waiting, a request whose client holds too many connections with running requests. The
-	// default is Handler, whose connection may then be closed for a new one.
+	// default is Handler.
 	RefusalHandler http.Handler
 	// TLS, if not nil, enables HTTPS and HTTP/2.
 	TLS *tls.Config
@@ -70,6 +71,7 @@ type Server struct {
 	// headerBytes is headerMeter.sharedBytes.
 	headerBytes atomic.Int64
 	http2Budget *http2conn.Budget
+	heldMemory  fairshare.Budget
 	// draining ends when Drain or Shutdown begins, stopping when Shutdown begins, and closed when that stops waiting.
 	draining, stopping, closed               context.Context
 	startDraining, startStopping, closeLoops context.CancelFunc
@@ -81,7 +83,7 @@ type connKey struct{}
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{handler: config.Handler, returned: newReturnListener(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
-	s.http2Budget = http2conn.NewBudget(http2RequestBytes, http2WindowBytes)
+	s.http2Budget, s.heldMemory.Limit = http2conn.NewBudget(http2RequestBytes, http2WindowBytes), heldMemoryBytes
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
 	s.draining, s.startDraining = context.WithCancel(s.stopping)
 	s.closed, s.closeLoops = context.WithCancel(context.Background())
@@ -164,7 +166,10 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 	// net/http reports this state only if a read was needed for the header.
 	trackState(accepted, http.StateActive)
 	if !isPlainRead(request) {
-		s.serveOnEntry(getEntry(accepted), writer, request)
+		// net/http sends the response's last bytes after this call, so trackState ends the request.
+		conn := getReplayConn(accepted)
+		conn.verdict = conn.entry.beginRequest(request)
+		s.serveOnEntry(conn.entry, conn.verdict, writer, request)
 		return
 	}
 	// net/http's Shutdown waits for this connection until it is hijacked, so Add precedes Wait.
@@ -177,11 +182,14 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 	newReadLoop(s, conn, buffers).serveRequests(request)
 }
 
-func (s *Server) serveOnEntry(entry *connectionEntry, writer http.ResponseWriter, request *http.Request) {
-	handler := s.refusalHandler
-	if entry.beginRequest(request) {
-		defer entry.endRequest()
-		handler = s.handler
+func (s *Server) serveOnEntry(entry *connectionEntry, verdict requestVerdict, writer http.ResponseWriter, request *http.Request) {
+	handler := s.handler
+	switch verdict {
+	case verdictNone:
+		panic(http.ErrAbortHandler)
+	case verdictRefused:
+		handler = s.refusalHandler
+	case verdictAdmitted:
 	}
 	if request.ProtoAtLeast(1, 1) {
 		s.serveWithinLimit(handler, writer, request)

@@ -9,17 +9,20 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
 const (
 	// One part in waitingShare of the connections never has a running request, so that a new connection finds one to replace.
 	waitingShare = 8
 	// The connection that has waited longest among evictionSampleSize is closed.
-	evictionSampleSize = 16 * waitingShare
+	evictionSampleSize = 8 * waitingShare
 	// A connection that has waited for less than minIdleTime is probably in use. Its client would dial again, so at most
 	// one such connection is closed in each evictionInterval.
 	minIdleTime      = 500 * time.Millisecond
 	evictionInterval = 2 * time.Millisecond
+	// A refused request keeps its connection open for at most refusalTimeout, because no budget counts it.
+	refusalTimeout = 10 * time.Second
 )
 
 // connectionTable bounds the number of open connections, and of those with a running request.
@@ -50,8 +53,9 @@ type connectionEntry struct {
 	mutex sync.Mutex
 	// requestCount is the number of admitted requests that are running. Without one, the connection waits for a request.
 	requestCount int
-	// waitStart is the time of the accept, or of the latest request's refusal or end.
+	// waitStart is the time of the accept, or of the latest response's end. During a refusal, it is in the future.
 	waitStart time.Time
+	isEvicted bool
 }
 
 // acceptConnection is addConnection, after a pause if that would close a connection that is in use. New connections wait in
@@ -70,31 +74,32 @@ func (t *connectionTable) addConnection(socket net.Conn, draining context.Contex
 	entry := &connectionEntry{table: t, socket: socket, client: fairshare.IdentifyClient(socket.RemoteAddr()), draining: draining, waitStart: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.entries) >= t.maxCount {
-		victim := t.selectVictim(time.Now().Add(-minWaitTime))
-		if victim == nil {
-			return nil
-		}
-		delete(t.entries, victim)
-		_ = victim.socket.Close()
+	if len(t.entries) >= t.maxCount && !t.evictConnection(time.Now().Add(-minWaitTime)) {
+		return nil
 	}
 	t.entries[entry] = struct{}{}
 	return entry
 }
 
-// selectVictim samples in the map's random order, so that a request needs no shared lock to keep an exact order. It spares
-// a connection whose request has arrived but has not been read, as after a pause of the process.
-func (t *connectionTable) selectVictim(latestWaitStart time.Time) (victim *connectionEntry) {
+// evictConnection samples in the map's random order, so that a request needs no shared lock to keep an exact order. It
+// requires the mutex, and reports whether it has closed a connection.
+func (t *connectionTable) evictConnection(latestWaitStart time.Time) bool {
+	var victim *connectionEntry
 	sampleCount := 0
 	for entry := range t.entries {
-		if waitStart, isWaiting := entry.getWaitStart(); isWaiting && !waitStart.After(latestWaitStart) && countUnreadBytes(entry.socket) == 0 {
+		if waitStart, isIdle := entry.getWaitStart(latestWaitStart); isIdle {
 			victim, latestWaitStart = entry, waitStart
 		}
 		if sampleCount++; sampleCount == evictionSampleSize {
 			break
 		}
 	}
-	return victim
+	if victim == nil || !victim.tryEvict(latestWaitStart) {
+		return false
+	}
+	delete(t.entries, victim)
+	_ = victim.socket.Close()
+	return true
 }
 
 // hasEntry reports whether isSelected is true for an open connection.
@@ -117,33 +122,65 @@ func (t *connectionTable) closeSockets() {
 	}
 }
 
-func (e *connectionEntry) getWaitStart() (waitStart time.Time, isWaiting bool) {
+// getWaitStart reports whether the connection has waited for a request since latestWaitStart or earlier, with nothing on its way.
+// A request can be unread after a pause of the process. An unacknowledged response has the time of the minimum rate.
+func (e *connectionEntry) getWaitStart(latestWaitStart time.Time) (waitStart time.Time, isIdle bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.waitStart, e.requestCount == 0
+	if e.requestCount > 0 || e.waitStart.After(latestWaitStart) || countUnreadBytes(e.socket) > 0 {
+		return e.waitStart, false
+	}
+	byteCount := countUnacknowledgedBytes(e.socket)
+	return e.waitStart, byteCount == 0 || time.Since(e.waitStart) > httpbody.DefaultStallTimeout*time.Duration(2+byteCount/httpbody.MinProgressBytes)
 }
 
-// beginRequest reports whether the client may hold this connection with a request. endRequest must then follow.
-func (e *connectionEntry) beginRequest(request *http.Request) (isAdmitted bool) {
+// tryEvict fails if a request has begun since the wait from waitStart. Otherwise none begins afterwards, so the caller's
+// close cuts no response short.
+func (e *connectionEntry) tryEvict(waitStart time.Time) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isEvicted = e.requestCount == 0 && e.waitStart.Equal(waitStart)
+	return e.isEvicted
+}
+
+// requestVerdict is the result of beginRequest.
+type requestVerdict uint8
+
+const (
+	// verdictNone is for a request on an evicted connection, which must get no byte.
+	verdictNone requestVerdict = iota
+	verdictRefused
+	verdictAdmitted
+)
+
+// beginRequest decides whether the client may hold this connection with a request. endRequest follows the response's last byte.
+func (e *connectionEntry) beginRequest(request *http.Request) requestVerdict {
 	if request.Header["X-Forwarded-For"] != nil {
 		e.isProxied.Store(true)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.requestCount == 0 && !e.table.busyConnections.TryAcquire(e.client, 1) {
-		e.waitStart = time.Now()
-		return false
+	switch {
+	case e.isEvicted:
+		return verdictNone
+	case e.requestCount == 0 && !e.table.busyConnections.TryAcquire(e.client, 1):
+		e.waitStart = time.Now().Add(refusalTimeout)
+		return verdictRefused
 	}
 	e.requestCount++
-	return true
+	return verdictAdmitted
 }
 
-func (e *connectionEntry) endRequest() {
+func (e *connectionEntry) endRequest(verdict requestVerdict) {
+	if verdict == verdictNone {
+		return
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.requestCount--; e.requestCount == 0 {
-		e.waitStart = time.Now()
-		e.table.busyConnections.Release(e.client, 1)
+	if e.waitStart = time.Now(); verdict == verdictAdmitted {
+		if e.requestCount--; e.requestCount == 0 {
+			e.table.busyConnections.Release(e.client, 1)
+		}
 	}
 }
 

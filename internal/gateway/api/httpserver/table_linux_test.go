@@ -10,11 +10,11 @@ import (
 )
 
 // No goroutine reads the table's sockets, as in a process that has been paused.
-func TestConnectionWithUnreadRequestIsNotReplaced(t *testing.T) {
+func TestConnectionWithBytesOnTheirWayIsNotReplaced(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	defer listener.Close()
-	table := newConnectionTable(2)
+	table := newConnectionTable(3)
 	defer table.closeSockets()
 	addConnection := func(request string) *connectionEntry {
 		_, err := io.WriteString(testServer{t: t, listener: listener}.dial(), request)
@@ -28,9 +28,18 @@ func TestConnectionWithUnreadRequestIsNotReplaced(t *testing.T) {
 		}
 		return table.acceptConnection(socket, t.Context())
 	}
-	oldest := addConnection("GET / HTTP/1.1\r\n\r\n")
+	unread, unacknowledged := addConnection("GET / HTTP/1.1\r\n\r\n"), addConnection("")
+	// The client reads nothing, so the writes end when both sockets are full.
+	for data := make([]byte, 1<<20); ; {
+		testutil.RequireNoError(t, unacknowledged.socket.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+		if count, _ := unacknowledged.socket.Write(data); count == 0 && countUnacknowledgedBytes(unacknowledged.socket) > 0 {
+			break
+		}
+	}
 	addConnection("")
-	if addConnection("") == nil || !table.hasEntry(func(entry *connectionEntry) bool { return entry == oldest }) {
-		t.Error("the table is without the new connection or the one with a request; expected it to close the silent one")
+	for name, expected := range map[string]*connectionEntry{"new": addConnection(""), "unread": unread, "unacknowledged": unacknowledged} {
+		if !table.hasEntry(func(entry *connectionEntry) bool { return entry == expected }) {
+			t.Errorf("the table lacks the %s connection; expected it to close the silent one", name)
+		}
 	}
 }

@@ -1,7 +1,9 @@
 package httpserver
 
 import (
+	"bytes"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -69,4 +71,71 @@ func TestNewConnectionsReplaceRecentOnesSlowly(t *testing.T) {
 			t.Errorf("replacing %d recent connections took %v; expected %v each", newCount, duration, evictionInterval)
 		}
 	})
+}
+
+// pausedCloseConn is a socket whose Close waits for mayClose, as if the closing thread had been descheduled.
+type pausedCloseConn struct {
+	net.Conn
+	mayClose chan struct{}
+}
+
+func (c pausedCloseConn) Close() error {
+	<-c.mayClose
+	return c.Conn.Close()
+}
+
+type pausedCloseListener struct {
+	net.Listener
+	mayClose chan struct{}
+}
+
+func (l pausedCloseListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausedCloseConn{conn, l.mayClose}, err
+}
+
+func TestEvictedConnectionBeginsNoResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipes, mayClose := testutil.NewPipeListener(), make(chan struct{})
+		var requestCount atomic.Int64
+		server := startServerOn(t, pausedCloseListener{pipes, mayClose}, Config{
+			Handler: newHandler(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }), MaxConnections: 1,
+		}, false)
+		server.listener = pipes
+		evicted := server.dialReadLoop()
+		time.Sleep(minIdleTime)
+		server.dial()
+		synctest.Wait()
+		evicted.sendRead("/special")
+		synctest.Wait()
+		close(mayClose)
+		if evicted.expectEnd(); requestCount.Load() > 0 {
+			t.Error("the handler ran on a connection that was being closed")
+		}
+	})
+}
+
+func TestConnectionIsNotEvictedBeforeItsLastBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startServerOn(t, testutil.NewPipeListener(), Config{Handler: http.HandlerFunc(serveContent), MaxConnections: 1}, false)
+		// The handler returns at once, and net/http's write of its buffer waits for this client.
+		conn := server.dial()
+		_, _ = io.WriteString(conn, "DELETE /?size=1000 HTTP/1.1\r\nHost: test\r\n\r\n")
+		time.Sleep(minIdleTime)
+		server.dial().expectEnd()
+		conn.receive("DELETE", http.StatusOK)
+	})
+}
+
+func TestSecureResponseNeedsNoBufferForItsRecords(t *testing.T) {
+	server := startServer(t, Config{Handler: http.HandlerFunc(serveContent)}, true)
+	// This stands for the writes that wait for slow clients.
+	if !server.heldMemory.TryAcquire(0, heldMemoryBytes) {
+		t.Fatal("an idle server uses memory for writes")
+	}
+	conn := server.dialReadLoop()
+	conn.sendRead("/?size=500000")
+	if _, body := conn.receive("GET", http.StatusOK); !bytes.Equal(body, makeContent(500000)) {
+		t.Error("a response without a buffer for its records has other bytes")
+	}
 }
