@@ -31,6 +31,25 @@ type cleanupStep struct {
 	holder *catalog.Holder
 }
 
+// holderRequest is the slot of one holder's cleanupStep.
+type holderRequest struct {
+	taskSlot
+	// otherCopyCount counts the other holders' copies of the files whose bytes this holder may have to keep.
+	otherCopyCount int64
+}
+
+// noteOtherCopies ends the backoff when one of those files has gained a copy, for which a removal may have been waiting.
+func (r *holderRequest) noteOtherCopies(volume *catalog.Volume, holder *catalog.Holder) {
+	kept, previousCount := listUncountedBytes(volume, holder).Intersect(holder.Missing), r.otherCopyCount
+	r.otherCopyCount = 0
+	for index := 0; index < len(volume.Holders) && !kept.IsEmpty(); index++ {
+		r.otherCopyCount += volume.ListCopies(&volume.Holders[index]).Intersect(kept).Count()
+	}
+	if r.otherCopyCount > previousCount {
+		r.resetBackoff()
+	}
+}
+
 // cleanupPlan is what a volume's holders need next.
 type cleanupPlan struct {
 	// requests carry out what the catalog has already decided.
@@ -102,17 +121,19 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 // long verification delays the others' removals.
 func (c *cleanupScheduler) startCleanup(ctx context.Context, state *volumeState, plan cleanupPlan) {
 	volume, work := state.volume, state.work
-	maps.DeleteFunc(work.requests, func(placement uint32, slot *taskSlot) bool {
+	maps.DeleteFunc(work.requests, func(placement uint32, slot *holderRequest) bool {
 		return !slot.isRunning() && !slices.ContainsFunc(plan.requests, func(step cleanupStep) bool { return step.holder.Placement == placement })
 	})
 	for _, step := range plan.requests {
 		if work.requests == nil {
-			work.requests = map[uint32]*taskSlot{}
+			work.requests = map[uint32]*holderRequest{}
 		}
 		if work.requests[step.holder.Placement] == nil {
-			work.requests[step.holder.Placement] = &taskSlot{}
+			work.requests[step.holder.Placement] = &holderRequest{}
 		}
-		c.startRequest(ctx, work.requests[step.holder.Placement], volume, step)
+		request := work.requests[step.holder.Placement]
+		request.noteOtherCopies(volume, step.holder)
+		c.startRequest(ctx, &request.taskSlot, volume, step)
 	}
 	if len(plan.emptyHolders)+len(plan.unusedSlots) > 0 {
 		c.runner.startTask(ctx, taskCleanup, &work.cleanup, func(ctx context.Context) error {

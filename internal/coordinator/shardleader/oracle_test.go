@@ -385,10 +385,10 @@ func (o *oracle) checkConvergence(configuredFloor int, getFloor func(*content) i
 		}); count > 0 {
 			o.reportViolation(ruleConvergence, file, "has %d copies of dead generations on online peers", count)
 		}
-		// A blocking peer whose live copy is reachable takes no slot away from those copies.
+		// A blocking peer whose copy is reachable takes no slot away from the reachable copies.
 		blockingPeers := o.listBlockingPeers(file)
 		for _, stored := range file.copies {
-			if stored.isReachable() && isLive(stored) {
+			if stored.isReachable() {
 				delete(blockingPeers, stored.disk.id)
 			}
 		}

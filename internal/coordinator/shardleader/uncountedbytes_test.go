@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // runWithSurplusDeadGenerations calls run with a file whose three slots are on offline peers. The expired peers deadHolderIDs,
@@ -80,5 +82,48 @@ func TestSlowDeadGenerationJustifiesRemoval(t *testing.T) {
 		s.setOnline(true, deadHolderIDs[:2]...)
 		time.Sleep(readTime + reconcileTimeout)
 		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+	})
+}
+
+func TestClaimOfLiveGenerationIsNotReadFromDeadOne(t *testing.T) {
+	runWithSurplusDeadGenerations(t, volumeFileSize, func(s *simulation, file *simulatedFile, deadHolderIDs []uint64) {
+		s.editPeers(func(peer *mockPeer) { peer.claims = map[uint64]seqset.Set{file.volumeID: seqset.Of(file.generation)} }, deadHolderIDs[1])
+		s.setOnline(true, deadHolderIDs[1])
+		time.Sleep(reconcileTimeout)
+		s.requireAccurateCatalog(file)
+		s.setOnline(true, deadHolderIDs[0])
+		time.Sleep(reconcileTimeout)
+		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+	})
+}
+
+func TestKeptDeadGenerationIsRemovedAsSoonAsFileReachesFloor(t *testing.T) {
+	runSimulation(t, layout{9, 9, 8, 4}, func(s *simulation) {
+		first := s.uploadFiles(1, volumeFileSize)[0]
+		keepingID := s.listDiskCopies(first)[0]
+		s.setOnline(false, keepingID)
+		time.Sleep(time.Second)
+		s.require(s.deleteFile(first))
+		time.Sleep(policyHour)
+		s.editPeers(func(peer *mockPeer) { peer.blocksCopies = true }, s.ListOnlinePeers()...)
+		file := s.uploadAgain(first, 3)
+		s.setOnline(true, keepingID)
+		time.Sleep(20 * time.Second) // The next attempt of the removal is over 10 s away.
+		s.requireDiskCopies(first, keepingID)
+		s.withLock(func() {
+			for _, peer := range s.peers {
+				peer.blocksCopies = false
+			}
+		})
+		for _, holder := range s.group.shard.GetVolume(file.volumeID).Holders {
+			if holder.Undelivered.Contains(file.generation) && holder.PeerID != keepingID {
+				s.withLock(func() { s.appendFile(holder.PeerID, file.volumeID, holder.Placement, file.generation, false) })
+				s.reportCopies([]*wire.CopyReport{{
+					Kind: wire.CopyReport_KIND_STORED, VolumeId: file.volumeID, Generation: file.generation, PeerId: holder.PeerID, Placement: holder.Placement,
+				}})
+			}
+		}
+		s.requireReadable(int(s.settings.Floor), file)
+		s.waitForCondition("the dead generation is removed", time.Second, func() bool { return len(s.listDiskCopies(first)) == 0 })
 	})
 }
