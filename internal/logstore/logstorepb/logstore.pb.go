@@ -556,6 +556,8 @@ type State struct {
 	// The latest fence of a restore. Until last reaches its ballot, only its voter or another restore may fence the store.
 	RestoreBallot uint64 `protobuf:"varint,8,opt,name=restore_ballot,json=restoreBallot,proto3" json:"restore_ballot,omitempty"`
 	RestoreVoter  string `protobuf:"bytes,9,opt,name=restore_voter,json=restoreVoter,proto3" json:"restore_voter,omitempty"`
+	// Set from the deletion of the log until the store is filled again.
+	Relocation    *Relocation `protobuf:"bytes,10,opt,name=relocation,proto3" json:"relocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,138 @@ func (x *State) GetRestoreVoter() string {
 	return ""
 }
 
+func (x *State) GetRelocation() *Relocation {
+	if x != nil {
+		return x.Relocation
+	}
+	return nil
+}
+
+// Relocation replaces the log of a group that has moved to other stores.
+type Relocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An applied entry, which follows the deleted log in its history.
+	Position *Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The group's stores at that entry.
+	Stores        []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relocation) Reset() {
+	*x = Relocation{}
+	mi := &file_logstore_logstore_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relocation) ProtoMessage() {}
+
+func (x *Relocation) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_logstore_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
+func (*Relocation) Descriptor() ([]byte, []int) {
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Relocation) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Relocation) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+// DeleteRequest replaces a retired store's log with a Relocation.
+type DeleteRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GroupId   uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Authority *Authority             `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
+	// The end of the log that the store has reported. Any other log is kept, so a delayed request cannot empty a store that was chosen again.
+	ObservedLast  *Position   `protobuf:"bytes,3,opt,name=observed_last,json=observedLast,proto3" json:"observed_last,omitempty"`
+	Relocation    *Relocation `protobuf:"bytes,4,opt,name=relocation,proto3" json:"relocation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRequest) Reset() {
+	*x = DeleteRequest{}
+	mi := &file_logstore_logstore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRequest) ProtoMessage() {}
+
+func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_logstore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRequest) Descriptor() ([]byte, []int) {
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeleteRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *DeleteRequest) GetAuthority() *Authority {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+func (x *DeleteRequest) GetObservedLast() *Position {
+	if x != nil {
+		return x.ObservedLast
+	}
+	return nil
+}
+
+func (x *DeleteRequest) GetRelocation() *Relocation {
+	if x != nil {
+		return x.Relocation
+	}
+	return nil
+}
+
 // Result has the store's synced state after a request.
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +798,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_logstore_logstore_proto_msgTypes[7]
+	mi := &file_logstore_logstore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +810,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[7]
+	mi := &file_logstore_logstore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +823,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{7}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -722,7 +856,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[8]
+	mi := &file_logstore_logstore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +868,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[8]
+	mi := &file_logstore_logstore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +881,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{8}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FenceRequest) GetGroupId() uint32 {
@@ -796,7 +930,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[9]
+	mi := &file_logstore_logstore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +942,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[9]
+	mi := &file_logstore_logstore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +955,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{9}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmRequest) GetGroupId() uint32 {
@@ -848,7 +982,7 @@ type ConfirmBatchRequest struct {
 
 func (x *ConfirmBatchRequest) Reset() {
 	*x = ConfirmBatchRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[10]
+	mi := &file_logstore_logstore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +994,7 @@ func (x *ConfirmBatchRequest) String() string {
 func (*ConfirmBatchRequest) ProtoMessage() {}
 
 func (x *ConfirmBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[10]
+	mi := &file_logstore_logstore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1007,7 @@ func (x *ConfirmBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBatchRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBatchRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{10}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmBatchRequest) GetRequests() []*ConfirmRequest {
@@ -892,7 +1026,7 @@ type ConfirmBatchResponse struct {
 
 func (x *ConfirmBatchResponse) Reset() {
 	*x = ConfirmBatchResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[11]
+	mi := &file_logstore_logstore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1038,7 @@ func (x *ConfirmBatchResponse) String() string {
 func (*ConfirmBatchResponse) ProtoMessage() {}
 
 func (x *ConfirmBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[11]
+	mi := &file_logstore_logstore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1051,7 @@ func (x *ConfirmBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBatchResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBatchResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{11}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfirmBatchResponse) GetResults() []*Result {
@@ -944,7 +1078,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[12]
+	mi := &file_logstore_logstore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1090,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[12]
+	mi := &file_logstore_logstore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1103,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{12}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppendRequest) GetGroupId() uint32 {
@@ -1032,7 +1166,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[13]
+	mi := &file_logstore_logstore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1178,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[13]
+	mi := &file_logstore_logstore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1191,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{13}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InstallRequest) GetGroupId() uint32 {
@@ -1119,7 +1253,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[14]
+	mi := &file_logstore_logstore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1265,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[14]
+	mi := &file_logstore_logstore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1278,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{14}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportRequest) GetGroupIds() []uint32 {
@@ -1164,7 +1298,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[15]
+	mi := &file_logstore_logstore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1310,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[15]
+	mi := &file_logstore_logstore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1323,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{15}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportResponse) GetStates() map[uint32]*State {
@@ -1210,7 +1344,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[16]
+	mi := &file_logstore_logstore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1356,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[16]
+	mi := &file_logstore_logstore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1369,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{16}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadEntriesRequest) GetGroupId() uint32 {
@@ -1262,7 +1396,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[17]
+	mi := &file_logstore_logstore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1408,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[17]
+	mi := &file_logstore_logstore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1421,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{17}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -1310,7 +1444,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_logstore_logstore_proto_msgTypes[18]
+	mi := &file_logstore_logstore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1456,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[18]
+	mi := &file_logstore_logstore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1469,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{18}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadSnapshotRequest) GetGroupId() uint32 {
@@ -1370,7 +1504,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_logstore_logstore_proto_msgTypes[19]
+	mi := &file_logstore_logstore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1516,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_logstore_proto_msgTypes[19]
+	mi := &file_logstore_logstore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1529,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_logstore_proto_rawDescGZIP(), []int{19}
+	return file_logstore_logstore_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadSnapshotResponse) GetNextOffset() uint64 {
@@ -1454,7 +1588,7 @@ const file_logstore_logstore_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
 	"\x0eappended_bytes\x18\x05 \x01(\x04R\rappendedBytes\x12\x17\n" +
-	"\afile_id\x18\x06 \x01(\x06R\x06fileId\"\x98\x03\n" +
+	"\afile_id\x18\x06 \x01(\x06R\x06fileId\"\xd7\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x129\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x1b.holdfast.logstore.SnapshotR\tsnapshots\x12/\n" +
@@ -1464,7 +1598,22 @@ const file_logstore_logstore_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12%\n" +
 	"\x0eappended_bytes\x18\a \x01(\x04R\rappendedBytes\x12%\n" +
 	"\x0erestore_ballot\x18\b \x01(\x04R\rrestoreBallot\x12#\n" +
-	"\rrestore_voter\x18\t \x01(\tR\frestoreVoter\"n\n" +
+	"\rrestore_voter\x18\t \x01(\tR\frestoreVoter\x12=\n" +
+	"\n" +
+	"relocation\x18\n" +
+	" \x01(\v2\x1d.holdfast.logstore.RelocationR\n" +
+	"relocation\"]\n" +
+	"\n" +
+	"Relocation\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.holdfast.logstore.PositionR\bposition\x12\x16\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores\"\xe7\x01\n" +
+	"\rDeleteRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
+	"\tauthority\x18\x02 \x01(\v2\x1c.holdfast.logstore.AuthorityR\tauthority\x12@\n" +
+	"\robserved_last\x18\x03 \x01(\v2\x1b.holdfast.logstore.PositionR\fobservedLast\x12=\n" +
+	"\n" +
+	"relocation\x18\x04 \x01(\v2\x1d.holdfast.logstore.RelocationR\n" +
+	"relocation\"n\n" +
 	"\x06Result\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.holdfast.logstore.OutcomeR\aoutcome\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.holdfast.logstore.StateR\x05state\"\x9f\x01\n" +
@@ -1539,7 +1688,7 @@ func file_logstore_logstore_proto_rawDescGZIP() []byte {
 }
 
 var file_logstore_logstore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logstore_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_logstore_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_logstore_logstore_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: holdfast.logstore.Outcome
 	(*Position)(nil),             // 1: holdfast.logstore.Position
@@ -1549,20 +1698,22 @@ var file_logstore_logstore_proto_goTypes = []any{
 	(*Authority)(nil),            // 5: holdfast.logstore.Authority
 	(*Snapshot)(nil),             // 6: holdfast.logstore.Snapshot
 	(*State)(nil),                // 7: holdfast.logstore.State
-	(*Result)(nil),               // 8: holdfast.logstore.Result
-	(*FenceRequest)(nil),         // 9: holdfast.logstore.FenceRequest
-	(*ConfirmRequest)(nil),       // 10: holdfast.logstore.ConfirmRequest
-	(*ConfirmBatchRequest)(nil),  // 11: holdfast.logstore.ConfirmBatchRequest
-	(*ConfirmBatchResponse)(nil), // 12: holdfast.logstore.ConfirmBatchResponse
-	(*AppendRequest)(nil),        // 13: holdfast.logstore.AppendRequest
-	(*InstallRequest)(nil),       // 14: holdfast.logstore.InstallRequest
-	(*ReportRequest)(nil),        // 15: holdfast.logstore.ReportRequest
-	(*ReportResponse)(nil),       // 16: holdfast.logstore.ReportResponse
-	(*ReadEntriesRequest)(nil),   // 17: holdfast.logstore.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),  // 18: holdfast.logstore.ReadEntriesResponse
-	(*ReadSnapshotRequest)(nil),  // 19: holdfast.logstore.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil), // 20: holdfast.logstore.ReadSnapshotResponse
-	nil,                          // 21: holdfast.logstore.ReportResponse.StatesEntry
+	(*Relocation)(nil),           // 8: holdfast.logstore.Relocation
+	(*DeleteRequest)(nil),        // 9: holdfast.logstore.DeleteRequest
+	(*Result)(nil),               // 10: holdfast.logstore.Result
+	(*FenceRequest)(nil),         // 11: holdfast.logstore.FenceRequest
+	(*ConfirmRequest)(nil),       // 12: holdfast.logstore.ConfirmRequest
+	(*ConfirmBatchRequest)(nil),  // 13: holdfast.logstore.ConfirmBatchRequest
+	(*ConfirmBatchResponse)(nil), // 14: holdfast.logstore.ConfirmBatchResponse
+	(*AppendRequest)(nil),        // 15: holdfast.logstore.AppendRequest
+	(*InstallRequest)(nil),       // 16: holdfast.logstore.InstallRequest
+	(*ReportRequest)(nil),        // 17: holdfast.logstore.ReportRequest
+	(*ReportResponse)(nil),       // 18: holdfast.logstore.ReportResponse
+	(*ReadEntriesRequest)(nil),   // 19: holdfast.logstore.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),  // 20: holdfast.logstore.ReadEntriesResponse
+	(*ReadSnapshotRequest)(nil),  // 21: holdfast.logstore.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil), // 22: holdfast.logstore.ReadSnapshotResponse
+	nil,                          // 23: holdfast.logstore.ReportResponse.StatesEntry
 }
 var file_logstore_logstore_proto_depIdxs = []int32{
 	1,  // 0: holdfast.logstore.Ancestry.last:type_name -> holdfast.logstore.Position
@@ -1574,26 +1725,31 @@ var file_logstore_logstore_proto_depIdxs = []int32{
 	1,  // 6: holdfast.logstore.State.last:type_name -> holdfast.logstore.Position
 	1,  // 7: holdfast.logstore.State.applied:type_name -> holdfast.logstore.Position
 	3,  // 8: holdfast.logstore.State.configurations:type_name -> holdfast.logstore.Configuration
-	0,  // 9: holdfast.logstore.Result.outcome:type_name -> holdfast.logstore.Outcome
-	7,  // 10: holdfast.logstore.Result.state:type_name -> holdfast.logstore.State
-	5,  // 11: holdfast.logstore.ConfirmRequest.authority:type_name -> holdfast.logstore.Authority
-	10, // 12: holdfast.logstore.ConfirmBatchRequest.requests:type_name -> holdfast.logstore.ConfirmRequest
-	8,  // 13: holdfast.logstore.ConfirmBatchResponse.results:type_name -> holdfast.logstore.Result
-	5,  // 14: holdfast.logstore.AppendRequest.authority:type_name -> holdfast.logstore.Authority
-	1,  // 15: holdfast.logstore.AppendRequest.previous:type_name -> holdfast.logstore.Position
-	4,  // 16: holdfast.logstore.AppendRequest.entries:type_name -> holdfast.logstore.Entry
-	5,  // 17: holdfast.logstore.InstallRequest.authority:type_name -> holdfast.logstore.Authority
-	6,  // 18: holdfast.logstore.InstallRequest.snapshot:type_name -> holdfast.logstore.Snapshot
-	21, // 19: holdfast.logstore.ReportResponse.states:type_name -> holdfast.logstore.ReportResponse.StatesEntry
-	1,  // 20: holdfast.logstore.ReadEntriesRequest.previous:type_name -> holdfast.logstore.Position
-	4,  // 21: holdfast.logstore.ReadEntriesResponse.entries:type_name -> holdfast.logstore.Entry
-	1,  // 22: holdfast.logstore.ReadSnapshotRequest.position:type_name -> holdfast.logstore.Position
-	7,  // 23: holdfast.logstore.ReportResponse.StatesEntry.value:type_name -> holdfast.logstore.State
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 9: holdfast.logstore.State.relocation:type_name -> holdfast.logstore.Relocation
+	1,  // 10: holdfast.logstore.Relocation.position:type_name -> holdfast.logstore.Position
+	5,  // 11: holdfast.logstore.DeleteRequest.authority:type_name -> holdfast.logstore.Authority
+	1,  // 12: holdfast.logstore.DeleteRequest.observed_last:type_name -> holdfast.logstore.Position
+	8,  // 13: holdfast.logstore.DeleteRequest.relocation:type_name -> holdfast.logstore.Relocation
+	0,  // 14: holdfast.logstore.Result.outcome:type_name -> holdfast.logstore.Outcome
+	7,  // 15: holdfast.logstore.Result.state:type_name -> holdfast.logstore.State
+	5,  // 16: holdfast.logstore.ConfirmRequest.authority:type_name -> holdfast.logstore.Authority
+	12, // 17: holdfast.logstore.ConfirmBatchRequest.requests:type_name -> holdfast.logstore.ConfirmRequest
+	10, // 18: holdfast.logstore.ConfirmBatchResponse.results:type_name -> holdfast.logstore.Result
+	5,  // 19: holdfast.logstore.AppendRequest.authority:type_name -> holdfast.logstore.Authority
+	1,  // 20: holdfast.logstore.AppendRequest.previous:type_name -> holdfast.logstore.Position
+	4,  // 21: holdfast.logstore.AppendRequest.entries:type_name -> holdfast.logstore.Entry
+	5,  // 22: holdfast.logstore.InstallRequest.authority:type_name -> holdfast.logstore.Authority
+	6,  // 23: holdfast.logstore.InstallRequest.snapshot:type_name -> holdfast.logstore.Snapshot
+	23, // 24: holdfast.logstore.ReportResponse.states:type_name -> holdfast.logstore.ReportResponse.StatesEntry
+	1,  // 25: holdfast.logstore.ReadEntriesRequest.previous:type_name -> holdfast.logstore.Position
+	4,  // 26: holdfast.logstore.ReadEntriesResponse.entries:type_name -> holdfast.logstore.Entry
+	1,  // 27: holdfast.logstore.ReadSnapshotRequest.position:type_name -> holdfast.logstore.Position
+	7,  // 28: holdfast.logstore.ReportResponse.StatesEntry.value:type_name -> holdfast.logstore.State
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_logstore_logstore_proto_init() }
@@ -1607,7 +1763,7 @@ func file_logstore_logstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_logstore_proto_rawDesc), len(file_logstore_logstore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
