@@ -1,8 +1,8 @@
 package locate
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,31 +57,45 @@ func TestReadFindsExpiredHolderAtItsReturnInLargeCluster(t *testing.T) {
 	testutil.ExpectFailure(t, "in a large cluster, a file gets 503 just after its only holder returns from expiry", symptom)
 }
 
-// A search asks the peers in a random order, so each read can succeed.
+// startGatewayWithoutCatalog returns a confirmed gateway that reaches only peers.
+func (s *simulation) startGatewayWithoutCatalog() *simulatedGateway {
+	g := s.addGateway("first")
+	s.restartGateway(g)
+	time.Sleep(settlingTime)
+	g.isLeaderCutOff.Store(true)
+	g.isReplicaCutOff.Store(true)
+	time.Sleep(2 * modelLease)
+	return g
+}
+
+// A search asks the peers in a random order, so one read shows little.
 func TestSearchFindsOnlyHolderInLargeCluster(t *testing.T) {
-	var symptom error
 	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
-		g := s.addGateway("first")
-		s.restartGateway(g)
-		time.Sleep(settlingTime)
-		g.isLeaderCutOff.Store(true)
-		g.isReplicaCutOff.Store(true)
-		time.Sleep(2 * modelLease)
-		resolveNewFile := func(number byte) error {
+		g := s.startGatewayWithoutCatalog()
+		for number := range byte(21) {
 			file := newSimulatedFile(number)
 			s.uploadFile(file)
-			_, err := g.resolver.Load().Resolve(s.ctx, file.sha256)
-			return err
-		}
-		testutil.RequireNoError(s.t, resolveNewFile(0))
-		s.setOnlinePeers(30_000, 1)
-		for number := byte(1); number <= 20 && symptom == nil; number++ {
-			if err := resolveNewFile(number); errors.Is(err, ErrUnavailable) {
-				symptom = fmt.Errorf("read %d failed although the holder is online: %w", number, err)
-			} else {
-				testutil.RequireNoError(s.t, err)
+			if _, err := g.resolver.Load().Resolve(s.ctx, file.sha256); err != nil {
+				s.t.Fatalf("read %d failed although the holder is online: %v", number, err)
 			}
+			s.setOnlinePeers(30_000, 1)
 		}
 	})
-	testutil.ExpectIntermittentFailure(t, "without a catalog or an index, a search of over 10,000 peers can miss an online holder", symptom)
+}
+
+func TestSearchOfLargeClusterEndsWithItsLastRead(t *testing.T) {
+	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
+		g := s.startGatewayWithoutCatalog()
+		s.setOnlinePeers(100_000)
+		ctx, cancel := context.WithTimeout(s.ctx, 2*searchTimeout)
+		defer cancel()
+		if _, err := g.resolver.Load().Resolve(ctx, newSimulatedFile(0).sha256); !errors.Is(err, context.DeadlineExceeded) {
+			s.t.Errorf("the read returned %v; expected its own timeout", err)
+		}
+		time.Sleep(time.Millisecond)
+		callCount := g.routeCount.Load()
+		if time.Sleep(time.Minute); g.routeCount.Load() != callCount {
+			s.t.Errorf("the search made %d calls after its read had ended; expected none", g.routeCount.Load()-callCount)
+		}
+	})
 }

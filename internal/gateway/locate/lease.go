@@ -44,12 +44,14 @@ type shard struct {
 	cursorID, deleteCount uint64
 	recentDeletes         recentDeletes
 	lookups               map[lookupKey]*pendingLookup
+	// waitingReadCounts has the number of reads that wait for a lookup of each file.
+	waitingReadCounts map[crypt.FileID]int
 }
 
 func newShard(r *Resolver, index uint32) *shard {
 	s := &shard{
 		resolver: r, index: index, lease: r.leases.GetHolding(index), lookups: map[lookupKey]*pendingLookup{}, renewed: make(chan struct{}, 1),
-		tombstones: newTombstoneTable(retainedTombstoneCount / uint64(r.registration.ShardCount)),
+		waitingReadCounts: map[crypt.FileID]int{}, tombstones: newTombstoneTable(retainedTombstoneCount / uint64(r.registration.ShardCount)),
 	}
 	b := &s.indexLookups
 	b.Call, b.Go, b.MaxSize, b.MaxDelay = s.queryIndex, r.config.StartGoroutine, wire.MaxLookupBatchSize, lookupHedgeDelay

@@ -61,6 +61,8 @@ type pendingLookup struct {
 // lookUpFile coalesces lookups. One that began before the caller may predate an acknowledged upload or delete, so
 // its "not found" is never accepted, and its confirmation only while it is still current.
 func (s *shard) lookUpFile(ctx context.Context, key lookupKey) (*Location, error) {
+	s.addWaitingReads(key.id, 1)
+	defer s.addWaitingReads(key.id, -1)
 	for isFirst := true; ; isFirst = false {
 		pending, isNew := s.joinLookup(key)
 		select {
@@ -76,6 +78,20 @@ func (s *shard) lookUpFile(ctx context.Context, key lookupKey) (*Location, error
 		}
 		return pending.result.file, pending.err
 	}
+}
+
+func (s *shard) addWaitingReads(id crypt.FileID, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.waitingReadCounts[id] += count; s.waitingReadCounts[id] == 0 {
+		delete(s.waitingReadCounts, id)
+	}
+}
+
+func (s *shard) hasWaitingRead(id crypt.FileID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.waitingReadCounts[id] > 0
 }
 
 // mayBeOutdated reports whether a finished lookup may have missed a change that no tombstone shows.

@@ -48,16 +48,18 @@ type searchTerms struct {
 	arrivalTimeout time.Duration
 	// isShared makes peerInterval apply to all gateways together.
 	isShared bool
+	// asksEveryPeer lets a search outlast arrivalTimeout, until its round has ended, while it has no holder for a read that still waits.
+	asksEveryPeer bool
 }
 
 var (
-	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout, false}
+	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout, false, true}
 	// Longer rounds start less often, so that no more of them overlap.
-	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout, false}
+	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout, false, true}
 	// pacedSearch is for files that the location index lacks. Nearly all of those do not exist, and any client can ask for them.
-	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout, false}
+	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout, false, false}
 	// speculativeSearch is for copies that a current catalog does not list. It nearly always finds none, and every failed read asks for it.
-	speculativeSearch = searchTerms{locateCallTimeout, speculativeCallInterval, fastSearch.minInterval, time.Minute, searchTimeout, true}
+	speculativeSearch = searchTerms{locateCallTimeout, speculativeCallInterval, fastSearch.minInterval, time.Minute, searchTimeout, true, false}
 )
 
 // locator finds files by asking every online peer, for use when the catalog gives no current answer.
@@ -74,10 +76,15 @@ type locator struct {
 type search struct {
 	id     crypt.FileID
 	claims chan claim
-	// deadline is when the search stops receiving claims.
-	deadline time.Time
+	// deadline is when the search stops receiving claims, unless isExtended returns true. That may be nil.
+	deadline   time.Time
+	isExtended func() bool
 	// hasTimeout is set, before claims is closed, if a peer did not answer in time.
 	hasTimeout *atomic.Bool
+}
+
+func (s *search) isReceiving() bool {
+	return time.Now().Before(s.deadline) || s.isExtended != nil && s.isExtended()
 }
 
 // claim is a peer's unverified statement that it has a file.
@@ -135,8 +142,8 @@ func (l *locator) admitSpeculativeSearch() bool {
 }
 
 // startSearch returns the claims of the next round, or nil if too many searches are queued.
-func (l *locator) startSearch(id crypt.FileID, hasTimeout *atomic.Bool) <-chan claim {
-	pending := &search{id: id, claims: make(chan claim, maxClaims), deadline: time.Now().Add(l.arrivalTimeout), hasTimeout: hasTimeout}
+func (l *locator) startSearch(id crypt.FileID, hasTimeout *atomic.Bool, isExtended func() bool) <-chan claim {
+	pending := &search{id: id, claims: make(chan claim, maxClaims), deadline: time.Now().Add(l.arrivalTimeout), isExtended: isExtended, hasTimeout: hasTimeout}
 	select {
 	case l.searches <- pending:
 		return pending.claims
@@ -150,7 +157,11 @@ func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Boo
 	ctx, cancel := context.WithTimeout(l.resolver.ctx, claimCheckTimeout)
 	defer cancel()
 	cacheVersion := shard.cacheVersion.Load()
-	arrivals := l.startSearch(key.id, hasTimeout)
+	var isVerified atomic.Bool
+	isExtended := func() bool {
+		return l.asksEveryPeer && ctx.Err() == nil && !isVerified.Load() && shard.hasWaitingRead(key.id)
+	}
+	arrivals := l.startSearch(key.id, hasTimeout, isExtended)
 	if arrivals == nil {
 		return nil
 	}
@@ -187,10 +198,15 @@ func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Boo
 			}
 		case result := <-results:
 			verified, runningCount = cmp.Or(verified, result), runningCount-1
+			isVerified.Store(verified != nil)
 		case <-arrivalTimer.C:
+			if arrivals != nil && isExtended() {
+				arrivalTimer.Reset(l.callTimeout)
+				continue
+			}
 			// Later reads share this search, so it must find a holder that connects during a slow check.
 			if arrivals = nil; verified == nil && runningCount > 0 {
-				arrivals = l.startSearch(key.id, hasTimeout)
+				arrivals = l.startSearch(key.id, hasTimeout, isExtended)
 				arrivalTimer.Reset(l.arrivalTimeout)
 			}
 		case <-hedges.C:
@@ -252,12 +268,11 @@ func (l *locator) runRounds() {
 	defer rounds.Wait() //nolint:errcheck // Rounds return no error.
 	for {
 		batch := map[crypt.FileID][]*search{}
-		var deadline time.Time
 		for len(batch) == 0 || len(batch) < maxLocateBatch && len(l.searches) > 0 {
 			select {
 			case next := <-l.searches:
-				if time.Now().Before(next.deadline) {
-					batch[next.id], deadline = append(batch[next.id], next), next.deadline
+				if next.isReceiving() {
+					batch[next.id] = append(batch[next.id], next)
 				}
 			case <-r.ctx.Done():
 				return
@@ -268,7 +283,7 @@ func (l *locator) runRounds() {
 		rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
 		isSent := make(chan struct{})
 		rounds.Go(func() error {
-			l.runRound(batch, peerIDs, deadline, isSent)
+			l.runRound(batch, peerIDs, isSent)
 			return nil
 		})
 		l.waitForNextRound(int64(len(peerIDs)))
@@ -285,20 +300,25 @@ func (l *locator) waitForNextRound(peerCount int64) {
 	}
 }
 
-// runRound starts no call after deadline, when no search receives its claims. It closes isSent once it has started the last.
-func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64, deadline time.Time, isSent chan<- struct{}) {
+// runRound starts no call once no search receives its claims. It closes isSent once it has started the last.
+func (l *locator) runRound(batch map[crypt.FileID][]*search, peerIDs []uint64, isSent chan<- struct{}) {
 	l.resolver.config.Metrics.SearchRounds.Inc()
 	request := &wire.LocateRequest{}
-	for id := range batch {
-		request.FileIds = append(request.FileIds, id[:])
+	var receiving []*search
+	for id, searches := range batch {
+		request.FileIds, receiving = append(request.FileIds, id[:]), append(receiving, searches...)
 	}
 	var calls errgroup.Group
 	var hasTimeout atomic.Bool
 	calls.SetLimit(maxLocateCalls)
-	ctx, cancel := context.WithDeadline(l.resolver.ctx, deadline)
-	defer cancel()
 	for _, peerID := range peerIDs {
-		if l.resolver.searchCalls.Wait(ctx) != nil {
+		if l.resolver.searchCalls.Wait(l.resolver.ctx) != nil {
+			break
+		}
+		for len(receiving) > 0 && !receiving[0].isReceiving() {
+			receiving = receiving[1:]
+		}
+		if len(receiving) == 0 {
 			break
 		}
 		l.resolver.config.Metrics.SearchCalls.Inc()

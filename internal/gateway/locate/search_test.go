@@ -88,8 +88,8 @@ func TestSearchesOfALargeClusterAreLimitedAndEndWithTheirReads(t *testing.T) {
 		fast, slow := startLocator(r, fastSearch), startLocator(r, slowSearch)
 		const seconds = 10
 		for range seconds {
-			fast.startSearch(crypt.FileID{}, new(atomic.Bool))
-			slow.startSearch(crypt.FileID{}, new(atomic.Bool))
+			fast.startSearch(crypt.FileID{}, new(atomic.Bool), nil)
+			slow.startSearch(crypt.FileID{}, new(atomic.Bool), nil)
 			time.Sleep(time.Second)
 		}
 		time.Sleep(searchTimeout)

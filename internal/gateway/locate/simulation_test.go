@@ -43,6 +43,7 @@ type simulatedGateway struct {
 	resolver                                           atomic.Pointer[Resolver]
 	isLeaderCutOff, isReplicaCutOff, areGatewaysCutOff atomic.Bool
 	leader, replica, holder, tombstoneServer           link.Caller
+	routeCount                                         atomic.Int64
 }
 
 func (g *simulatedGateway) GetDirectory() *wire.Directory                 { return g.simulation.directory.Load() }
@@ -55,6 +56,7 @@ func (g *simulatedGateway) ListReplicas(uint32) []link.Caller {
 }
 
 func (g *simulatedGateway) Route(peerID uint64) link.Caller {
+	g.routeCount.Add(1)
 	if slices.Contains(g.simulation.holderIDs, peerID) {
 		return g.holder
 	}
