@@ -62,11 +62,13 @@ func (c *remoteClock) getEarliest() time.Duration {
 }
 
 // convertTime uses only a reading before remote, so a remote clock that stood still makes the result earlier. It counts at most
-// leaseDuration on that clock, which bounds the effect of its rate.
+// leaseDuration on that clock, which bounds the effect of its rate. Each reading gives a lower bound, and it returns the highest,
+// because the reading of a delayed call would shorten the lease by that delay.
 func (c *remoteClock) convertTime(remote time.Duration) (local time.Time, isKnown bool) {
 	for _, earlier := range c.readings {
-		if elapsed := remote - earlier.remote; elapsed >= 0 {
-			local, isKnown = earlier.local.Add(min(elapsed, c.leaseDuration)), true
+		elapsed := remote - earlier.remote
+		if converted := earlier.local.Add(min(elapsed, c.leaseDuration)); elapsed >= 0 && (!isKnown || converted.After(local)) {
+			local, isKnown = converted, true
 		}
 	}
 	return local, isKnown

@@ -41,6 +41,9 @@ var (
 // GetMaxWait returns how long a leader assumes that a lease lasts. The margin covers clock rates that differ.
 func (k Kind) GetMaxWait() time.Duration { return k.Duration + k.Duration/10 }
 
+// getRoundTimeout returns how long a round waits for its confirmations.
+func (k Kind) getRoundTimeout() time.Duration { return k.RenewInterval * 3 / 4 }
+
 // Cursor is a position in a sequence of changes. The zero value is before every sequence.
 type Cursor struct{ ID, Count uint64 }
 

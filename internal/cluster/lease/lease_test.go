@@ -75,6 +75,8 @@ type testGateway struct {
 	*Client
 	cluster                              *testCluster
 	isPartitioned, omitsAcknowledgements atomic.Bool
+	// nextCallDelay delays one call to the first coordinator.
+	nextCallDelay atomic.Int64
 }
 
 func (g *testGateway) GetDirectory() *wire.Directory    { return g.cluster.directory }
@@ -82,7 +84,9 @@ func (g *testGateway) SetPresumedLeader(uint32, string) {}
 
 func (g *testGateway) GetPolledCoordinator(address string, _ bool) link.Caller {
 	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
-		g.cluster.callCount.Add(1)
+		if g.cluster.callCount.Add(1); address == g.cluster.directory.CoordinatorAddresses[0] {
+			syncutil.Sleep(ctx, time.Duration(g.nextCallDelay.Swap(0)))
+		}
 		if syncutil.Sleep(ctx, messageDelay); g.isPartitioned.Load() {
 			return link.Response{}, errors.New("the gateway is partitioned")
 		}
@@ -206,6 +210,31 @@ func checkSlowShards(t *testing.T, kind Kind, delay time.Duration) {
 		if callCount, limit := c.callCount.Load(), int64((roundCount+1)*len(c.gateways)*coordinatorCount); callCount > limit {
 			t.Errorf("the gateways made %d calls; expected at most %d", callCount, limit)
 		}
+	})
+}
+
+func TestLateConfirmationsLetNoLeaseLapse(t *testing.T) {
+	runCluster(t, Names, 2, coordinatorCount, func(t *testing.T, c *testCluster) {
+		time.Sleep(Names.Duration)
+		c.shards[0].confirmationDelay.Store(int64(Names.RenewInterval * 9 / 10))
+		time.Sleep(25 * Names.RenewInterval)
+		c.requireLeases(t, c.shards...)
+	})
+}
+
+// A call that misses the end of one round would wait for the next, which a slow shard delays.
+func TestLateCallsLetNoLeaseLapse(t *testing.T) {
+	runCluster(t, Names, 1, 2*coordinatorCount, func(t *testing.T, c *testCluster) {
+		time.Sleep(Names.Duration)
+		for range 25 {
+			c.shards[0].confirmationDelay.Store(0)
+			time.Sleep(2 * Names.RenewInterval)
+			c.gateways[0].nextCallDelay.Store(int64(Names.RenewInterval * 11 / 10))
+			time.Sleep(2 * Names.RenewInterval)
+			c.shards[0].confirmationDelay.Store(int64(Names.RenewInterval / 2))
+			time.Sleep(2*Names.RenewInterval + Names.RenewInterval/25)
+		}
+		c.requireLeases(t, c.shards...)
 	})
 }
 

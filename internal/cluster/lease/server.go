@@ -20,6 +20,8 @@ import (
 const (
 	// minHoldTime is the least wait that is worth a timer.
 	minHoldTime = 2 * time.Millisecond
+	// Rounds stop roundsAfterCall after the last call, so that a late call still finds a recent confirmation.
+	roundsAfterCall = 4
 	// A response whose updates exceed maxUpdateBytes leaves its other shards to the next call.
 	maxUpdateBytes = link.MaxMessageSize / 4
 )
@@ -35,8 +37,8 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// hasCalls is set by each call, and cleared by each round.
-	hasCalls atomic.Bool
+	// remainingRounds is set to roundsAfterCall by each call, and decremented by each round.
+	remainingRounds atomic.Int64
 
 	mutex sync.Mutex
 	// tables is keyed by shard. It is replaced, never modified.
@@ -120,7 +122,7 @@ func (s *Server) wakeGateways(gatewayIDs iter.Seq[uint64]) {
 }
 
 // runRounds confirms every shard once in each renewal interval, and then answers the waiting calls. A shard whose confirmation is
-// late delays no other, and is renewed by the next answer.
+// late delays no other, and is renewed by the next answer, or at once if its leases would not last until then.
 func (s *Server) runRounds(ctx context.Context) {
 	syncutil.Sleep(ctx, syncutil.GetTimeToTick(s.kind.RenewInterval)%s.kind.RenewInterval)
 	for ticks := time.Tick(s.kind.RenewInterval); ; {
@@ -129,11 +131,11 @@ func (s *Server) runRounds(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if !s.hasCalls.Swap(false) {
+		if s.remainingRounds.Add(-1) < 0 {
 			continue
 		}
 		tables := s.getTables()
-		finished, timeout := make(chan struct{}, len(tables)), time.After(s.kind.RenewInterval*3/4)
+		finished, timeout := make(chan struct{}, len(tables)), time.After(s.kind.getRoundTimeout())
 		for _, table := range tables {
 			table.mutex.Lock()
 			table.startConfirmation(func() { finished <- struct{}{} })
@@ -211,7 +213,7 @@ func (s *Server) waitForAnswer(ctx context.Context, c call) error {
 	holdTime, roundEnd := min(time.Duration(len(s.wakeups))*s.kind.callSpacing, s.kind.RenewInterval/2), s.roundEnd
 	s.wakeups[gatewayID] = wakeup
 	s.mutex.Unlock()
-	s.hasCalls.Store(true)
+	s.remainingRounds.Store(roundsAfterCall)
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

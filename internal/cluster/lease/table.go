@@ -166,7 +166,7 @@ func (t *Table) checkPoll(p poll) (isReady bool) {
 		}
 	}
 	if t.hasLease(p, latest) {
-		return false
+		return t.needsEarlyRenewal(t.holders[p.request.GatewayId], p.now) && t.canGrant(p, latest)
 	}
 	if t.canGrant(p, latest) {
 		return true
@@ -174,6 +174,13 @@ func (t *Table) checkPoll(p poll) (isReady bool) {
 	t.isAwaited = true
 	t.startConfirmation(func() {})
 	return false
+}
+
+// needsEarlyRenewal requires t.mutex. It reports whether a lease can be extended, and may end before the next round does.
+// That follows a late call or a late confirmation.
+func (t *Table) needsEarlyRenewal(h *holder, now time.Time) bool {
+	start := h.expiry.Add(-t.kind.GetMaxWait())
+	return t.confirmationStart.After(start) && start.Add(t.kind.Duration).Sub(now) < t.kind.RenewInterval+t.kind.getRoundTimeout()
 }
 
 // hasLease requires t.mutex.
@@ -240,7 +247,7 @@ func (t *Table) startConfirmation(finish func()) {
 		if t.isConfirming = false; err != nil {
 			return
 		}
-		if t.confirmationStart, t.confirmationEnd = start, time.Now(); t.isAwaited {
+		if t.confirmationStart, t.confirmationEnd = start, time.Now(); t.isAwaited || t.confirmationEnd.Sub(start) >= t.kind.getRoundTimeout() {
 			t.isAwaited = false
 			server.wakeAll()
 		}
