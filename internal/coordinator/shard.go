@@ -17,6 +17,7 @@ func (c *coordinator) registerShardMethods(mux *link.Mux) {
 	wire.Lookup.Handle(mux, c.lookUpFile)
 	wire.LookupBatch.Handle(mux, c.lookUpBatch)
 	wire.LookupBatch.HandleInline(mux, c.lookUpBatchInline)
+	wire.LookupObjects.Handle(mux, c.lookUpObjects)
 	c.registerLocationIndexMethods(mux)
 	handleOnLeader(c, mux, wire.BeginUpload, (*shardleader.Leader).BeginUpload)
 	handleOnLeader(c, mux, wire.WriteBatch, (*shardleader.Leader).WriteBatch)

@@ -94,7 +94,7 @@ func newMetrics(g *Gateway) *metrics {
 			SearchRounds:       addCounter("locate_rounds_total", "Batched queries of all online peers."),
 			SearchCalls:        addCounter("locate_calls_total", "Calls to peers that those queries made."),
 			LeaseLapses:        addCounter("file_lease_lapses_total", "Renewals of a shard's lease on files that came after its end."),
-			IndexedLookups:     addCounter("indexed_lookups_total", "Files that a location index returned, because the shard's leader was slow or failed."),
+			IndexedLookups:     addCounter("indexed_lookups_total", "Files that a location index returned: this gateway's own, or another's while the shard's leader was slow."),
 		},
 		forwardedBytes: addCounter("owner_fetched_bytes_total", "Bytes received from the gateways that own them."),
 		fetches: fetch.Metrics{

@@ -52,6 +52,14 @@ func (g *Gateway) CountReachableShards() int64 {
 	return g.newShardGauge((*locate.Resolver).CountReachableShards)()
 }
 
+// ComputeMinLookupBatchSize is locate.Resolver.ComputeMinBatchSize, or 1 without a registration.
+func (g *Gateway) ComputeMinLookupBatchSize() int {
+	if resolver := g.resolver.Load(); resolver != nil {
+		return resolver.ComputeMinBatchSize()
+	}
+	return 1
+}
+
 // newShardGauge returns a function that applies count to the current resolver.
 func (g *Gateway) newShardGauge(count func(*locate.Resolver) int64) func() int64 {
 	return func() int64 {

@@ -28,7 +28,7 @@ func (n *nameService) permitCaching(request *wire.GetNamesRequest, response *wir
 	if len(keys) == 0 {
 		return nil
 	}
-	if response.Cursor = n.names.recordReads(request.GatewayId, keys); response.Cursor == nil {
+	if response.Cursor = n.recordReads(request.GatewayId, keys); response.Cursor == nil {
 		return nil
 	}
 	return n.Group.View(func(reader pebble.Reader) error {
@@ -38,4 +38,35 @@ func (n *nameService) permitCaching(request *wire.GetNamesRequest, response *wir
 		}
 		return err
 	})
+}
+
+// recordReads is nameLeases.recordReads, and also returns nil after the term. A change that the term's end interrupts is no longer
+// counted, but a successor may commit it without another revocation.
+func (n *nameService) recordReads(gatewayID uint64, keys [][]byte) *wire.NameCursor {
+	if cursor := n.names.recordReads(gatewayID, keys); n.term.isRunning() {
+		return cursor
+	}
+	return nil
+}
+
+// LookUpObject returns a key's encoded object and the cursor at which a gateway may cache it, or no value. It does not confirm the
+// leadership, because the gateway's lease does that. Like permitCaching, it records only a key that exists.
+func (n *nameService) LookUpObject(gatewayID uint64, key []byte) (value []byte, cursor *wire.NameCursor, err error) {
+	keys := [][]byte{key}
+	err = n.Group.View(func(reader pebble.Reader) error {
+		if !n.names.mayHaveRead(gatewayID, key) {
+			if stored, err := catalog.GetNames(reader, keys); err != nil || len(stored.Values[0]) == 0 {
+				return err
+			}
+		}
+		if cursor = n.recordReads(gatewayID, keys); cursor == nil {
+			return nil
+		}
+		current, err := catalog.GetNames(reader, keys)
+		if err == nil {
+			value = current.Values[0]
+		}
+		return err
+	})
+	return value, cursor, err
 }

@@ -83,6 +83,14 @@ func (n *nameLeases) recordReads(gatewayID uint64, keys [][]byte) *wire.NameCurs
 	return &wire.NameCursor{SequenceId: reader.cursor.ID, RevocationCount: reader.cursor.Count}
 }
 
+// mayHaveRead reports whether recordReads would leave the gateway's filter as it is.
+func (n *nameLeases) mayHaveRead(gatewayID uint64, key []byte) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	reader := n.readers[gatewayID]
+	return reader != nil && reader.mayHaveKey(hashNameKey(key))
+}
+
 // beginChange stops key from being cached until finish is called, and reports whether it has another change.
 func (n *nameLeases) beginChange(key string) (isConcurrent bool, finish func()) {
 	n.mutex.Lock()

@@ -44,12 +44,16 @@ type nameCluster struct {
 	random *rand.Rand
 	// maxDelay is the longest delay of a message or a commit. Most are far shorter.
 	maxDelay time.Duration
+	// lookupHistory, unless nil, has the answers of LookupObjects by gateway ID. They are repeated at random, as by a deposed leader.
+	lookupHistory     map[uint64][]*wire.LookupObjectsResponse
+	confirmationCount atomic.Int64
 }
 
 func startNameCluster(s *simulation, seed uint64, maxDelay time.Duration) *nameCluster {
 	s.stopLeader()
 	c := &nameCluster{simulation: s, mux: link.NewMux(), random: rand.New(rand.NewPCG(seed, 0)), maxDelay: maxDelay, stopTerm: func() {}}
 	handleOnLatestLeader(c, wire.GetNames, (*Leader).GetNames)
+	wire.LookupObjects.Handle(c.mux, c.lookUpObject)
 	c.coordinators, c.leaseServers = map[string]*link.Mux{}, map[string]*lease.Server{}
 	for _, address := range coordinatorAddresses {
 		c.coordinators[address] = link.NewMux()
@@ -71,6 +75,21 @@ func handleOnLatestLeader[Request, Response any](c *nameCluster, method link.Met
 	method.Handle(c.mux, func(ctx context.Context, request *Request) (*Response, error) {
 		return handler(c.leader.Load(), ctx, request)
 	})
+}
+
+// lookUpObject answers the first key, which is the only one of a sequential reader.
+func (c *nameCluster) lookUpObject(_ context.Context, request *wire.LookupObjectsRequest) (*wire.LookupObjectsResponse, error) {
+	value, cursor, err := c.leader.Load().LookUpObject(request.GatewayId, request.Keys[0])
+	response := &wire.LookupObjectsResponse{Values: [][]byte{value}, SequenceIds: []uint64{cursor.GetSequenceId()}, RevocationCounts: []uint64{cursor.GetRevocationCount()}}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lookupHistory != nil {
+		history := append(c.lookupHistory[request.GatewayId], response)
+		if c.lookupHistory[request.GatewayId] = history; c.random.IntN(2) == 0 {
+			response = history[max(len(history)-1-c.random.IntN(8), 0)]
+		}
+	}
+	return response, err
 }
 
 func (c *nameCluster) startTerm() {
@@ -108,6 +127,7 @@ func (g delayedGroup) Propose(ctx context.Context, command []byte) (any, error) 
 }
 
 func (g delayedGroup) ConfirmLeadership(ctx context.Context) error {
+	g.cluster.confirmationCount.Add(1)
 	g.cluster.sleepRandomly(ctx)
 	return g.memoryGroup.ConfirmLeadership(ctx)
 }
@@ -160,6 +180,8 @@ func (g *nameGateway) WaitForDirectory(context.Context) (*wire.Directory, error)
 }
 
 func (g *nameGateway) SetPresumedLeader(uint32, string) {}
+
+func (g *nameGateway) GetLeaderAddress(uint32) string { return "" }
 
 func (g *nameGateway) GetLeader(uint32) link.Caller { return g.connect(g.cluster.mux) }
 
@@ -230,6 +252,7 @@ func TestCachedNamesAreLinearizable(t *testing.T) {
 func checkNameHistory(s *simulation, seed uint64) {
 	const duration = 2 * time.Minute
 	c, startTime := startNameCluster(s, seed, 300*time.Millisecond), time.Now()
+	c.lookupHistory = map[uint64][]*wire.LookupObjectsResponse{}
 	var workers sync.WaitGroup
 	var history []porcupine.Operation
 	var hitCount atomic.Int64
@@ -418,6 +441,47 @@ func TestCacheableValueIsReadAfterItsReaderIsRecorded(t *testing.T) {
 		s.require(errors.Join(leader.permitCaching(request, response), proto.Unmarshal(response.Values[0], object)))
 		if response.Cursor == nil || object.EntityTag != "second" {
 			t.Errorf("the response has the entity tag %q at cursor %v; expected second, and a cursor", object.EntityTag, response.Cursor)
+		}
+	})
+}
+
+func TestReadsUnderLeaseConfirmNoLeadership(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		const keyCount = 100
+		c := startNameCluster(s, 1, 0)
+		g := c.startGateway()
+		for index := range keyCount + 1 {
+			s.require(c.changeObject(fmt.Sprint(index), fmt.Sprint("tag ", index)))
+		}
+		g.fillCache(fmt.Sprint(keyCount))
+		c.confirmationCount.Store(0)
+		startTime := time.Now()
+		for index := range keyCount {
+			if entityTag, _, err := g.readEntityTag(fmt.Sprint(index)); entityTag != fmt.Sprint("tag ", index) {
+				t.Fatalf("key %d has the entity tag %q and the error %v", index, entityTag, err)
+			}
+		}
+		if count, limit := c.confirmationCount.Load(), 1+int64(time.Since(startTime)/lease.Names.RenewInterval); count > limit {
+			t.Errorf("%d reads took %d confirmations; expected at most the lease's %d", keyCount, count, limit)
+		}
+	})
+}
+
+// The end of a term finishes a change whose entry the next leader may commit, while this replica still has the old object.
+func TestLeaderPermitsNoCachingAfterItsTerm(t *testing.T) {
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		c := startNameCluster(s, 1, 0)
+		leader, key := c.leader.Load(), wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, testBucket, "key")
+		s.require(c.changeObject("key", "first"))
+		leader.names.GetCursor(&wire.RenewLeasesRequest{GatewayId: 1})
+		for _, isRunning := range []bool{true, false} {
+			value, cursor, lookupErr := leader.LookUpObject(1, key)
+			response, err := leader.GetNames(s.t.Context(), &wire.GetNamesRequest{Keys: [][]byte{key}, GatewayId: 1, CachedIndexes: []uint32{0}})
+			s.require(errors.Join(lookupErr, err))
+			if (value != nil) != isRunning || (cursor != nil) != isRunning || (response.Cursor != nil) != isRunning {
+				t.Errorf("with isRunning %t, LookUpObject returned %d bytes at %v, and GetNames the cursor %v", isRunning, len(value), cursor, response.Cursor)
+			}
+			c.stopTerm()
 		}
 	})
 }

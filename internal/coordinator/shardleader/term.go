@@ -51,6 +51,16 @@ func (t *leaderTerm) waitForTerm() context.Context {
 	return t.ctx
 }
 
+// isRunning reports whether the term has begun and not ended.
+func (t *leaderTerm) isRunning() bool {
+	select {
+	case <-t.hasStarted:
+		return t.ctx.Err() == nil && cmp.Or(t.RaftTerm, t.ctx).Err() == nil
+	default:
+		return false
+	}
+}
+
 // confirmTerm returns nil only if no later Leader of the shard existed when it was called.
 func (t *leaderTerm) confirmTerm(ctx context.Context) error {
 	if err := t.Group.ConfirmLeadership(ctx); err != nil {

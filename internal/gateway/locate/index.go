@@ -116,6 +116,32 @@ func (r *Resolver) FindLocations(request *wire.FindLocationsRequest) (*wire.Find
 	return response, nil
 }
 
+// lookUpInLocalIndex returns a current location if this gateway indexes the shard and has the file, and otherwise nil.
+func (s *shard) lookUpInLocalIndex(id crypt.FileID) *Location {
+	table, cacheVersion := s.indexTable.Load(), s.cacheVersion.Load()
+	if table == nil || !table.GetState().IsLoaded {
+		return nil
+	}
+	found, now := table.FindFile(id), time.Now()
+	if file := s.newIndexedLocation(id, &found, cacheVersion, now); file != nil && s.recordIfCurrent(file, now) {
+		return file
+	}
+	return nil
+}
+
+// newIndexedLocation is newLocation for an answer of the location index. It returns nil if the index lacks the file.
+func (s *shard) newIndexedLocation(id crypt.FileID, found *wire.Location, cacheVersion uint64, now time.Time) *Location {
+	if !found.IsFound() {
+		return nil
+	}
+	found.DeleteCount = s.advanceDeleteCount(id, found.DeleteCount)
+	file, err := s.newLocation(id, found, cacheVersion, now)
+	if err == nil {
+		s.resolver.config.Metrics.IndexedLookups.Inc()
+	}
+	return file
+}
+
 // lookUpInIndex shares a call with the shard's concurrent lookups.
 func (s *shard) lookUpInIndex(ctx context.Context, id crypt.FileID) indexAnswer {
 	answer, _ := s.indexLookups.Load(ctx, id)
@@ -134,12 +160,8 @@ func (s *shard) queryIndex(ids []crypt.FileID) []indexAnswer {
 	answers, now := make([]indexAnswer, len(ids)), time.Now()
 	for index, found := range response.Locations.ListLocations(len(ids)) {
 		// A cached location must not retain the whole answer.
-		found.Holders, found.DeleteCount = slices.Clone(found.Holders), s.advanceDeleteCount(ids[index], found.DeleteCount)
-		answers[index].isAbsent = response.IsComplete && !found.IsFound()
-		if file, err := s.newLocation(ids[index], &found, cacheVersion, now); err == nil {
-			answers[index].file = file
-			r.config.Metrics.IndexedLookups.Inc()
-		}
+		found.Holders = slices.Clone(found.Holders)
+		answers[index] = indexAnswer{file: s.newIndexedLocation(ids[index], &found, cacheVersion, now), isAbsent: response.IsComplete && !found.IsFound()}
 	}
 	return answers
 }

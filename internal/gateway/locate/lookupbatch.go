@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// A call costs both sides more than 50 lookups in it. So a batch waits, up to minLookupInterval after the last
+	// MinLookupInterval saves calls, each of which costs both sides more than 50 lookups in it. A batch waits, up to that long after the last
 	// call, until all open batches together would hold one read for each readsPerWaitingLookup that are fetching.
 	// By Little's law that adds an eighth to a read's time at most, and nothing on a quiet gateway.
-	minLookupInterval     = 2 * time.Millisecond
+	MinLookupInterval     = 8 * time.Millisecond
 	readsPerWaitingLookup = 4
 )
 
@@ -34,6 +34,9 @@ type lookupBatcher struct {
 // lookUpInBatch returns a location that is current, or nil.
 func (s *shard) lookUpInBatch(ctx context.Context, id crypt.FileID) *Location {
 	r := s.resolver
+	if file := s.lookUpInLocalIndex(id); file != nil {
+		return file
+	}
 	file, _ := r.getLookupBatcher(r.config.Cluster.GetLeaderAddress(wire.GetShardGroup(s.index))).Load(ctx, id)
 	return file
 }
@@ -43,13 +46,14 @@ func (r *Resolver) getLookupBatcher(address string) *lookupBatcher {
 	if !ok {
 		b := &lookupBatcher{resolver: r}
 		b.Call, b.Go, b.MaxSize, b.MaxDelay = b.lookUpFiles, r.config.StartGoroutine, wire.MaxLookupBatchSize, lookupHedgeDelay
-		b.GetMinSize, b.MinInterval = r.computeMinBatchSize, minLookupInterval
+		b.GetMinSize, b.MinInterval = r.ComputeMinBatchSize, MinLookupInterval
 		found, _ = r.lookupBatchers.LoadOrStore(address, b)
 	}
 	return found.(*lookupBatcher)
 }
 
-func (r *Resolver) computeMinBatchSize() int {
+// ComputeMinBatchSize returns the number of lookups that a batch for one coordinator waits for, up to MinLookupInterval.
+func (r *Resolver) ComputeMinBatchSize() int {
 	leaderCount := min(len(r.config.Cluster.GetDirectory().GetCoordinatorAddresses()), len(r.shards))
 	return 1 + int(r.config.CountFetches())/(readsPerWaitingLookup*max(leaderCount, 1))
 }

@@ -1,5 +1,5 @@
-// Package locationindex keeps a shard's live files and their holders in a gateway's memory, so that reads find them while no
-// coordinator answers. It takes about 22 bytes a file.
+// Package locationindex keeps a shard's live files and their holders in a gateway's memory, so that reads find them without a
+// call, and while no coordinator answers. It takes about 22 bytes a file.
 //
 // A Table is a replica that lags. An entry says that a generation of a volume was issued to a file, which is true for good,
 // and is used only while the table's volume has that generation live. Each answer says how many of the shard's deletes it
@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,6 +50,8 @@ type Table struct {
 	// unindexed has the numbers of the volumes with live generations that have no entry.
 	unindexed map[int]struct{}
 	cursor    *wire.VolumeCursor
+	// relistTime is when cursor is dropped, so that the leader lists all volumes again.
+	relistTime time.Time
 	// resetCount counts the lists of all volumes. hasUnlisted is set until the volumes that the latest one omits are removed.
 	resetCount            uint64
 	hasUnlisted           bool

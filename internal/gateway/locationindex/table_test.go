@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -214,4 +216,17 @@ func BenchmarkFindFile(b *testing.B) {
 	b.ReportMetric(heapBytes/(volumeCount*filesPerVolume), "heap-B/file")
 	b.ReportMetric(float64(table.usedBytes)/(volumeCount*filesPerVolume), "charged-B/file")
 	b.ReportMetric(loadTime.Seconds(), "load-s")
+}
+
+// A change of the stable peers changes no volume.
+func TestAllVolumesAreListedAgainInEachRelistInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, source := NewTable(newBudget(1<<20)), newSource(&fakeLeader{state: makeState(2, 2), pageSize: 1})
+		for index, delay := range []time.Duration{0, relistInterval / 4, relistInterval} {
+			time.Sleep(delay)
+			if testutil.RequireNoError(t, table.Update(t.Context(), source)); table.resetCount != uint64(max(index, 1)) || table.GetState().FileCount != 4 {
+				t.Errorf("update %d left %d listings and %d files; expected %d and 4", index, table.resetCount, table.GetState().FileCount, max(index, 1))
+			}
+		}
+	})
 }

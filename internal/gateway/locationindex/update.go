@@ -3,6 +3,7 @@ package locationindex
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,8 @@ const (
 	pageTimeout = 10 * time.Second
 	// maxRequestedVolumes bounds the seeks of one page of files.
 	maxRequestedVolumes = 1024
+	// relistInterval bounds the age of IndexedHolder.IsStable, whose changes are not among those of a volume.
+	relistInterval = time.Hour
 )
 
 // Source is the leader of a shard, in one epoch.
@@ -26,6 +29,9 @@ type Source struct {
 
 // Update returns once the table has every change that preceded its last call of source. The table stays usable after an error.
 func (t *Table) Update(ctx context.Context, source Source) error {
+	if now := time.Now(); now.After(t.relistTime) {
+		t.cursor, t.relistTime = nil, now.Add(relistInterval/2+rand.N(relistInterval/2))
+	}
 	for {
 		// Each page of files follows the volumes' changes, so that the cursor stays within the leader's log during a long load.
 		for isComplete := false; !isComplete; {

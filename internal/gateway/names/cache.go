@@ -118,19 +118,23 @@ func (c *objectCache) getObject(name Name) *Object {
 	return entry.object
 }
 
-// putObject stores an object that was read at cursor, unless its revocation may have overtaken it.
-func (c *objectCache) putObject(shardIndex uint32, name Name, object *Object, cursor *wire.NameCursor) {
+// putObject stores an object that was read at cursor, unless its revocation may have overtaken it. It reports whether the
+// object is stored under a valid lease, and so is current.
+func (c *objectCache) putObject(shardIndex uint32, name Name, object *Object, cursor *wire.NameCursor) (isCurrent bool) {
 	if c.noteRead(); c == nil || cursor == nil {
-		return
+		return false
 	}
 	shard := &c.shards[shardIndex]
 	// The name is part of a request, which the cache must not retain.
 	name = Name{strings.Clone(name.Bucket), strings.Clone(name.Key)}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if cursor.SequenceId == shard.cursor.ID && cursor.RevocationCount >= shard.cursor.Count {
-		c.entries.Set(name, cachedObject{object, shard, shard.version.Load()})
+	if cursor.SequenceId != shard.cursor.ID || cursor.RevocationCount < shard.cursor.Count {
+		return false
 	}
+	c.entries.Set(name, cachedObject{object, shard, shard.version.Load()})
+	// The mutex excludes a renewal that comes with the object's revocation, or with another sequence.
+	return shard.lease.IsValid()
 }
 
 func (c *objectCache) applyRevocations(update *wire.LeaseUpdate) {

@@ -131,6 +131,8 @@ type Store struct {
 	cache      atomic.Pointer[objectCache]
 	shardsOnce sync.Once
 	shards     atomic.Pointer[[]*shard]
+	// objectBatchers maps a coordinator's address to its *objectBatcher.
+	objectBatchers sync.Map
 	// knownBuckets has the buckets that existed when CheckName last asked.
 	knownBuckets sync.Map
 	// publicSnapshot is nil until the first anonymous request.

@@ -39,8 +39,11 @@ func (s *Store) Stat(ctx context.Context, name Name) (*Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache, key := s.cache.Load(), wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key)
-	object, result := &Object{}, shard.loadValue(ctx, readRequest{key: string(key), isCached: cache != nil})
+	cache, key := s.cache.Load(), string(wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key))
+	if object := s.lookUpUnderLease(ctx, shard, name, key); object != nil {
+		return object, nil
+	}
+	object, result := &Object{}, shard.loadValue(ctx, readRequest{key: key, isCached: cache != nil})
 	found, err := result.decodeInto(object)
 	if err == nil && !found {
 		err = s.explainAbsence(ctx, shard, name.Bucket, fmt.Errorf("%w: %v", ErrNoObject, name))
