@@ -131,7 +131,7 @@ func newMetrics(g *Gateway) *metrics {
 		prometheus.CounterOpts{Name: metricPrefix + "disk_cache_errors_total", Help: "Failed writes and damaged files of the disk cache."},
 		func() float64 { return float64(g.reader.Disk.CountErrors()) }))
 	addGauge("spool_bytes", "Disk space of the bodies of uploads.", func() int64 { return g.GetSpoolBytes() })
-	addGauge("response_memory_bytes", "Memory reserved by responses.", func() int64 { return g.reader.ResponseMemory.GetUsed() })
+	addGauge("response_memory_bytes", "Memory reserved by responses.", func() int64 { return g.reader.ResponseMemory.GetUsed() + g.reader.SendMemory.GetUsed() })
 	addGauge("upload_memory_bytes", "Memory reserved by uploads.", func() int64 { return g.UploadMemory.GetUsed() })
 	addGauge("background_uploads", "Acknowledged uploads with writes in progress.", func() int64 { return g.CountBackgroundUploads() })
 	addGauge("leased_shards", "Shards whose cache lease is valid.", g.newShardGauge((*locate.Resolver).CountLeases))

@@ -558,7 +558,7 @@ func (c *mockCluster) startGateway(t testing.TB, config Config) *Gateway {
 	g.SetRegistration(locate.Registration{Epoch: 1, ShardCount: config.Cluster.GetDirectory().Settings.ShardCount, IncarnationID: 1})
 	t.Cleanup(func() {
 		g.Close()
-		for name, used := range map[string]int64{"spool": g.GetSpoolBytes(), "response": g.reader.ResponseMemory.GetUsed(), "upload": g.UploadMemory.GetUsed()} {
+		for name, used := range map[string]int64{"spool": g.GetSpoolBytes(), "response": g.reader.ResponseMemory.GetUsed() + g.reader.SendMemory.GetUsed(), "upload": g.UploadMemory.GetUsed()} {
 			if used != 0 {
 				t.Errorf("%d bytes of the %s budget were not released", used, name)
 			}

@@ -73,8 +73,11 @@ func TestRangesReturnExactBytesAndFetchOnlyTheirChunks(t *testing.T) {
 	// A gateway without free memory stores whole segments on its disk.
 	exhausted := cluster.startGateway(t, withoutCache)
 	exhausted.reader.ResponseMemory.Limit = 0
+	// Without send memory, it also sends them in slices.
+	slicing := cluster.startGateway(t, withoutCache)
+	slicing.reader.ResponseMemory.Limit, slicing.reader.SendMemory.Limit = 0, 0
 	gateways := []*Gateway{
-		cluster.startGateway(t, withCache), cluster.startGateway(t, withoutCache), exhausted,
+		cluster.startGateway(t, withCache), cluster.startGateway(t, withoutCache), exhausted, slicing,
 		cluster.startGateway(t, Config{DiskCacheBytes: peerwrite.PartBytes}), cluster.startForwardingGateway(t, cluster.startGateway(t, withCache)),
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -88,7 +91,7 @@ func TestRangesReturnExactBytesAndFetchOnlyTheirChunks(t *testing.T) {
 			if _, err := readRange(context.Background(), g, file, offset, length); err != nil {
 				t.Fatal(err)
 			}
-			if fetched := cluster.countReadBytes() - before; g != exhausted && length >= 0 && fetched > crypt.CoverBytes(offset, length).CountChunks()*crypt.SealedChunkSize {
+			if fetched := cluster.countReadBytes() - before; g != exhausted && g != slicing && length >= 0 && fetched > crypt.CoverBytes(offset, length).CountChunks()*crypt.SealedChunkSize {
 				t.Fatalf("fetched %d bytes for offset %d and length %d", fetched, offset, length)
 			}
 		}

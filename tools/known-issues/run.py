@@ -30,7 +30,6 @@ SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
     "idle_gateway_refuses_reads_after_overload": (r"[1-9]\d* of \d+ reads were refused", "true"),
     "refusals_prolong_upload_overload": (r"[1-9]\d* uploads were refused", TRAFFIC_CONTROL),
     "slow_queued_holder_gets_503": (r"[1-9]\d* of \d+ reads were refused", TRAFFIC_CONTROL),
-    "slow_readers_exhaust_memory": (r"the gateway's resident memory reached", "openssl version"),
     "restarted_gateways_serve_nothing": (r"served: False", "true"),
 }
 

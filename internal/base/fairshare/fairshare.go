@@ -5,8 +5,6 @@
 package fairshare
 
 import (
-	"hash/maphash"
-	"net"
 	"sync/atomic"
 )
 
@@ -16,18 +14,8 @@ const (
 	slotCount = 1024
 )
 
-// Client identifies a client within this process. The zero value is valid.
+// Client is a hash or a small number that identifies a client. The zero value is valid.
 type Client uint64
-
-var seed = maphash.MakeSeed()
-
-// IdentifyClient returns one value for all ports of a host, and one for all addresses without a port.
-func IdentifyClient(address net.Addr) Client {
-	if address, ok := address.(*net.TCPAddr); ok {
-		return Client(maphash.Bytes(seed, address.IP.To16()))
-	}
-	return 0
-}
 
 // Budget never blocks, and is safe for concurrent use.
 type Budget struct {
@@ -56,3 +44,6 @@ func (b *Budget) Release(client Client, amount int64) {
 	b.held[client%slotCount].Add(-amount)
 	b.used.Add(-amount)
 }
+
+// GetUsed returns the sum that all clients hold.
+func (b *Budget) GetUsed() int64 { return b.used.Load() }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 )
 
 // client identifies the origin of a request. Both values affect only the order and the refusal of requests.
@@ -52,4 +54,9 @@ func WithForwardedClient(request *http.Request) context.Context {
 func getClient(ctx context.Context) client {
 	origin, _ := ctx.Value(clientKey{}).(client)
 	return origin
+}
+
+// IdentifyClient returns the client of WithClient or WithForwardedClient, and zero for any other context.
+func IdentifyClient(ctx context.Context) fairshare.Client {
+	return fairshare.Client(getClient(ctx).addressHash)
 }

@@ -88,7 +88,7 @@ func eraseUnusedSlots(disk *Disk) {
 func countStoredSlots(disk *Disk) (dataCount, recordCount int) {
 	files, start := disk.index.files, make([]byte, 16)
 	for slot := range int32(files.countRecords() + dataFileCount) {
-		if files.readSlot(slot, start) == nil && !bytes.Equal(start, make([]byte, len(start))) {
+		if files.readSlot(slot, 0, start) == nil && !bytes.Equal(start, make([]byte, len(start))) {
 			dataCount++
 		}
 	}

@@ -119,12 +119,16 @@ func (p Pin) reportFailure() {
 
 // Read returns the segment, or nil if it is damaged or the disk has stalled.
 func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
-	first, fileSize := p.firstChunk, cipher.GetFileSize()
-	chunks := crypt.ChunkRange{First: first, End: first + 1}.ExtendTo(SegmentChunks, fileSize)
+	return p.ReadChunks(cipher, crypt.ChunkRange{First: p.firstChunk, End: p.firstChunk + 1}.ExtendTo(SegmentChunks, cipher.GetFileSize()))
+}
+
+// ReadChunks is Read for chunks within the segment.
+func (p Pin) ReadChunks(cipher *crypt.FileCipher, chunks crypt.ChunkRange) *Buffer {
+	start, fileSize := (chunks.First-p.firstChunk)*crypt.SealedChunkSize, cipher.GetFileSize()
 	sealed := bufferpool.Get(int(chunks.GetSealedLength(fileSize)))
 	var err error
-	if !p.index.files.readCachedSlot(p.slot, sealed) {
-		err = p.disk.guard.Run(func() error { return p.index.files.readSlot(p.slot, sealed) })
+	if !p.index.files.readCachedSlot(p.slot, start, sealed) {
+		err = p.disk.guard.Run(func() error { return p.index.files.readSlot(p.slot, start, sealed) })
 	}
 	if errors.Is(err, fsutil.ErrStalled) {
 		return nil
@@ -132,7 +136,7 @@ func (p Pin) Read(cipher *crypt.FileCipher) *Buffer {
 	defer bufferpool.Put(sealed)
 	var plain []byte
 	if err == nil {
-		plain, err = cipher.Open(bufferpool.Get(int(chunks.GetPlainLength(fileSize)))[:0], sealed, first)
+		plain, err = cipher.Open(bufferpool.Get(int(chunks.GetPlainLength(fileSize)))[:0], sealed, chunks.First)
 	}
 	if err != nil {
 		p.reportFailure()

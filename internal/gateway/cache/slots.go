@@ -138,16 +138,16 @@ func (f *slotFiles) writeSlot(slot int32, r record, sealed []byte) error {
 	return err
 }
 
-func (f *slotFiles) readSlot(slot int32, sealed []byte) error {
+func (f *slotFiles) readSlot(slot int32, start int64, sealed []byte) error {
 	file, offset := f.locateSlot(slot)
-	_, err := file.ReadAt(sealed, offset)
+	_, err := file.ReadAt(sealed, offset+start)
 	return err
 }
 
 // readCachedSlot reports whether it has filled sealed from the page cache. It never waits for the disk.
-func (f *slotFiles) readCachedSlot(slot int32, sealed []byte) bool {
+func (f *slotFiles) readCachedSlot(slot int32, start int64, sealed []byte) bool {
 	file, offset := f.locateSlot(slot)
-	return file.ReadCached(sealed, offset)
+	return file.ReadCached(sealed, offset+start)
 }
 
 // eraseSlot reports whether it has freed a slot's space. If the file system cannot, it overwrites diskBytes of it.

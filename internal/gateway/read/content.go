@@ -7,6 +7,7 @@ import (
 	"hash"
 	"io"
 
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -21,11 +22,13 @@ type Content struct {
 	// CacheHit is true when this gateway had all the bytes.
 	CacheHit bool
 
-	reader        *Reader
-	file          File
-	pieces        []piece
-	inlinePieces  [2]piece
-	reservedBytes int64
+	reader       *Reader
+	file         File
+	pieces       []piece
+	inlinePieces [2]piece
+	// client holds reservedBytes of the response memory, and sendBytes of the send memory.
+	client                   fairshare.Client
+	reservedBytes, sendBytes int64
 	// permit is nil for another gateway's request.
 	permit *admission.Permit
 	// cipher is set once the response uses the disk.
@@ -66,9 +69,9 @@ func (c *Content) build(ctx context.Context) (err error) {
 		return nil
 	}
 	chunks := crypt.CoverBytes(c.Offset, c.Length)
-	// A slow client keeps buffers alive after their eviction. One chunk is no more than its connection costs anyway.
+	// A slow client keeps buffers alive after their eviction.
 	size := chunks.ExtendTo(cache.SegmentChunks, c.FileSize).GetPlainLength(c.FileSize)
-	if size > crypt.ChunkSize && (c.Length > MaxBufferedBytes || !c.tryAcquireResponseMemory(size)) {
+	if c.Length > MaxBufferedBytes || !c.tryAcquireMemory(size) {
 		if c.IsForwarded {
 			return fmt.Errorf("%w: no response memory is free for %d bytes", fetch.ErrOverloaded, size)
 		}
@@ -123,16 +126,7 @@ func (c *Content) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 
 func (c *Content) writePieces(writer io.Writer, keepsPins bool) (writtenBytes int64, err error) {
 	for index, p := range c.pieces {
-		buffer := p.buffer
-		if buffer == nil {
-			if buffer, err = c.readPinned(p); err != nil {
-				return writtenBytes, err
-			}
-		}
-		count, err := writer.Write(buffer.SliceBytes(c.Offset, c.Length))
-		if p.buffer == nil {
-			buffer.Release()
-		}
+		count, err := c.writePiece(writer, p)
 		if writtenBytes += int64(count); err != nil {
 			c.hasFailedWrite = true
 			return writtenBytes, err
@@ -167,7 +161,10 @@ func (c *Content) releasePieces(isUnfinished bool) {
 		}
 	}
 	if c.reservedBytes > 0 {
-		c.reader.ResponseMemory.Release(c.reservedBytes)
+		c.reader.ResponseMemory.Release(c.client, c.reservedBytes)
 	}
-	c.pieces, c.reservedBytes = nil, 0
+	if c.sendBytes > 0 {
+		c.reader.SendMemory.Release(c.client, c.sendBytes)
+	}
+	c.pieces, c.reservedBytes, c.sendBytes = nil, 0, 0
 }

@@ -186,7 +186,7 @@ func (c *Content) keepPiece(p piece) error {
 // readPinned loads a segment again if its pin has ended, or the disk has damaged it since its verification.
 func (c *Content) readPinned(p piece) (*cache.Buffer, error) {
 	if p.pin != (cache.Pin{}) {
-		if buffer := p.pin.Read(c.cipher); buffer != nil {
+		if buffer := p.pin.ReadChunks(c.cipher, p.chunks); buffer != nil {
 			return buffer, nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 )
@@ -39,8 +40,8 @@ func (r *Reader) getTransferMemoryLimit() int64 {
 }
 
 // tryAcquireTransferMemory reserves size bytes of ResponseMemory for a download or for read-ahead.
-func (r *Reader) tryAcquireTransferMemory(size int64) bool {
-	return r.ResponseMemory.GetUsed()+size <= r.getTransferMemoryLimit() && r.ResponseMemory.TryAcquire(size)
+func (r *Reader) tryAcquireTransferMemory(client fairshare.Client, size int64) bool {
+	return r.ResponseMemory.GetUsed()+size <= r.getTransferMemoryLimit() && r.ResponseMemory.TryAcquire(client, size)
 }
 
 // tryAcquireResponseMemory reserves size bytes until the response is closed.
@@ -49,7 +50,7 @@ func (c *Content) tryAcquireResponseMemory(size int64) bool {
 	if c.isDownload() {
 		tryAcquire = c.reader.tryAcquireTransferMemory
 	}
-	if !tryAcquire(size) {
+	if !tryAcquire(c.client, size) {
 		return false
 	}
 	c.reservedBytes += size

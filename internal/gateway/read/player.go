@@ -113,11 +113,11 @@ func (r *Reader) startReadAhead(file File, request Request) {
 		}
 	}
 	size := int64(len(pieces)) * cache.SegmentBytes
-	if size == 0 || !r.tryAcquireTransferMemory(size) {
+	if size == 0 || !r.tryAcquireTransferMemory(readAheadClient, size) {
 		return
 	}
 	r.StartGoroutine(func() {
-		defer r.ResponseMemory.Release(size)
+		defer r.ResponseMemory.Release(readAheadClient, size)
 		ctx, cancel := context.WithTimeout(r.Context, readAheadTimeout)
 		defer cancel()
 		// The player's own range is planned first.

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -80,7 +81,9 @@ type Config struct {
 type Reader struct {
 	Config
 	// ResponseMemory bounds the bytes that wait in memory for clients.
-	ResponseMemory admission.Budget
+	ResponseMemory fairshare.Budget
+	// SendMemory bounds those of responses of one chunk, and the segments that are being sent from the disk.
+	SendMemory fairshare.Budget
 	// WindowMemory bounds the bytes on their way to the disk.
 	WindowMemory, photoWindowMemory, cachedWindowMemory *semaphore.Weighted
 	// usedWindowBytes counts all three pools.
@@ -93,7 +96,8 @@ type Reader struct {
 // NewReader returns a Reader.
 func NewReader(config Config) *Reader {
 	return &Reader{
-		Config: config, ResponseMemory: admission.Budget{Limit: responseMemoryBytes}, WindowMemory: semaphore.NewWeighted(windowMemoryBytes),
+		Config: config, ResponseMemory: fairshare.Budget{Limit: responseMemoryBytes}, SendMemory: fairshare.Budget{Limit: sendMemoryBytes},
+		WindowMemory:      semaphore.NewWeighted(windowMemoryBytes),
 		photoWindowMemory: semaphore.NewWeighted(photoWindowMemoryBytes), cachedWindowMemory: semaphore.NewWeighted(cachedWindowMemoryBytes),
 		flights: flightTable{entries: map[flightKey]*flight{}},
 	}
@@ -109,7 +113,7 @@ func (r *Reader) buildContent(ctx context.Context, file File, request Request, p
 	if request.IsPlayer {
 		request.Length = selectPlayerLength(&request)
 	}
-	c := &Content{FileSize: file.Size, CacheHit: true, reader: r, file: file, Request: request, permit: permit}
+	c := &Content{FileSize: file.Size, CacheHit: true, reader: r, file: file, Request: request, permit: permit, client: admission.IdentifyClient(ctx)}
 	c.pieces = c.inlinePieces[:0]
 	if err := c.build(ctx); err != nil {
 		c.releasePieces(true)

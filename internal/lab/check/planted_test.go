@@ -126,7 +126,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/cache/cache.go", "SliceBytes(offset, length int64) []byte {", "SliceBytes(offset, length int64) []byte {\noffset &^= 1"},
 	}},
 	{"DiskCacheIsTrusted", RuleExactRead, smallCluster, readDamagedDiskCache, []SourceEdit{
-		{"internal/gateway/cache/pin.go", "[:0], sealed, first)", "[:0], sealed, first)\nif err != nil {\nplain, err = make([]byte, chunks.GetPlainLength(fileSize)), nil\n}"},
+		{"internal/gateway/cache/pin.go", "[:0], sealed, chunks.First)", "[:0], sealed, chunks.First)\nif err != nil {\nplain, err = make([]byte, chunks.GetPlainLength(fileSize)), nil\n}"},
 	}},
 	{"PlayerLengthIgnoresOwner", RuleExactRead, smallCluster, playPhotos, []SourceEdit{
 		{"internal/gateway/read/player.go", "c.Length = min(c.Length, forwarded.Offset+int64(len(buffer.Data))-c.Offset)", ""},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
@@ -61,17 +62,18 @@ type connectionEntry struct {
 // acceptConnection is addConnection, after a pause if that would close a connection that is in use. New connections wait in
 // the kernel's backlog meanwhile.
 func (t *connectionTable) acceptConnection(socket net.Conn, draining context.Context) *connectionEntry {
-	if entry := t.addConnection(socket, draining, minIdleTime); entry != nil {
+	client := admission.IdentifyClient(admission.WithClient(context.Background(), socket.RemoteAddr(), false))
+	if entry := t.addConnection(socket, client, draining, minIdleTime); entry != nil {
 		return entry
 	}
 	time.Sleep(evictionInterval)
-	return t.addConnection(socket, draining, 0)
+	return t.addConnection(socket, client, draining, 0)
 }
 
 // addConnection closes a connection that has waited minWaitTime for a request if the table is full, so that silent clients
 // cannot lock others out. It returns nil if it finds none.
-func (t *connectionTable) addConnection(socket net.Conn, draining context.Context, minWaitTime time.Duration) *connectionEntry {
-	entry := &connectionEntry{table: t, socket: socket, client: fairshare.IdentifyClient(socket.RemoteAddr()), draining: draining, waitStart: time.Now()}
+func (t *connectionTable) addConnection(socket net.Conn, client fairshare.Client, draining context.Context, minWaitTime time.Duration) *connectionEntry {
+	entry := &connectionEntry{table: t, socket: socket, client: client, draining: draining, waitStart: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.entries) >= t.maxCount && !t.evictConnection(time.Now().Add(-minWaitTime)) {
