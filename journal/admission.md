@@ -1,6 +1,6 @@
 # Admission by bytes in flight
 
-[Overload](../internal/gateway/admission/README.md) describes the result. It replaces the four mechanisms of the [first design](overload.md).
+This is the second design. [Admission by queue](admission-by-queue.md) replaced it. It replaced the four mechanisms of the [first design](overload.md).
 
 ## Problem
 

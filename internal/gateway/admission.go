@@ -13,16 +13,12 @@ const (
 	minWindowBytes          = 4 << 20
 )
 
-// The refusals of small reads take at most about a third of the CPU time.
-const smallRefusalRatePerProcessor = 3000
-
 // newAdmissionController does not read g before it returns.
 func (g *Gateway) newAdmissionController() *admission.Controller {
 	return admission.NewController(admission.Config{
-		WindowBytes:      max(windowBytesPerProcessor*int64(runtime.GOMAXPROCS(0)), minWindowBytes),
-		SmallRefusalRate: smallRefusalRatePerProcessor * int64(runtime.GOMAXPROCS(0)),
-		AwaitMarker:      func() { g.awaitMarker() },
-		ComputeTimeout:   func(length int64) time.Duration { return g.reader.ComputeDeadline(length) },
+		WindowBytes:    max(windowBytesPerProcessor*int64(runtime.GOMAXPROCS(0)), minWindowBytes),
+		AwaitMarker:    func() { g.awaitMarker() },
+		ComputeTimeout: func(length int64) time.Duration { return g.reader.ComputeDeadline(length) },
 		CountResult: func(class admission.Class, result string) {
 			g.metrics.admissionWaits.WithLabelValues(class.String(), result).Inc()
 		},

@@ -142,21 +142,16 @@ func TestHitsAreServedWhileUplinksAreOverloaded(t *testing.T) {
 		defer readers.Wait()
 		readers.Go(func() { l.offerReads(t.Context(), 5, 10*time.Second, &readers) })
 		time.Sleep(8 * time.Second)
-		fullCount := 0
 		for _, file := range cachedFiles {
-			for end := time.Now().Add(time.Second); !g.admission.IsFull(admission.ClassRead) && time.Now().Before(end); {
-				time.Sleep(time.Millisecond)
-			}
-			startedAt, isFull := time.Now(), g.admission.IsFull(admission.ClassRead)
+			startedAt := time.Now()
 			if expectRead(t, g, file, nil); time.Since(startedAt) > 10*time.Millisecond {
 				t.Errorf("a hit at the owner took %v; expected at most 10ms", time.Since(startedAt))
-			} else if isFull {
-				fullCount++
 			}
 			time.Sleep(50 * time.Millisecond)
 		}
-		if fullCount == 0 {
-			t.Error("the reads never reached their limit")
+		// A series exists once it has been counted.
+		if !g.metrics.admissionWaits.DeleteLabelValues("read", admission.ResultDropped) {
+			t.Error("no read was dropped; expected the uplinks to be overloaded")
 		}
 	})
 }
@@ -168,7 +163,6 @@ func TestGalleryOnSlowUplinksLoadsCompletely(t *testing.T) {
 			peer.uplink.Store(uplink)
 			peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: uplink}
 		}
-		// The second page meets the limit that the first has lowered.
 		for page := range uint64(2) {
 			ctx := admission.WithClient(t.Context(), &net.TCPAddr{}, true)
 			var readers sync.WaitGroup

@@ -120,9 +120,9 @@ func newMetrics(g *Gateway) *metrics {
 			collectors = append(collectors, prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue(g.admission.GetStatus(class))) }))
 		}
 		addClassGauge("admission_waiting", "Requests that wait for admission.", func(s admission.Status) int64 { return s.WaitingCount })
-		addClassGauge("admission_in_flight_bytes", "Cost of the admitted requests in progress.", func(s admission.Status) int64 { return s.InFlightBytes })
-		addClassGauge("admission_limit_bytes", "Limit on the bytes in flight, or 0 without one.", func(s admission.Status) int64 { return s.LimitBytes })
+		addClassGauge("admission_in_flight", "Admitted requests in progress.", func(s admission.Status) int64 { return s.InFlightCount })
 	}
+	addGauge("admission_upload_limit", "Uploads that may be stored at once.", func() int64 { return g.admission.GetUploadLimit() })
 	addGauge("cache_bytes", "Bytes of the segments cached in memory.", func() int64 { return g.reader.Memory.GetBytes() })
 	addGauge("disk_cache_bytes", "Disk space of the cached segments.", func() int64 { return g.reader.Disk.GetCachedBytes() })
 	addGauge("disk_transfer_bytes", "Disk space of large responses, retries and read-ahead.", func() int64 { return g.reader.Disk.GetTransferBytes() })

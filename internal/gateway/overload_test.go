@@ -155,6 +155,69 @@ func TestSaturatedHoldersGetNoOtherFilesRefused(t *testing.T) {
 	})
 }
 
+func TestParallelReadsAreNotRefusedAfterAnOverload(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		// The mock links finish the messages that they are sending.
+		defer time.Sleep(time.Hour)
+		var files []testFile
+		for seed := range uint64(300) {
+			files = append(files, c.addFile(seed, 100_000, 1, 2, 3))
+		}
+		for _, peer := range c.peers {
+			peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: 200_000}
+			peer.uplink.Store(peer.spec.UplinkBytesPerSecond)
+		}
+		var fileCount atomic.Int64
+		countRefusals := func(workerCount int, duration time.Duration) int64 {
+			var workers sync.WaitGroup
+			var refusalCount atomic.Int64
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			for range workerCount {
+				workers.Go(func() {
+					for ctx.Err() == nil {
+						if _, err := readRange(ctx, g, files[fileCount.Add(1)%int64(len(files))], 0, -1); errors.Is(err, ErrOverloaded) {
+							refusalCount.Add(1)
+							time.Sleep(time.Second)
+						}
+					}
+				})
+			}
+			workers.Wait()
+			return refusalCount.Load()
+		}
+		if overloaded, later := countRefusals(200, 20*time.Second), countRefusals(64, 30*time.Second); overloaded == 0 || later > 0 {
+			t.Errorf("200 workers had %d refusals, and then 64 had %d; expected some, then 0", overloaded, later)
+		}
+	})
+}
+
+func TestSlowHolderGetsNoReadDroppedAtBusyGateway(t *testing.T) {
+	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		// The mock links finish the messages that they are sending.
+		defer time.Sleep(time.Hour)
+		// Peer 1 is asked for 20 times its uplink. Peer 2 is idle, but too slow for a deadline.
+		for _, peer := range c.peers[:2] {
+			peer.spec = &wire.PeerSpec{UplinkBytesPerSecond: 100_000}
+			peer.uplink.Store(peer.spec.UplinkBytesPerSecond)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		for seed := range uint64(200) {
+			file := c.addFile(seed, 100_000, 1)
+			readers.Go(func() { _, _ = readRange(ctx, g, file, 0, -1) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		if _, err := readRange(ctx, g, c.addFile(200, 100_000, 1), 0, -1); !errors.Is(err, ErrOverloaded) {
+			t.Errorf("a read of the saturated holder returned %v; expected %v", err, ErrOverloaded)
+		}
+		expectRead(t, g, c.addFile(201, 1000_000, 2), nil)
+		expectRead(t, g, c.addFile(202, 1000_000, 1, 3), nil)
+	})
+}
+
 func TestOverloadedDownlinksKeepTheirGoodputWithoutExtraCopies(t *testing.T) {
 	for _, factor := range []int{2, 5} {
 		t.Run(fmt.Sprint(factor), func(t *testing.T) {

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,37 +20,42 @@ const (
 )
 
 // burst is the reads that a visitor sends at once, such as a page's photos. They are due when all of their bytes are, and
-// are admitted or refused together. The controller's mutex guards its fields, and its methods accept nil.
+// are admitted or refused together. The table's mutex guards its fields other than the flags.
 type burst struct {
 	key         uint64
 	startedAt   time.Time
 	length      int64
-	memberCount int
+	memberCount atomic.Int64
 	// The burst itself holds withheldBytes of its window.
 	window        *semaphore.Weighted
 	withheldBytes int64
-	// admittedCount excludes hits. hasBegun is set with the first, and hasRefusal with the first refusal.
-	admittedCount        int
-	hasBegun, hasRefusal bool
+	// hasBegun is set when an uncached read starts, hasDelivered when one succeeds, and hasRefusal with the first refusal.
+	hasBegun, hasDelivered, hasRefusal atomic.Bool
 }
 
-func (b *burst) recordAdmission() {
-	if b != nil {
-		b.admittedCount, b.hasBegun = b.admittedCount+1, true
-	}
+// burstTable has each visitor's latest burst. Its mutex may be taken under the controller's.
+type burstTable struct {
+	mutex   sync.Mutex
+	entries map[uint64]*burst
 }
 
-// recordRefusal keeps the burst for the reads that have yet to arrive, even if the others leave it.
-func (b *burst) recordRefusal(c *Controller) {
-	if b == nil || b.hasRefusal {
+// recordRefusal keeps b, which may be nil, for the reads that have yet to arrive, even if the others leave it.
+func (t *burstTable) recordRefusal(b *burst) {
+	if b == nil || b.hasRefusal.Swap(true) {
 		return
 	}
-	b.hasRefusal = true
 	time.AfterFunc(burstTime, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.removeBurst(b)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.removeBurst(b)
 	})
+}
+
+// removeBurst requires the mutex.
+func (t *burstTable) removeBurst(b *burst) {
+	if t.entries[b.key] == b {
+		delete(t.entries, b.key)
+	}
 }
 
 // JoinBurst waits for room in the window of the visitor's burst, and fails only with the error of ctx. The wait ends when
@@ -59,16 +66,18 @@ func (p *Permit) JoinBurst(ctx context.Context) error {
 		return nil
 	}
 	now := time.Now()
-	c.mutex.Lock()
-	b := c.bursts[key]
+	c.bursts.mutex.Lock()
+	b := c.bursts.entries[key]
 	if b == nil || now.Sub(b.startedAt) > burstTime {
 		b = &burst{key: key, startedAt: now, window: semaphore.NewWeighted(maxBurstWindowBytes), withheldBytes: maxBurstWindowBytes - burstWindowBytes}
 		b.window.TryAcquire(b.withheldBytes)
-		c.bursts[key] = b
+		c.bursts.entries[key] = b
 	}
-	b.memberCount, b.length, p.burst = b.memberCount+1, b.length+p.sampleLength, b
+	if b.length, p.burst = b.length+p.length, b; b.memberCount.Add(1) == 1 {
+		c.transferCount.Add(1)
+	}
 	p.Deadline = now.Add(c.config.ComputeTimeout(b.length))
-	c.mutex.Unlock()
+	c.bursts.mutex.Unlock()
 	if !b.window.TryAcquire(p.costBytes) {
 		waitCtx, cancel := context.WithDeadline(ctx, p.Deadline.Add(-p.timeout))
 		defer cancel()
@@ -82,22 +91,17 @@ func (p *Permit) JoinBurst(ctx context.Context) error {
 
 func (p *Permit) leaveBurst() {
 	c, b := p.controller, p.burst
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.bursts.mutex.Lock()
+	defer c.bursts.mutex.Unlock()
 	if !p.finishedAt.IsZero() && p.waitTime+time.Since(p.finishedAt) < promptTime {
 		growth := min(p.costBytes, b.withheldBytes)
 		b.withheldBytes, p.windowBytes = b.withheldBytes-growth, p.windowBytes+growth
 	}
 	b.window.Release(p.windowBytes)
-	b.memberCount, p.burst = b.memberCount-1, nil
-	if b.memberCount == 0 && !b.hasRefusal {
-		c.removeBurst(b)
+	if p.burst = nil; b.memberCount.Add(-1) > 0 {
+		return
 	}
-}
-
-// removeBurst requires the mutex.
-func (c *Controller) removeBurst(b *burst) {
-	if c.bursts[b.key] == b {
-		delete(c.bursts, b.key)
+	if c.transferCount.Add(-1); !b.hasRefusal.Load() {
+		c.bursts.removeBurst(b)
 	}
 }

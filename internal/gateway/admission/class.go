@@ -1,92 +1,117 @@
 package admission
 
 import (
-	"slices"
+	"container/heap"
+	"sync/atomic"
 	"time"
 )
 
-// classState is guarded by the controller's mutex.
+// Class groups the requests that need the same resources. Earlier classes get CPU time first.
+type Class uint8
+
+// The classes.
+const (
+	// ClassMemoryHit is a read that this gateway has in memory, and ClassHit one that it has on disk.
+	ClassMemoryHit Class = iota
+	ClassHit
+	ClassRead
+	ClassUpload
+	ClassDownload
+	ClassCount
+)
+
+// IsHit reports whether a class needs only CPU time. Its requests count only while they wait.
+func (c Class) IsHit() bool { return c <= ClassHit }
+
+// String returns the value of a metric's label.
+func (c Class) String() string {
+	return [ClassCount]string{"memory_hit", "hit", "read", "upload", "download"}[c]
+}
+
+const (
+	// A class is overloaded when its queue would need over the time that belongs to its oldest request. A client prefers a
+	// late upload or download to a refused one, and sends them in batches.
+	maxSmallReadBacklog = 400 * time.Millisecond
+	maxReadBacklog      = 1500 * time.Millisecond
+	maxTransferBacklog  = 3 * time.Second
+	// That prediction needs a queue that has existed for these times.
+	readMeasurementTime     = 500 * time.Millisecond
+	transferMeasurementTime = time.Second
+	// The rate at which requests start is an average over about rateTickCount ticks.
+	rateTickCount = 16
+	// An overloaded class refuses a request that has waited for a quarter of its timeout, or for maxOverloadWait.
+	maxOverloadWait = 750 * time.Millisecond
+	// It also refuses small reads on arrival, while those that wait need over arrivalBacklog.
+	arrivalBacklog = 100 * time.Millisecond
+	// New pages are refused while the deferred reads need over maxDeferredBacklog.
+	maxDeferredBacklog = 12 * time.Second
+)
+
+// backlog counts waiting requests.
+type backlog struct{ count, costBytes int64 }
+
+// classState is guarded by the controller's mutex, except for loads of its atomic fields and changes of requestCount.
 type classState struct {
-	limit  limit
-	queue  queue
-	shares shares
-	// enqueuedCount never falls. deferredCount is part of the queue's length.
-	enqueuedCount                int64
-	deferredCount, inFlightCount int
-	// The waiting requests cost deferredBytes if they are deferred, and urgentBytes otherwise.
-	urgentBytes, deferredBytes int64
-	// servedBytes counts the cost of the requests that have finished, or of the hits that have left the queue in their turn.
-	servedBytes int64
-	// lightBytes is the part of limit.usedBytes that was admitted with priorityLight.
-	lightBytes int64
-	// waitingSince is when the queue was last empty.
-	overloadedUntil, waitingSince time.Time
-	// New pages are refused before pagesRefusedUntil.
-	pagesRefusedUntil time.Time
-	// dropShare is the share of the latest requests that were dropped early, or were late among over minOverloadCount.
-	dropShare float64
+	// requestCount includes the waiting requests.
+	requestCount atomic.Int64
+	// isOverloaded is set only while urgent has a request, and hasSmallBacklog only while isOverloaded is.
+	isOverloaded, hasSmallBacklog, hasDeferredBacklog atomic.Bool
+
+	queue queue
+	// Each waiting request is in urgent or in deferred. small is a part of urgent.
+	urgent, deferred, small backlog
+	enqueuedCount           int64
+	// urgentTime is for how long urgent has had a request.
+	urgentTime time.Duration
+	// startedBytes have left the queue in measuredTime. Both decay, and restart with an empty queue.
+	startedBytes int64
+	measuredTime time.Duration
+	allowance    allowance
 	// reservedCredit is what the class can still spend before earlier classes.
 	reservedCredit int64
 }
 
-func (s *classState) isOverloaded(now time.Time) bool { return now.Before(s.overloadedUntil) }
-
-func (s *classState) addDropSample(isDropped bool) {
-	if s.dropShare -= s.dropShare / dropSampleCount; isDropped {
-		s.dropShare += 1.0 / dropSampleCount
-	}
+// exceedsTime reports whether the requests of b need over maxTime at the measured rate.
+func (s *classState) exceedsTime(b backlog, maxTime time.Duration) bool {
+	return float64(b.costBytes)*s.measuredTime.Seconds() > float64(s.startedBytes)*maxTime.Seconds()
 }
 
-func (s *classState) countUrgentWaiters() int { return len(s.queue) - s.deferredCount }
-
-// checkBacklog uses the rate at which requests were served while p waited. That must be long enough to outlast a short stall.
-func (s *classState) checkBacklog(p *Permit, now time.Time) {
-	waitTime, maxTime := now.Sub(p.queuedAt), classConfigs[p.class].maxBacklogTime
-	if p.class < ClassUpload {
-		// A longer backlog would make this read late.
-		maxTime = min(maxTime, p.timeout*3/4)
+// measureBacklog is called for each tick in which requests wait. A tick counts as tickInterval however late it is, so the
+// time for which the host paused the process does not lower the measured rate.
+func (s *classState) measureBacklog(now time.Time) {
+	s.startedBytes -= s.startedBytes / rateTickCount
+	s.measuredTime -= s.measuredTime / rateTickCount
+	s.measuredTime += tickInterval
+	s.hasDeferredBacklog.Store(s.measuredTime > readMeasurementTime && s.deferred.count > minOverloadCount && s.exceedsTime(s.deferred, maxDeferredBacklog))
+	var oldest *Permit
+	for _, p := range s.queue {
+		if !p.isDeferred && (oldest == nil || p.position.sequence < oldest.position.sequence) {
+			oldest = p
+		}
 	}
-	if waitTime < maxTime/4 && len(s.queue)+s.inFlightCount <= maxBatchCount {
+	if oldest == nil {
 		return
 	}
-	maxBacklogBytes := int64(float64(s.servedBytes-p.servedBytes) * maxTime.Seconds() / max(waitTime, time.Millisecond).Seconds())
-	if count := s.countUrgentWaiters() + s.inFlightCount; count > maxBatchCount || count > minOverloadCount && s.urgentBytes > maxBacklogBytes {
-		s.overloadedUntil = now.Add(overloadTime)
+	allowedBytes := s.allowance.spendTick(now, s.urgentTime == 0)
+	s.urgentTime += tickInterval
+	if maxTime, measurementTime := oldest.getBacklogTimes(); s.requestCount.Load()-s.deferred.count <= minOverloadCount {
+		s.isOverloaded.Store(false)
+	} else if s.urgentTime >= measurementTime && s.urgent.costBytes > allowedBytes && s.exceedsTime(s.urgent, maxTime) {
+		s.isOverloaded.Store(true)
 	}
-	if s.deferredCount > minOverloadCount && s.deferredBytes > deferredBacklogFactor*maxBacklogBytes {
-		s.pagesRefusedUntil = now.Add(overloadTime)
+	s.publishSmallBacklog()
+}
+
+func (s *classState) publishSmallBacklog() {
+	if hasBacklog := s.isOverloaded.Load() && s.small.count > minOverloadCount && s.exceedsTime(s.small, arrivalBacklog); hasBacklog != s.hasSmallBacklog.Load() {
+		s.hasSmallBacklog.Store(hasBacklog)
 	}
 }
 
 // refusesPage reports whether p is a read of a page that cannot begin.
 func (s *classState) refusesPage(p *Permit) bool {
 	b := p.burst
-	return b != nil && !b.hasBegun && (b.hasRefusal && !p.class.IsHit() || b.memberCount > 1 && time.Now().Before(s.pagesRefusedUntil))
-}
-
-func (s *classState) refuseWaiter(p *Permit, now time.Time) {
-	s.overloadedUntil = now.Add(overloadTime)
-	if p.burst.recordRefusal(p.controller); s.limit.hasRoom() {
-		s.finishWait(p, errNoCPUTime)
-	} else {
-		s.finishWait(p, errAtLimit)
-	}
-}
-
-// trimQueue refuses the last of too many requests during an overload. It would not get a turn, and its client would
-// meanwhile open further connections. A burst at a gateway that has caught up gets its time, or else such bursts would
-// prolong the overload for ever.
-func (s *classState) trimQueue(now time.Time) {
-	if s.countUrgentWaiters() <= minOverloadCount || !s.isOverloaded(now) || now.Sub(s.waitingSince) <= checkInterval {
-		return
-	}
-	index := slices.IndexFunc(s.queue, func(p *Permit) bool { return p.position.priority != priorityOrdinary || p.isRefusable() })
-	if index < 0 {
-		return
-	}
-	if last := s.queue[index]; last.position.priority == priorityOrdinary && last.tryReserveRefusal(now) {
-		s.refuseWaiter(last, now)
-	}
+	return b != nil && !b.hasBegun.Load() && (b.hasRefusal.Load() && !p.class.IsHit() || b.memberCount.Load() > 1 && s.hasDeferredBacklog.Load())
 }
 
 func (s *classState) selectPriority(p *Permit, now time.Time) priority {
@@ -94,52 +119,69 @@ func (s *classState) selectPriority(p *Permit, now time.Time) priority {
 	case p.mayDefer(now):
 	case p.isLight:
 		return priorityLight
-	case p.continuesTransfer(), p.isDue(now) && !s.isOverloaded(now):
+	case p.continuesTransfer(), p.isDue(now) && !s.isOverloaded.Load():
 		return priorityDue
 	}
 	return priorityOrdinary
 }
 
-// enqueue puts the newest of equal requests first during an overload, because in arrival order every admitted one would
-// have waited until just before its refusal.
 func (s *classState) enqueue(p *Permit, now time.Time) {
-	if len(s.queue) == 0 {
-		s.waitingSince = now
-	}
 	s.enqueuedCount++
-	p.isWaiting, p.isDeferred, p.position = true, p.mayDefer(now), position{s.selectPriority(p, now), p.costBytes, s.enqueuedCount}
-	switch {
-	case p.position.priority != priorityOrdinary:
-		p.position.costBytes = 0
-	case p.isDeferred:
-		p.position.costBytes *= deferredFactor
-	case s.isOverloaded(now):
-		p.position.sequence = -s.enqueuedCount
-	}
-	s.queue.insertPermit(p)
+	p.isWaiting, p.position.sequence = true, s.enqueuedCount
+	s.assignPosition(p, now)
+	heap.Push(&s.queue, p)
 	s.addBacklog(p, 1)
 }
 
-func (s *classState) dequeue(p *Permit) {
-	p.isWaiting = false
-	s.queue.removePermit(p)
-	s.addBacklog(p, -1)
-}
-
-func (s *classState) addBacklog(p *Permit, sign int) {
-	if p.isDeferred {
-		s.deferredCount, s.deferredBytes = s.deferredCount+sign, s.deferredBytes+int64(sign)*p.costBytes
-	} else {
-		s.urgentBytes += int64(sign) * p.costBytes
+// assignPosition gives all small requests one cost, so that they keep their arrival order.
+func (s *classState) assignPosition(p *Permit, now time.Time) {
+	p.isDeferred, p.position.priority, p.position.costBytes = p.mayDefer(now), s.selectPriority(p, now), max(p.costBytes, maxSmallCostBytes)
+	if p.position.priority != priorityOrdinary {
+		p.position.costBytes = 0
+	} else if p.isDeferred {
+		p.position.costBytes *= deferredFactor
 	}
 }
 
+// updatePosition moves a request that has come closer to its deadline.
+func (s *classState) updatePosition(p *Permit, now time.Time) {
+	if p.isDeferred != p.mayDefer(now) || p.position.priority != s.selectPriority(p, now) {
+		s.addBacklog(p, -1)
+		s.assignPosition(p, now)
+		s.addBacklog(p, 1)
+		heap.Fix(&s.queue, p.queueIndex)
+	}
+}
+
+// finishWait removes a request from the queue. All that was measured of a queue ends with its last request.
 func (s *classState) finishWait(p *Permit, err error) {
-	s.dequeue(p)
+	heap.Remove(&s.queue, p.queueIndex)
+	if p.isWaiting = false; err == nil {
+		s.startedBytes += p.costBytes
+	}
+	if s.addBacklog(p, -1); s.urgent.count == 0 {
+		s.urgentTime = 0
+		s.isOverloaded.Store(false)
+		s.publishSmallBacklog()
+	}
+	if len(s.queue) == 0 {
+		s.startedBytes, s.measuredTime = 0, 0
+		s.hasDeferredBacklog.Store(false)
+	}
+	if err != nil || p.class.IsHit() {
+		s.requestCount.Add(-1)
+	}
 	p.result <- err
 }
 
-// canStartWaiter gives light clients room beside the limit, so that they need not wait for a heavy one's backlog to drain.
-func (s *classState) canStartWaiter() bool {
-	return len(s.queue) > 0 && (s.limit.hasRoom() || s.queue.getNext().position.priority == priorityLight && s.lightBytes < s.limit.maxBytes/lightDivisor)
+func (s *classState) addBacklog(p *Permit, sign int64) {
+	add := func(b *backlog) { b.count, b.costBytes = b.count+sign, b.costBytes+sign*p.costBytes }
+	if p.isDeferred {
+		add(&s.deferred)
+		return
+	}
+	if add(&s.urgent); p.isSmallRead() {
+		add(&s.small)
+		s.publishSmallBacklog()
+	}
 }

@@ -22,7 +22,7 @@ func computeTimeout(length int64) time.Duration {
 
 func newTestController(awaitMarker func()) *Controller {
 	return NewController(Config{
-		WindowBytes: 2 << 20, SmallRefusalRate: 3000, AwaitMarker: awaitMarker, ComputeTimeout: computeTimeout, CountResult: func(Class, string) {},
+		WindowBytes: 2 << 20, AwaitMarker: awaitMarker, ComputeTimeout: computeTimeout, CountResult: func(Class, string) {},
 	})
 }
 
@@ -38,6 +38,12 @@ func (s *fifoServer) consumeTime(duration time.Duration) {
 	delay := time.Until(s.freeAt)
 	s.mutex.Unlock()
 	time.Sleep(delay)
+}
+
+// awaitMarker comes after the goroutines that are already runnable, as the poller does.
+func (s *fifoServer) awaitMarker() {
+	time.Sleep(time.Nanosecond)
+	s.consumeTime(0)
 }
 
 // outcomes counts the requests of one phase.
@@ -89,7 +95,7 @@ func TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly(t *testing.T) {
 		{"hits on a saturated CPU", ClassHit, photoBytes, 200, true},
 		{"small reads on a saturated CPU", ClassRead, 10_000, 500, true},
 		{"uploads on a saturated CPU", ClassUpload, photoBytes, 50, true},
-		{"reads on a saturated link", ClassRead, photoBytes, 50, false},
+		{"uploads on a saturated link", ClassUpload, photoBytes, 50, false},
 		{"small uploads on a saturated catalog", ClassUpload, 10_000, 500, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -145,8 +151,8 @@ func TestParallelTransfersOfOneClientAreNeverRefused(t *testing.T) {
 			})
 		}
 		workers.Wait()
-		if count := results.timely.Load() + results.late.Load(); count != results.offered.Load() || c.GetStatus(ClassUpload).LimitBytes == 0 {
-			t.Errorf("%d of %d uploads ran, with status %+v; expected all, under a limit", count, results.offered.Load(), c.GetStatus(ClassUpload))
+		if count := results.timely.Load() + results.late.Load(); count != results.offered.Load() {
+			t.Errorf("%d of %d uploads ran; expected all", count, results.offered.Load())
 		}
 	})
 }
@@ -170,26 +176,6 @@ func TestBatchOfSmallUploadsWaitsInsteadOfBeingRefused(t *testing.T) {
 	})
 }
 
-func TestFailedRequestsLowerNoLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestController(func() {})
-		var requests sync.WaitGroup
-		offerRequests(&requests, 100, 10*time.Second, func() {
-			permit := c.NewPermit(photoBytes)
-			defer permit.Close()
-			if err := permit.Admit(t.Context(), ClassRead, false); err != nil {
-				t.Error(err)
-			}
-			_, cancel := permit.DropWhenLate(t.Context())
-			defer cancel()
-			time.Sleep(5 * time.Second)
-		})
-		if requests.Wait(); c.GetStatus(ClassRead) != (Status{}) {
-			t.Errorf("the status is %+v; expected no limit and no request", c.GetStatus(ClassRead))
-		}
-	})
-}
-
 func connectClient(ctx context.Context, index byte) context.Context {
 	return WithClient(ctx, &net.TCPAddr{IP: net.IPv4(192, 0, 2, index)}, true)
 }
@@ -197,18 +183,20 @@ func connectClient(ctx context.Context, index byte) context.Context {
 func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const photoCount = 50
-		var link fifoServer
+		var processor fifoServer
 		var pages sync.WaitGroup
 		var loadedCount, refusedCount, lateCount atomic.Int64
-		c := newTestController(func() {})
-		// The link carries a page in 2.5 s, and three times as many arrive.
+		c := newTestController(processor.awaitMarker)
+		// The last marker must return.
+		defer time.Sleep(time.Second)
+		// The processor serves a page in 2.5 s, and three times as many arrive.
 		offerRequests(&pages, 1.2, 2*time.Minute, func() {
 			var page outcomes
 			var photos sync.WaitGroup
 			ctx := connectClient(t.Context(), 1)
 			for range photoCount {
 				photos.Go(func() {
-					page.runRequest(ctx, c, ClassRead, photoBytes, func() { link.consumeTime(50 * time.Millisecond) })
+					page.runRequest(ctx, c, ClassRead, photoBytes, func() { processor.consumeTime(50 * time.Millisecond) })
 				})
 			}
 			switch photos.Wait(); page.timely.Load() + page.late.Load() {
@@ -221,8 +209,8 @@ func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
 				t.Errorf("a page had %d photos in time and %d late; expected %d or 0 together", page.timely.Load(), page.late.Load(), photoCount)
 			}
 		})
-		if pages.Wait(); loadedCount.Load() < 44 || refusedCount.Load() < loadedCount.Load() || len(c.bursts) > 0 {
-			t.Errorf("%d pages loaded, %d were refused and %d bursts remain; expected at least 44, more than that and 0", loadedCount.Load(), refusedCount.Load(), len(c.bursts))
+		if pages.Wait(); loadedCount.Load() < 44 || refusedCount.Load() < loadedCount.Load() || len(c.bursts.entries) > 0 {
+			t.Errorf("%d pages loaded, %d were refused and %d bursts remain; expected at least 44, more than that and 0", loadedCount.Load(), refusedCount.Load(), len(c.bursts.entries))
 		}
 		if 100*lateCount.Load() > photoCount*loadedCount.Load() {
 			t.Errorf("%d photos of %d pages were late; expected at most 1%%", lateCount.Load(), loadedCount.Load())
@@ -236,10 +224,7 @@ func TestCoincidingPagesDelayNoSingleRead(t *testing.T) {
 		var processor fifoServer
 		var requests sync.WaitGroup
 		var results outcomes
-		c := newTestController(func() {
-			time.Sleep(time.Nanosecond)
-			processor.consumeTime(0)
-		})
+		c := newTestController(processor.awaitMarker)
 		// The last marker must return.
 		defer time.Sleep(time.Second)
 		// The pages need the processor for 15 s.
@@ -256,20 +241,6 @@ func TestCoincidingPagesDelayNoSingleRead(t *testing.T) {
 		})
 		if requests.Wait(); results.timely.Load() != results.offered.Load() {
 			t.Errorf("%d of %d reads were in time; expected all", results.timely.Load(), results.offered.Load())
-		}
-	})
-}
-
-func TestSlowBodiesHoldNoPartOfTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestController(func() {})
-		permit := c.NewPermit(photoBytes)
-		testutil.RequireNoError(t, permit.Admit(t.Context(), ClassUpload, false))
-		for index, advance := range []func(){func() {}, func() { time.Sleep(2 * maxBodyTime) }, func() { permit.BeginStore(photoBytes) }, permit.Close} {
-			advance()
-			if actual, expected := c.GetStatus(ClassUpload).InFlightBytes, permit.costBytes*int64(1-index%2); actual != expected {
-				t.Errorf("after step %d, %d bytes are in flight; expected %d", index, actual, expected)
-			}
 		}
 	})
 }
@@ -304,7 +275,7 @@ func TestWindowOfABurstGrowsOnlyForAFastVisitor(t *testing.T) {
 						t.Error(err)
 					}
 					mutex.Lock()
-					peakBytes = max(peakBytes, c.GetStatus(ClassRead).InFlightBytes)
+					peakBytes = max(peakBytes, c.GetStatus(ClassRead).InFlightCount*permit.costBytes)
 					mutex.Unlock()
 					time.Sleep(500 * time.Millisecond)
 					permit.Finish(true)
@@ -323,32 +294,11 @@ func TestSmallMemoryHitNeverWaits(t *testing.T) {
 		marker := make(chan struct{})
 		defer close(marker)
 		c, startedAt := newTestController(func() { <-marker }), time.Now()
-		for _, length := range []int64{maxCostBytes, maxSmallBytes} {
+		for _, length := range []int64{maxCostBytes, maxSmallCostBytes - requestCostBytes} {
 			permit := c.NewPermit(length)
 			if err := permit.Admit(t.Context(), ClassMemoryHit, false); err != nil || time.Since(startedAt) > 0 {
 				t.Errorf("a hit of %d bytes returned %v after %v; expected no wait", length, err, time.Since(startedAt))
 			}
-		}
-	})
-}
-
-func TestLateReadIsDroppedOnlyInAnOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		marker := make(chan struct{})
-		defer close(marker)
-		c := newTestController(func() { <-marker })
-		permit := c.NewPermit(maxCostBytes)
-		defer permit.Close()
-		testutil.RequireNoError(t, permit.Admit(t.Context(), ClassRead, false))
-		ctx, cancel := permit.DropWhenLate(t.Context())
-		defer cancel()
-		if time.Sleep(time.Minute); ctx.Err() != nil {
-			t.Fatal("a late read was dropped by an idle gateway")
-		}
-		var requests sync.WaitGroup
-		offerRequests(&requests, 1000, time.Second, func() { new(outcomes).runRequest(t.Context(), c, ClassRead, photoBytes, func() {}) })
-		if requests.Wait(); !errors.Is(context.Cause(ctx), ErrOverloaded) {
-			t.Errorf("the late read's context has the cause %v; expected %v", context.Cause(ctx), ErrOverloaded)
 		}
 	})
 }

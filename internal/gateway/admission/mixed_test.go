@@ -17,10 +17,7 @@ func offerPhotos(ctx context.Context, factor float64, duration time.Duration) *o
 	var processor fifoServer
 	var requests sync.WaitGroup
 	results, random := new(outcomes), rand.New(rand.NewPCG(1, 2))
-	c := newTestController(func() {
-		time.Sleep(time.Nanosecond)
-		processor.consumeTime(0)
-	})
+	c := newTestController(processor.awaitMarker)
 	startRead := func(ctx context.Context) {
 		length, class := int64(min(medianBytes*math.Exp(random.NormFloat64()), maxCostBytes)), ClassRead
 		if random.IntN(5) == 0 {
@@ -70,10 +67,7 @@ func TestLargeUploadIsNotStarvedByBatchOfSmallerOnes(t *testing.T) {
 		var processor fifoServer
 		var clients sync.WaitGroup
 		var small, large outcomes
-		c := newTestController(func() {
-			time.Sleep(time.Nanosecond)
-			processor.consumeTime(0)
-		})
+		c := newTestController(processor.awaitMarker)
 		serve := func() { processor.consumeTime(5 * time.Millisecond) }
 		end := time.Now().Add(20 * time.Second)
 		for range 3 * minOverloadCount {
@@ -89,33 +83,5 @@ func TestLargeUploadIsNotStarvedByBatchOfSmallerOnes(t *testing.T) {
 		}
 		clients.Wait()
 		time.Sleep(time.Second)
-	})
-}
-
-func TestFloodOfSmallReadsLeavesCPUTimeForAdmittedOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// Each of the clients sends its next read after the last one's response, and a refusal costs half of a read.
-		const readTime, clientCount, seconds = 200 * time.Microsecond, 2 * maxBatchCount, 4
-		var processor fifoServer
-		var clients sync.WaitGroup
-		var results outcomes
-		c := newTestController(func() {
-			time.Sleep(time.Nanosecond)
-			processor.consumeTime(0)
-		})
-		end := time.Now().Add(seconds * time.Second)
-		for range clientCount {
-			clients.Go(func() {
-				for time.Now().Before(end) {
-					processor.consumeTime(readTime / 2)
-					results.runRequest(t.Context(), c, ClassRead, 60_000, func() { processor.consumeTime(readTime / 2) })
-				}
-			})
-		}
-		clients.Wait()
-		time.Sleep(time.Second)
-		if count, capacity := results.timely.Load(), int64(seconds*time.Second/readTime); count < capacity/2 {
-			t.Errorf("%d reads were in time; expected at least half of %d", count, capacity)
-		}
 	})
 }

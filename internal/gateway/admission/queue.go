@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 type priority uint8
 
@@ -24,23 +21,30 @@ type position struct {
 	sequence int64
 }
 
-// queue is sorted by descending position, so its last element is the next to start.
+// queue implements heap.Interface. Its first element is the next to start.
 type queue []*Permit
 
-func (q queue) findIndex(p *Permit) int {
-	index, _ := slices.BinarySearchFunc(q, p.position, func(other *Permit, target position) int {
-		return cmp.Or(cmp.Compare(target.priority, other.position.priority), cmp.Compare(target.costBytes, other.position.costBytes),
-			cmp.Compare(target.sequence, other.position.sequence))
-	})
-	return index
+func (q *queue) Len() int { return len(*q) }
+
+func (q *queue) Less(i, j int) bool {
+	left, right := &(*q)[i].position, &(*q)[j].position
+	return cmp.Or(cmp.Compare(left.priority, right.priority), cmp.Compare(left.costBytes, right.costBytes), cmp.Compare(left.sequence, right.sequence)) < 0
 }
 
-func (q *queue) insertPermit(p *Permit) { *q = slices.Insert(*q, q.findIndex(p), p) }
-
-func (q *queue) removePermit(p *Permit) {
-	index := q.findIndex(p)
-	*q = slices.Delete(*q, index, index+1)
+func (q *queue) Swap(i, j int) {
+	permits := *q
+	permits[i], permits[j] = permits[j], permits[i]
+	permits[i].queueIndex, permits[j].queueIndex = i, j
 }
 
-// getNext requires a waiting request.
-func (q queue) getNext() *Permit { return q[len(q)-1] }
+func (q *queue) Push(element any) {
+	p := element.(*Permit)
+	p.queueIndex, *q = len(*q), append(*q, p)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	p := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return p
+}

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// Demand is halved every shareHalfLife.
@@ -9,26 +12,32 @@ const (
 	shareSlotCount = 1024
 )
 
-// shares compares the recent demand of clients, in constant memory. The zero value is ready.
+// shares compares the recent demand of clients, in constant memory and without a lock. A request that arrives during a halving
+// may be missing from the sums until the next one. The zero value is ready.
 type shares struct {
-	demands      [shareSlotCount]int64
-	total, count int64
-	halvedAt     time.Time
+	demands      [shareSlotCount]atomic.Int64
+	total, count atomic.Int64
+	// halvedAt is in nanoseconds since the Unix epoch.
+	halvedAt atomic.Int64
 }
 
 // addDemand records a request, and reports whether its client asks for less than half of the mean of the active ones.
-func (s *shares) addDemand(addressHash uint64, amount int64) (isLight bool) {
-	if shift := time.Since(s.halvedAt) / shareHalfLife; shift > 0 {
-		s.halvedAt, s.total, s.count = time.Now(), 0, 0
+func (s *shares) addDemand(now time.Time, addressHash uint64, amount int64) (isLight bool) {
+	halvedAt := s.halvedAt.Load()
+	// A step of the clock in either direction ages the demands.
+	if shift := time.Duration(now.UnixNano()-halvedAt).Abs() / shareHalfLife; shift > 0 && s.halvedAt.CompareAndSwap(halvedAt, now.UnixNano()) {
+		var total, count int64
 		for index := range s.demands {
-			s.demands[index] >>= shift
-			s.total, s.count = s.total+s.demands[index], s.count+min(s.demands[index], 1)
+			demand := s.demands[index].Load() >> shift
+			s.demands[index].Store(demand)
+			total, count = total+demand, count+min(demand, 1)
 		}
+		s.total.Store(total)
+		s.count.Store(count)
 	}
-	demand := &s.demands[addressHash%shareSlotCount]
-	if *demand == 0 {
-		s.count++
+	demand := s.demands[addressHash%shareSlotCount].Add(amount)
+	if demand == amount {
+		s.count.Add(1)
 	}
-	*demand, s.total = *demand+amount, s.total+amount
-	return 2**demand*s.count < s.total
+	return 2*demand*s.count.Load() < s.total.Add(amount)
 }

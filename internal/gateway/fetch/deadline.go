@@ -3,7 +3,6 @@ package fetch
 import (
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -16,28 +15,15 @@ const (
 	medianBulkBytes   = 200e6
 )
 
+// lateStartDeadline is that of a range that is late before its first request, and so yields to late ones that have begun.
+const lateStartDeadline = 3 * link.DeferredDeadline
+
 // A range should arrive targetBase, plus targetPerChunk for each chunk, after its start. Holders that have time to spare
 // so serve ranges nearly in the order of their starts; see journal/photo-latency.md.
 const (
 	targetBase     = time.Second
 	targetPerChunk = 10 * time.Millisecond
 )
-
-// turnChunks is what a range gets from a busy holder each time that it has waited for the holder's backlog.
-const turnChunks = 2
-
-// isPredictedLate reports whether the holders' backlogs keep a range that starts now from meeting its deadline. A later
-// decision would waste the chunks in flight, and a saturated holder would send little else.
-func (t *transfer) isPredictedLate(now time.Time) bool {
-	turn := t.Chunks.GetPrefix(turnChunks)
-	turnBytes, chunksPerSecond := float64(turn.GetSealedLength(t.File.Size)), 0.0
-	for index := range t.holders {
-		if h := &t.holders[index]; h.Tier <= health.TierUncertain {
-			chunksPerSecond += float64(turn.CountChunks()) / (h.BacklogSeconds + turnBytes/h.Rate)
-		}
-	}
-	return chunksPerSecond > 0 && float64(t.missingCount) > chunksPerSecond*t.Deadline.Sub(now).Seconds()
-}
 
 // getTargetMs returns wire.ReadRequest.TargetMs for a request that is sent now. A download and a late range have none.
 func (t *transfer) getTargetMs(now time.Time) int32 {
@@ -57,6 +43,8 @@ func (t *transfer) getTimeLeft(now time.Time) time.Duration {
 	case t.IsBulk:
 		size := float64(t.File.Size)
 		return minBulkDeadline + time.Duration(float64(maxBulkDeadline-minBulkDeadline)*size/(size+medianBulkBytes))
+	case !t.Deadline.After(t.startedAt):
+		return lateStartDeadline
 	case timeLeft < time.Millisecond:
 		return link.DeferredDeadline
 	default:

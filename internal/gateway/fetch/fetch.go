@@ -60,7 +60,7 @@ type Terms struct {
 	IsBulk bool
 	// IsContinuation marks a later part of a transfer, whose failure would waste the parts before it.
 	IsContinuation bool
-	// MayDrop is set during an overload. The fetch then fails with admission.ErrDropped if it is predicted to be late.
+	// MayDrop lets the fetch fail with admission.ErrDropped if the queues at its holders would make it late.
 	MayDrop bool
 }
 

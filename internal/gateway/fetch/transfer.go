@@ -51,6 +51,8 @@ type transfer struct {
 	// failure is the most informative error so far.
 	failure        error
 	successorCount int
+	// description is shared with each request's health.Read.
+	description health.Transfer
 }
 
 type chunkState struct {
@@ -110,6 +112,7 @@ func newTransfer(f *Fetcher, target Range) *transfer {
 			t.missingCount++
 		}
 	}
+	t.description.RiskAt = t.getRiskTime()
 	t.setFile(target.File)
 	return t
 }
@@ -139,6 +142,7 @@ func (t *transfer) run(ctx context.Context) error {
 			return fmt.Errorf("%w: none of %d holders returned chunks %d to %d: %w",
 				ErrUnavailable, len(t.holders), t.Chunks.First, t.Chunks.End-1, cmp.Or(t.failure, errNoResponse))
 		}
+		t.publishFollowing()
 		timer.Reset(t.computePlanInterval(now))
 		if err := t.awaitNextPlan(ctx, timer.C, now); err != nil || t.missingCount == 0 {
 			return err
@@ -213,6 +217,7 @@ func (t *transfer) startRequest(now time.Time, h *holder, chunks crypt.ChunkRang
 	}}
 	h.freeSeconds += float64(r.message.Length) / h.Rate
 	r.remainingSeconds, h.requests = h.freeSeconds, append(h.requests, r)
+	r.read.Transfer = &t.description
 	h.peer.BeginRead(&r.read, now, r.message.Length, timeLeft, &h.Estimate)
 	for index := chunks.First; index < chunks.End; index++ {
 		chunk := t.getChunk(index)

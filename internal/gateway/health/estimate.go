@@ -66,9 +66,10 @@ type readState struct {
 	// pending are this gateway's requests in deadline order, in which the peer sends them.
 	pending []*Read
 	// At reportedAt the peer had queuedBytes for other gateways, of which deferredBytes yield to urgent requests.
-	queuedBytes, deferredBytes int64
-	reportedAt                 time.Time
-	count, bytes               int64
+	// reportedBytes includes those for this gateway.
+	queuedBytes, deferredBytes, reportedBytes int64
+	reportedAt                                time.Time
+	count, bytes                              int64
 }
 
 // Estimate describes a peer at one instant.

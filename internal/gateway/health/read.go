@@ -15,9 +15,11 @@ const deadlineTolerance = 50 * time.Millisecond
 // Read is a request in progress.
 type Read struct {
 	StartedAt time.Time
-	peer      *Peer
-	length    int64
-	dueAt     time.Time
+	// Transfer may be nil. It is set before BeginRead.
+	Transfer *Transfer
+	peer     *Peer
+	length   int64
+	dueAt    time.Time
 	// ownBytes were this gateway's pending requests at StartedAt, and ownDeferredBytes those with distant deadlines.
 	ownBytes, ownDeferredBytes int64
 	isDeferred                 bool
@@ -36,7 +38,7 @@ func (s *readState) countDueBy(dueAt time.Time) int {
 // BeginRead initializes r and adds it to the peer's load. Finish or Abandon must follow.
 func (p *Peer) BeginRead(r *Read, now time.Time, length int64, timeLeft time.Duration, e *Estimate) {
 	*r = Read{
-		StartedAt: now, peer: p, length: length, dueAt: now.Add(timeLeft), isDeferred: timeLeft >= link.DeferredDeadline,
+		StartedAt: now, Transfer: r.Transfer, peer: p, length: length, dueAt: now.Add(timeLeft), isDeferred: timeLeft >= link.DeferredDeadline,
 		progressAt: now.Add(ConvertSeconds(max(e.LatencySeconds, e.foreignSeconds))),
 	}
 	p.mutex.Lock()
@@ -77,7 +79,7 @@ func (r *Read) Finish(now time.Time, response *wire.ReadResponse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	reads.queuedBytes, reads.deferredBytes = max(response.QueuedBytes, r.ownBytes)-r.ownBytes, max(response.DeferredBytes, r.ownDeferredBytes)-r.ownDeferredBytes
-	reads.reportedAt, p.answeredAt = now, now
+	reads.reportedBytes, reads.reportedAt, p.answeredAt = response.QueuedBytes, now, now
 	p.silentSince.Store(nil)
 	index := slices.Index(reads.pending, r)
 	reads.pending = slices.Delete(reads.pending, index, index+1)

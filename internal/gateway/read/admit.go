@@ -26,24 +26,17 @@ func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocati
 		needed.Length = getFirstPlayerLength(&needed)
 	}
 	permit := r.Admission.NewPermit(needed.Length)
-	class, err := r.admitRequest(ctx, &file, &needed, &permit)
-	if err == nil {
-		loadCtx := ctx
-		if !class.IsHit() {
-			var cancel func()
-			loadCtx, cancel = permit.DropWhenLate(ctx)
-			defer cancel()
-			request.MayDrop = permit.MayDropEarly()
-		}
-		request.Deadline = permit.GetFetchDeadline()
-		err = tryLocations(loadCtx, func(current File) (err error) {
-			content, err = r.buildContent(loadCtx, current, request, &permit)
+	if err = r.admitRequest(ctx, &file, &needed, &permit); err == nil {
+		request.Deadline, request.MayDrop = permit.GetFetchDeadline(), permit.MayDrop()
+		load := func(current File) (err error) {
+			content, err = r.buildContent(ctx, current, request, &permit)
 			return err
-		})
-		if cause := context.Cause(loadCtx); err != nil && errors.Is(cause, admission.ErrOverloaded) {
-			err = cause
-		} else if errors.Is(err, admission.ErrDropped) {
-			permit.RecordEarlyDrop()
+		}
+		if err = tryLocations(ctx, load); errors.Is(err, admission.ErrDropped) {
+			if isRefused, deadline := permit.ConfirmDrop(); !isRefused {
+				request.Deadline, request.MayDrop = deadline, false
+				err = tryLocations(ctx, load)
+			}
 		}
 	}
 	_, isRedirected := errors.AsType[*redirect.Error](err)
@@ -57,8 +50,9 @@ func (r *Reader) Read(ctx context.Context, file File, request Request, tryLocati
 }
 
 // admitRequest takes the part of a request that its response must have.
-func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request, permit *admission.Permit) (class admission.Class, err error) {
-	if class = admission.ClassRead; request.IsBulk {
+func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request, permit *admission.Permit) (err error) {
+	class := admission.ClassRead
+	if request.IsBulk {
 		class = admission.ClassDownload
 	} else if !request.IsPlayer {
 		err = permit.JoinBurst(ctx)
@@ -66,7 +60,7 @@ func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request,
 	if err == nil {
 		if r.isInMemory(file, request) {
 			class = admission.ClassMemoryHit
-		} else if r.isCached(ctx, file, request, class) {
+		} else if r.isCached(file, request) {
 			class = admission.ClassHit
 		}
 		err = permit.Admit(ctx, class, request.IsContinuation)
@@ -74,7 +68,7 @@ func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request,
 	if err != nil && !errors.Is(err, admission.ErrOverloaded) {
 		err = fmt.Errorf("%w: %w", fetch.ErrUnavailable, err)
 	}
-	return class, err
+	return err
 }
 
 func (r *Reader) isInMemory(file *File, request *Request) bool {
@@ -86,16 +80,11 @@ func (r *Reader) isInMemory(file *File, request *Request) bool {
 	return true
 }
 
-// isCached reports whether this gateway has a range, or, while class is at its limit, the owners have it. The first
-// and the last block stand for those between them.
-func (r *Reader) isCached(ctx context.Context, file *File, request *Request, class admission.Class) bool {
+// isCached reports whether this gateway has a range. The first and the last block stand for those between them.
+func (r *Reader) isCached(file *File, request *Request) bool {
 	chunks := crypt.CoverBytes(request.Offset, request.Length)
 	for block := range chunks.SplitAt(blockChunks) {
-		if block.First != chunks.First && block.End != chunks.End || r.containsChunks(file, block) {
-			continue
-		}
-		query := Request{Offset: block.GetPlainOffset(), Length: block.GetPlainLength(file.Size)}
-		if r.GetOwner == nil || !r.Admission.IsFull(class) || !r.queryOwnerCache(ctx, file, &query) {
+		if (block.First == chunks.First || block.End == chunks.End) && !r.containsChunks(file, block) {
 			return false
 		}
 	}

@@ -98,8 +98,6 @@ func (c *Content) pinRange(ctx context.Context, rest crypt.ChunkRange, digest ha
 		}
 		if c.reader.releaseWindowMemory(oldest.pool, oldest.reservedBytes); err != nil {
 			cancel()
-		} else {
-			c.permit.AddProgress(oldest.reservedBytes)
 		}
 	}
 	return err
