@@ -65,8 +65,8 @@ func TestSlowClientLeavesResponseMemoryToOthers(t *testing.T) {
 			return g.reader.ResponseMemory.GetUsed() - before
 		}
 		holdResponses(1, fileCount)
-		if addedBytes := holdResponses(2, 4); addedBytes != 4*fileSize {
-			t.Errorf("another client got %d bytes of response memory; expected %d", addedBytes, 4*fileSize)
+		if addedBytes := holdResponses(2, 2); addedBytes != 2*fileSize {
+			t.Errorf("another client got %d bytes of response memory; expected %d", addedBytes, 2*fileSize)
 		}
 	})
 }

@@ -4,8 +4,8 @@
 
 **Cause.** Running requests could hold every connection. Each new connection then searched the whole table for one to close, and found one that had just been accepted, or whose request was still unread. Its client dialed again. The lab's generator answered each such failure by closing all of its idle connections to that gateway, and did so again at each change of its health. Its dials then filled the network, so the collapse outlasted the surge.
 
-**Fix.** Running requests hold at most 7/8 of the connections, and one address a little less. Any further request gets a 503 before its authentication, and keeps its connection. The search looks at 64 connections, spares those with unread bytes, and closes at most 500 a second that were used in the last 0.5 s. The generator keeps the connections that have answered since the failed request began.
+**Fix.** Running requests hold at most 7/8 of the connections (uploads 63/64), and one address a little less. Any further request gets a 503 before its authentication, and keeps its connection. The search looks at 512 connections at most, spares those with unread bytes, and closes at most 500 a second that were used in the last 0.5 s. The generator keeps the connections that have answered since the failed request began.
 
 **Tests.** `TestWaitingRequestsLeaveConnectionsForRefusals`, `TestNewConnectionsReplaceRecentOnesSlowly`, `TestConnectionWithBytesOnTheirWayIsNotReplaced` and `TestFailureKeepsConnectionsThatHaveAnsweredSince`.
 
-**Cost.** One client or proxy can run requests on 82% of the connections instead of all.
+**Cost.** One client or proxy can run reads on 85% of the connections instead of all.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxHeldRatio = 16
+	maxHeldRatio = 32
 	// Clients share slotCount counters.
 	slotCount = 1024
 )
@@ -26,10 +26,15 @@ type Budget struct {
 
 // TryAcquire takes amount for client, unless that exceeds Limit or the client has its share already.
 func (b *Budget) TryAcquire(client Client, amount int64) bool {
+	return b.TryAcquireWithin(client, amount, b.Limit)
+}
+
+// TryAcquireWithin is TryAcquire with a lower limit, which leaves the rest to other uses.
+func (b *Budget) TryAcquireWithin(client Client, amount, limit int64) bool {
 	held := &b.held[client%slotCount]
 	for {
 		used := b.used.Load()
-		if free := b.Limit - used; amount > free || held.Load() > maxHeldRatio*free {
+		if free := limit - used; amount > free || held.Load() > maxHeldRatio*free {
 			return false
 		}
 		if b.used.CompareAndSwap(used, used+amount) {

@@ -25,7 +25,11 @@ func (s *Store) lookUpUnderLease(ctx context.Context, shard *shard, name Name, k
 	if cache == nil || !cache.shards[shard.index].lease.IsValid() {
 		return nil
 	}
-	result, _ := s.getObjectBatcher(s.config.Cluster.GetLeaderAddress(wire.GetShardGroup(shard.index))).Load(ctx, objectKey{shard, key})
+	if shard.waiters.beginWait() != nil {
+		return nil
+	}
+	result, isAnswered := s.getObjectBatcher(s.config.Cluster.GetLeaderAddress(wire.GetShardGroup(shard.index))).Load(ctx, objectKey{shard, key})
+	shard.waiters.endWait(isAnswered)
 	object := &Object{}
 	if isFound, err := result.decodeInto(object); isFound && err == nil && cache.putObject(shard.index, name, object, result.cursor) {
 		return object

@@ -41,7 +41,7 @@ func (r *Reader) getTransferMemoryLimit() int64 {
 
 // tryAcquireTransferMemory reserves size bytes of ResponseMemory for a download or for read-ahead.
 func (r *Reader) tryAcquireTransferMemory(client fairshare.Client, size int64) bool {
-	return r.ResponseMemory.GetUsed()+size <= r.getTransferMemoryLimit() && r.ResponseMemory.TryAcquire(client, size)
+	return r.ResponseMemory.TryAcquireWithin(client, size, r.getTransferMemoryLimit())
 }
 
 // tryAcquireResponseMemory reserves size bytes until the response is closed.

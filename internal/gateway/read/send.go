@@ -37,7 +37,7 @@ func (c *Content) writePiece(writer io.Writer, p piece) (writtenBytes int, err e
 		return writer.Write(p.buffer.SliceBytes(c.Offset, c.Length))
 	}
 	memory := &c.reader.SendMemory
-	if memory.GetUsed() >= memory.Limit/2 || !memory.TryAcquire(c.client, cache.SegmentBytes) {
+	if !memory.TryAcquireWithin(c.client, cache.SegmentBytes, memory.Limit/2) {
 		return c.writeSlices(writer, p)
 	}
 	defer memory.Release(c.client, cache.SegmentBytes)

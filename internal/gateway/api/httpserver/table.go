@@ -14,10 +14,13 @@ import (
 )
 
 const (
-	// One part in waitingShare of the connections never has a running request, so that a new connection finds one to replace.
-	waitingShare = 8
-	// The connection that has waited longest among evictionSampleSize is closed.
-	evictionSampleSize = 8 * waitingShare
+	// Running requests leave one part in waitingShare of the connections, so that a new connection finds one to replace. Those
+	// with a body leave only one in uploadWaitingShare, because their refusal costs the connection and the bytes on their way.
+	waitingShare       = 8
+	uploadWaitingShare = 64
+	// The connection that has waited longest is closed, among evictionSampleSize without a request or maxVisitCount in all.
+	evictionSampleSize = 32
+	maxVisitCount      = 8 * uploadWaitingShare
 	// A connection that has waited for less than minIdleTime is probably in use. Its client would dial again, so at most
 	// one such connection is closed in each evictionInterval.
 	minIdleTime      = 500 * time.Millisecond
@@ -38,7 +41,7 @@ type connectionTable struct {
 
 func newConnectionTable(maxCount int) *connectionTable {
 	return &connectionTable{
-		maxCount: maxCount, busyConnections: fairshare.Budget{Limit: int64(maxCount - maxCount/waitingShare)}, entries: map[*connectionEntry]struct{}{},
+		maxCount: maxCount, busyConnections: fairshare.Budget{Limit: int64(maxCount - maxCount/uploadWaitingShare)}, entries: map[*connectionEntry]struct{}{},
 	}
 }
 
@@ -87,8 +90,13 @@ func (t *connectionTable) addConnection(socket net.Conn, client fairshare.Client
 // requires the mutex, and reports whether it has closed a connection.
 func (t *connectionTable) evictConnection(latestWaitStart time.Time) bool {
 	var victim *connectionEntry
-	sampleCount := 0
+	sampleCount, visitCount := 0, 0
 	for entry := range t.entries {
+		if visitCount++; visitCount > maxVisitCount {
+			break
+		} else if entry.hasRequest() {
+			continue
+		}
 		if waitStart, isIdle := entry.getWaitStart(latestWaitStart); isIdle {
 			victim, latestWaitStart = entry, waitStart
 		}
@@ -122,6 +130,12 @@ func (t *connectionTable) closeSockets() {
 	for entry := range t.entries {
 		_ = entry.socket.Close()
 	}
+}
+
+func (e *connectionEntry) hasRequest() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.requestCount > 0
 }
 
 // getWaitStart reports whether the connection has waited for a request since latestWaitStart or earlier, with nothing on its way.
@@ -160,12 +174,16 @@ func (e *connectionEntry) beginRequest(request *http.Request) requestVerdict {
 	if request.Header["X-Forwarded-For"] != nil {
 		e.isProxied.Store(true)
 	}
+	limit := e.table.busyConnections.Limit
+	if request.ContentLength == 0 {
+		limit = int64(e.table.maxCount - e.table.maxCount/waitingShare)
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	switch {
 	case e.isEvicted:
 		return verdictNone
-	case e.requestCount == 0 && !e.table.busyConnections.TryAcquire(e.client, 1):
+	case e.requestCount == 0 && !e.table.busyConnections.TryAcquireWithin(e.client, 1, limit):
 		e.waitStart = time.Now().Add(refusalTimeout)
 		return verdictRefused
 	}

@@ -42,6 +42,9 @@ func TestWaitingRequestsLeaveConnectionsForRefusals(t *testing.T) {
 		if count := len(waitingConns); count < maxConnections*3/4 || count > maxConnections*7/8 {
 			t.Errorf("%d of %d connections have a running request; expected 3/4 to 7/8", count, maxConnections)
 		}
+		upload := server.dial()
+		_, _ = io.WriteString(upload, "PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 1\r\n\r\nx")
+		upload.receive("PUT", http.StatusOK)
 		close(release)
 		for _, conn := range waitingConns {
 			conn.receive("GET", http.StatusOK)
