@@ -87,7 +87,9 @@ func New(config Config) (*Gateway, error) {
 	g.admission, g.awaitMarker = g.newAdmissionController(), g.marker.AwaitRoundTrip
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.metrics = newMetrics(g)
-	g.health = health.NewTable(health.Config{Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc})
+	g.health = health.NewTable(health.Config{
+		Peers: g.peers, Context: g.ctx, StartGoroutine: g.startGoroutine, OnProbe: g.metrics.probes.Inc, OnNetworkDelay: g.admission.RecordNetworkDelay,
+	})
 	g.reader = read.NewReader(read.Config{
 		Key: g.key, Memory: cache.NewMemory(config.CacheBytes - config.CacheBytes/locationShare), Disk: disk, GetOwner: config.GetCacheOwner, OfferRedirect: config.OfferRedirect,
 		Fetcher: &fetch.Fetcher{

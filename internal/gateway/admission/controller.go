@@ -1,9 +1,10 @@
 // Package admission decides once, at the gateway that a client asks, whether a request starts, waits or is refused.
 //
-// A request waits for two resources, each of which is measured by itself:
+// A request waits for three resources, each of which is measured by itself:
 //
 //   - CPU time. One window of bytes starts for each round trip of a Marker, which waits behind the process's pending work.
 //     An idle process returns it within microseconds.
+//   - For an uncached read, the gateway's network; see networkLimit.
 //   - For an upload, the peers and the catalog; see storeLimit.
 //
 // Only a queue refuses: one that is too long for the rate at which it is being served. That judgment ends with the queue,
@@ -66,6 +67,7 @@ type Controller struct {
 	bursts burstTable
 	// transferCount counts the reads in progress, and those of a burst as one.
 	transferCount atomic.Int64
+	networkLimit  networkLimit
 	// droppedAt is nil before the first drop.
 	droppedAt atomic.Pointer[time.Time]
 	// credit is what remains of the marker's window. It stays positive only while no request waits that could start.
@@ -106,8 +108,8 @@ func (c *Controller) GetUploadLimit() int64 {
 // IsOverloaded reports whether a class is refusing requests.
 func (c *Controller) IsOverloaded(class Class) bool { return c.classes[class].isOverloaded.Load() }
 
-// CheckRead returns ErrNoCPUTime if a read that arrives now should be refused before its lookups, because enough small ones
-// wait to keep the processors busy. Only then is isInMemory called, which spares the read. CheckRead takes no lock, and a
+// CheckRead returns a Refusal if a read that arrives now should be refused before its lookups, because enough small ones
+// wait to keep the gateway busy. Only then is isInMemory called, which spares the read. CheckRead takes no lock, and a
 // read that passes is still subject to Admit.
 func (c *Controller) CheckRead(ctx context.Context, isInMemory func() bool) error {
 	if !c.classes[ClassRead].hasSmallBacklog.Load() && !c.classes[ClassHit].hasSmallBacklog.Load() || isInMemory() ||
@@ -115,7 +117,7 @@ func (c *Controller) CheckRead(ctx context.Context, isInMemory func() bool) erro
 		return nil
 	}
 	c.config.CountResult(ClassRead, ResultRefused)
-	return ErrNoCPUTime
+	return c.selectRefusal(ClassRead, time.Now())
 }
 
 // Admit returns nil when the request may start, or else an error that wraps ErrOverloaded or that of ctx.
@@ -131,17 +133,15 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 	if state.requestCount.Add(1) > MaxRequestCount {
 		return p.refuseArrival(errTooMany)
 	} else if state.refusesPage(p) {
-		return p.refuseArrival(ErrNoCPUTime)
+		return p.refuseArrival(c.selectRefusal(class, now))
 	}
-	if class != ClassUpload && c.credit.Load() > 0 {
-		if c.startRequest(p); class.IsHit() {
-			state.requestCount.Add(-1)
-		}
+	if class != ClassUpload && c.credit.Load() > 0 && (class != ClassRead || c.networkLimit.getCongestion(now) == nil) {
+		c.startArrival(p)
 		return nil
 	}
 	c.mutex.Lock()
-	if class == ClassUpload && len(state.queue) == 0 && c.credit.Load() > 0 && c.hasRoom(class, now) {
-		c.startRequest(p)
+	if len(state.queue) == 0 && c.credit.Load() > 0 && c.hasRoom(class, now) {
+		c.startArrival(p)
 		c.mutex.Unlock()
 		return nil
 	}
@@ -159,6 +159,12 @@ func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) er
 	}
 	c.config.CountResult(class, result)
 	return err
+}
+
+func (c *Controller) startArrival(p *Permit) {
+	if c.startRequest(p); p.class.IsHit() {
+		c.classes[p.class].requestCount.Add(-1)
+	}
 }
 
 func (p *Permit) refuseArrival(refusal error) error {
@@ -223,15 +229,26 @@ func (c *Controller) checkWaiter(p *Permit, now time.Time) {
 }
 
 func (c *Controller) refuseWaiter(p *Permit, now time.Time) {
-	if c.bursts.recordRefusal(p.burst); c.hasRoom(p.class, now) {
-		c.classes[p.class].finishWait(p, ErrNoCPUTime)
-	} else {
-		c.classes[p.class].finishWait(p, errSlowStores)
+	c.bursts.recordRefusal(p.burst)
+	c.classes[p.class].finishWait(p, c.selectRefusal(p.class, now))
+}
+
+// selectRefusal names the resource for which a class waits. It requires the mutex only for uploads.
+func (c *Controller) selectRefusal(class Class, now time.Time) error {
+	switch {
+	case class == ClassUpload && !c.storeLimit.hasRoom(now):
+		return errSlowStores
+	case class == ClassRead && c.networkLimit.getCongestion(now) != nil:
+		return errSlowNetwork
 	}
+	return errNoCPUTime
 }
 
 // hasRoom reports whether a class's requests wait for nothing but CPU time.
 func (c *Controller) hasRoom(class Class, now time.Time) bool {
+	if class == ClassRead {
+		return c.networkLimit.hasRoom(now)
+	}
 	return class != ClassUpload || c.storeLimit.hasRoom(now)
 }
 
@@ -273,6 +290,9 @@ func (c *Controller) startRequest(p *Permit) {
 	}
 	if c.spendCredit(p.getStartCredit()); p.class.IsHit() {
 		return
+	}
+	if p.class == ClassRead {
+		c.networkLimit.inFlightBytes.Add(p.costBytes)
 	}
 	switch p.isInFlight = true; {
 	case p.class == ClassUpload:

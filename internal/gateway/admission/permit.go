@@ -143,7 +143,9 @@ func (p *Permit) Finish(isSuccess bool) {
 		return
 	}
 	p.isInFlight = false
-	p.controller.classes[p.class].requestCount.Add(-1)
+	if p.controller.classes[p.class].requestCount.Add(-1); p.class == ClassRead {
+		p.finishRead()
+	}
 	switch {
 	case p.class == ClassUpload:
 		p.finishStore(isSuccess)

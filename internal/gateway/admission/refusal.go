@@ -9,10 +9,10 @@ var ErrOverloaded = errors.New("gateway overloaded")
 type Refusal string
 
 const (
-	// ErrNoCPUTime is the result of Controller.CheckRead, and of a long wait for credit.
-	ErrNoCPUTime  Refusal = "gateway overloaded: it has no CPU time for further requests"
-	errSlowStores Refusal = "gateway overloaded: the peers and the catalog cannot store further uploads in time"
-	errTooMany    Refusal = "gateway overloaded: too many requests of this kind are in progress"
+	errNoCPUTime   Refusal = "gateway overloaded: it has no CPU time for further requests"
+	errSlowNetwork Refusal = "gateway overloaded: its network to the peers is congested"
+	errSlowStores  Refusal = "gateway overloaded: the peers and the catalog cannot store further uploads in time"
+	errTooMany     Refusal = "gateway overloaded: too many requests of this kind are in progress"
 	// ErrDropped ends an admitted read.
 	ErrDropped Refusal = "gateway overloaded: the uplinks of the file's holders are too busy for the read to be in time"
 )

@@ -60,6 +60,10 @@ func (m *rateMeter) getRate(now time.Time, lifetime time.Duration, priorRate flo
 }
 
 type readState struct {
+	// shortestTime is the least time of a response, as of shortestAt.
+	shortestTime time.Duration
+	shortestAt   time.Time
+
 	meter          rateMeter
 	latencySeconds float64
 	finishedAt     time.Time

@@ -88,7 +88,9 @@ func (r *Read) Finish(now time.Time, response *wire.ReadResponse) {
 			later.progressAt = now
 		}
 	}
-	r.addSamples(now)
+	if r.addSamples(now); response.QueuedBytes == 0 {
+		r.measureNetworkDelay(now)
+	}
 	reads.finishedAt, reads.count, reads.bytes = now, reads.count+1, reads.bytes+r.length
 }
 

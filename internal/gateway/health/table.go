@@ -40,6 +40,8 @@ type Config struct {
 	Context        context.Context
 	StartGoroutine func(func())
 	OnProbe        func()
+	// OnNetworkDelay, if not nil, receives each measurement of a networkMeter. It must not block.
+	OnNetworkDelay func(time.Duration)
 }
 
 // Table keeps what a gateway has measured about peers.
@@ -49,6 +51,7 @@ type Table struct {
 	// fetchTail is the time that fetches take beyond their transfer time; probeTail is the round trip of probes.
 	fetchTail, probeTail TailEstimator
 	latePeers            latePeerSet
+	network              networkMeter
 }
 
 // NewTable returns an empty table.

@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The network is congested for congestionTime after each measured delay of minNetworkDelay.
+	minNetworkDelay = 60 * time.Millisecond
+	congestionTime  = 2 * time.Second
+	// The limit differs from the bytes in flight by the delay's distance from targetNetworkDelay, divided by responseTime.
+	targetNetworkDelay = 100 * time.Millisecond
+	responseTime       = 2 * time.Second
+	// One measurement lowers it by at most maxDecrease of those bytes.
+	maxDecrease = 0.2
+	// The limit is at least minNetworkBytes. A delay that remains after drainTime with no more in flight is not the reads' queue.
+	minNetworkBytes = 16 << 20
+	drainTime       = time.Second
+)
+
+// networkLimit bounds the reads in flight while the gateway's network has a queue. Each measurement replaces the limit, and
+// between two a read starts when another ends, so the reads follow the network's rate although the measurement lags.
+type networkLimit struct {
+	inFlightBytes atomic.Int64
+	// current is nil before the first measurement.
+	current atomic.Pointer[congestion]
+}
+
+type congestion struct {
+	maxBytes int64
+	endsAt   time.Time
+	// drainingSince is zero unless the reads in flight are near minNetworkBytes. foreignDelay is what remained despite that.
+	drainingSince time.Time
+	foreignDelay  time.Duration
+}
+
+// getCongestion returns nil if there is none.
+func (l *networkLimit) getCongestion(now time.Time) *congestion {
+	if current := l.current.Load(); current != nil && now.Before(current.endsAt) {
+		return current
+	}
+	return nil
+}
+
+func (l *networkLimit) hasRoom(now time.Time) bool {
+	current := l.getCongestion(now)
+	return current == nil || l.inFlightBytes.Load() < current.maxBytes
+}
+
+// RecordNetworkDelay takes the delay that nearly all peers' responses share, about ten times a second. It takes no lock.
+func (c *Controller) RecordNetworkDelay(delay time.Duration) {
+	l, now, next := &c.networkLimit, time.Now(), congestion{}
+	if last := l.current.Load(); last != nil {
+		next = *last
+	}
+	inFlightBytes := float64(l.inFlightBytes.Load())
+	switch {
+	case !now.Before(next.endsAt) || (1-maxDecrease)*inFlightBytes > minNetworkBytes:
+		next.drainingSince = time.Time{}
+	case next.drainingSince.IsZero():
+		next.drainingSince = now
+	case now.Sub(next.drainingSince) >= drainTime:
+		next.foreignDelay = delay
+	}
+	next.foreignDelay = min(next.foreignDelay, delay)
+	if delay -= next.foreignDelay; delay >= minNetworkDelay {
+		next.endsAt = now.Add(congestionTime)
+	}
+	factor := max(1+(targetNetworkDelay-delay).Seconds()/responseTime.Seconds(), 1-maxDecrease)
+	next.maxBytes = max(int64(factor*inFlightBytes), minNetworkBytes)
+	l.current.Store(&next)
+}
+
+// finishRead lets a read that waits for the network replace p.
+func (p *Permit) finishRead() {
+	c, now := p.controller, time.Now()
+	if c.networkLimit.inFlightBytes.Add(-p.costBytes); c.networkLimit.getCongestion(now) != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.startWaiters(now)
+	}
+}
