@@ -144,6 +144,7 @@ func (s *session) getSilenceTimeout() time.Duration {
 // After half of that time it repeats Hello. A connection that ended while the computer slept, or whose address
 // changed, looks merely idle until something is sent on it, and then fails at once.
 func (s *session) watchLink(ctx context.Context, conn *link.Conn, timer *time.Timer) error {
+	var meter link.SilenceMeter
 	for {
 		select {
 		case <-ctx.Done():
@@ -152,7 +153,8 @@ func (s *session) watchLink(ctx context.Context, conn *link.Conn, timer *time.Ti
 			return conn.Err()
 		case <-timer.C:
 		}
-		timeout, idleTime := s.getSilenceTimeout(), conn.GetIdleTime()
+		timeout := s.getSilenceTimeout()
+		idleTime := meter.MeasureSilence(conn, timeout/2)
 		if idleTime < timeout/2 {
 			timer.Reset(timeout/2 - idleTime)
 			continue
@@ -161,7 +163,7 @@ func (s *session) watchLink(ctx context.Context, conn *link.Conn, timer *time.Ti
 		probeCtx, cancel := context.WithTimeout(ctx, max(timeout-idleTime, timeout/10))
 		s.probeLink(probeCtx, conn)
 		cancel()
-		if idleTime = conn.GetIdleTime(); idleTime >= timeout {
+		if idleTime = meter.MeasureSilence(conn, timeout/2); idleTime >= timeout {
 			return fmt.Errorf("gateway was silent for %v", idleTime.Round(time.Millisecond))
 		}
 		timer.Reset(0)

@@ -27,7 +27,6 @@ TRAFFIC_CONTROL = "unshare --net sh -c 'ip link set lo up && tc qdisc add dev lo
 
 # The symptom is a regular expression for the script's output. The slowest scripts come first.
 SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
-    "slow_queued_holder_gets_503": (r"[1-9]\d* of \d+ reads were refused", TRAFFIC_CONTROL),
     "restarted_gateways_serve_nothing": (r"served: False", "true"),
 }
 

@@ -56,7 +56,8 @@ func (t *transfer) refreshHolders(now time.Time) {
 		}
 		oldest := h.requests[0]
 		silence, duration := h.peer.CheckSilence(now, oldest.read.StartedAt), health.ConvertSeconds(h.LatencySeconds+float64(oldest.message.Length)/h.Rate)
-		h.isExpired = silence > health.SilenceTimeout || h.overdue > responseTimeout
+		// A retransmission behind a modem's queue can take longer than any fixed silence, so the session's heartbeats decide.
+		h.isExpired = silence > health.SilenceTimeout && !h.IsOnline || h.overdue > responseTimeout
 		h.isStalled = h.isExpired || silence > h.peer.GetProbeDelay() || h.overdue > 2*duration+stallDelay
 	}
 }

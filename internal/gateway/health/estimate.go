@@ -78,8 +78,9 @@ type readState struct {
 
 // Estimate describes a peer at one instant.
 type Estimate struct {
-	Tier    Tier
-	IsLocal bool
+	Tier Tier
+	// IsOnline means that some gateway has a session with the peer.
+	IsLocal, IsOnline bool
 	// Rate is what this gateway has recently obtained, and Capacity what the idle uplink gives, in bytes per second.
 	Rate, Capacity float64
 	LatencySeconds float64
@@ -109,7 +110,7 @@ func (p *Peer) EstimateRead(now time.Time, timeLeft time.Duration) Estimate {
 	p.mutex.Lock()
 	p.refreshPresence(now)
 	reads, state, isPenalized := &p.reads, p.presence.state, now.Before(p.penalizedUntil)
-	e := Estimate{IsLocal: p.presence.isLocal, Rate: p.getReadRate(now), LatencySeconds: reads.latencySeconds}
+	e := Estimate{IsLocal: p.presence.isLocal, IsOnline: state == presence.Online, Rate: p.getReadRate(now), LatencySeconds: reads.latencySeconds}
 	if e.Capacity = cmp.Or(p.presence.capacity, e.Rate); reads.count == 0 {
 		e.LatencySeconds = p.table.GetTailLatency().Seconds() / 2
 	}

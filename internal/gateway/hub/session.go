@@ -44,6 +44,8 @@ type session struct {
 	pingTickCount atomic.Int32
 	// minRoundTrip is the duration of the shortest ping, or 0 before the first.
 	minRoundTrip atomic.Int64
+	// silenceMeter belongs to superviseSessions.
+	silenceMeter link.SilenceMeter
 }
 
 func newSession(

@@ -103,8 +103,7 @@ func (h *Hub) checkSessions() (silent []*session) {
 	interval := settings.heartbeatInterval
 	activeCount, overdueCount := 0, 0
 	for s := range h.iterateSessions {
-		idleTime := s.conn.GetIdleTime()
-		isOverdue := idleTime > interval*3/2
+		isOverdue, silence := s.conn.GetIdleTime() > interval*3/2, s.silenceMeter.MeasureSilence(s.conn, interval*3/2)
 		s.isOverdue.Store(isOverdue)
 		if isOverdue {
 			overdueCount++
@@ -115,7 +114,7 @@ func (h *Hub) checkSessions() (silent []*session) {
 		if pingTickCount > 0 {
 			s.pingTickCount.CompareAndSwap(pingTickCount, pingTickCount+1)
 		}
-		if idleTime >= wire.SilenceIntervals*interval && pingTickCount > minPingTicks {
+		if silence >= wire.SilenceIntervals*interval && pingTickCount > minPingTicks {
 			silent = append(silent, s)
 		}
 	}

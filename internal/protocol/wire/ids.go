@@ -15,7 +15,7 @@ const (
 	// MaxDeclaredBytes, 64 TiB, is the largest quota and uplink of a peer. It keeps a sum over 131,000 peers within an int64.
 	MaxDeclaredBytes = 1 << 46
 	// SilenceIntervals is the number of heartbeat intervals without a received byte after which either side closes a
-	// peer's link.
+	// peer's link. link.SilenceMeter extends it on a congested path.
 	SilenceIntervals = 3
 	// UploadRenewInterval is how often a gateway renews an upload that is still being written.
 	UploadRenewInterval = 5 * time.Second

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package link
+
+import "net"
+
+func sampleProgress(net.Conn) (sample socketProgress, ok bool) { return sample, false }
