@@ -71,6 +71,11 @@ func (r *Reader) admitRequest(ctx context.Context, file *File, request *Request,
 	return err
 }
 
+// IsFileInMemory reports whether a read of all of file needs no I/O. It counts as no access to the cache.
+func (r *Reader) IsFileInMemory(file File) bool {
+	return r.isInMemory(&file, &Request{Length: file.Size})
+}
+
 func (r *Reader) isInMemory(file *File, request *Request) bool {
 	for segment := range crypt.CoverBytes(request.Offset, request.Length).SplitAt(cache.SegmentChunks) {
 		if !r.Memory.Contains(file.ID, file.Size, segment) {

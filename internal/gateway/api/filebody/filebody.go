@@ -43,6 +43,14 @@ func (s GatewaySource) Read(ctx context.Context, sha256 [32]byte, offset, length
 	return Part{Length: content.Length, CacheHit: content.CacheHit, Body: content}, nil
 }
 
+// MayRefuseOnArrival reports whether a read is subject to gateway.Gateway.CheckArrival. The others are admitted once their
+// size is known, if at all: a range may continue a transfer, a stream of HTTP/2 a page, and a condition may need no body.
+func MayRefuseOnArrival(request *http.Request) bool {
+	header := request.Header
+	return request.Method == http.MethodGet && request.ProtoMajor == 1 &&
+		header["Range"] == nil && header["If-None-Match"] == nil && header["If-Modified-Since"] == nil
+}
+
 // Selection is the bytes that a request asks for.
 type Selection struct {
 	SHA256 [32]byte

@@ -139,3 +139,18 @@ func TestAbortedStreamIsReset(t *testing.T) {
 		testutil.RequireNoError(t, response.Body.Close())
 	}
 }
+
+func TestOnlyPlainReadsAreRefusedOnArrival(t *testing.T) {
+	for name, edit := range map[string]func(*http.Request){
+		"plain":     func(*http.Request) {},
+		"HEAD":      func(request *http.Request) { request.Method = http.MethodHead },
+		"HTTP/2":    func(request *http.Request) { request.ProtoMajor = 2 },
+		"range":     func(request *http.Request) { request.Header.Set("Range", "bytes=100-") },
+		"condition": func(request *http.Request) { request.Header.Set("If-None-Match", `"tag"`) },
+	} {
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		if edit(request); MayRefuseOnArrival(request) != (name == "plain") {
+			t.Errorf("MayRefuseOnArrival is %v for a %s request", MayRefuseOnArrival(request), name)
+		}
+	}
+}

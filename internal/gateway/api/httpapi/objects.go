@@ -30,6 +30,9 @@ func (h *Handler) serveObjectRead(current exchange) (status int, err error) {
 	if err == nil && versionID != nil && current.credential == nil {
 		err = h.authorizeRequest(&current, &operation{action: auth.ActionRead, scope: scopeKey})
 	}
+	if err == nil {
+		err = h.checkArrival(current, func() ([32]byte, bool) { return h.config.Names.Store.PeekHash(current.name) })
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -34,8 +34,19 @@ func (e exchange) getEffectiveRange(validators httpheader.Validators) string {
 	return validators.GetEffectiveRange(e.request.Header)
 }
 
+// checkArrival precedes the first lookup of a read.
+func (h *Handler) checkArrival(current exchange, findHash func() ([32]byte, bool)) error {
+	if h.config.Names == nil || !filebody.MayRefuseOnArrival(current.request) {
+		return nil
+	}
+	return h.config.Names.Files.CheckArrival(current.ctx, findHash)
+}
+
 // serveRead answers GET and HEAD of a file. A plain GET makes one backend call.
 func (h *Handler) serveRead(current exchange) (int, error) {
+	if err := h.checkArrival(current, func() ([32]byte, bool) { return current.sha256, true }); err != nil {
+		return 0, err
+	}
 	request, header, entityTag := current.request, current.writer.Header(), current.getEntityTag()
 	conditionStatus := current.getValidators().EvaluateConditions(request.Header, "")
 	rangeHeader := current.getEffectiveRange(current.getValidators())

@@ -40,3 +40,12 @@ func TestErrorsHideAddressesAndEscapeMarkup(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalAsksToSlowDown(t *testing.T) {
+	response := httptest.NewRecorder()
+	NewHandler(Config{}).ServeRefusal(response, httptest.NewRequest(http.MethodPut, "/bucket/key", strings.NewReader("body")))
+	if header := response.Header(); response.Code != http.StatusServiceUnavailable || header.Get("Retry-After") == "" ||
+		!strings.Contains(response.Body.String(), "<Code>SlowDown</Code>") {
+		t.Errorf("the refusal is %d %v %s; expected 503 SlowDown with Retry-After", response.Code, header, response.Body)
+	}
+}

@@ -95,6 +95,11 @@ func (h *Handler) getObject(e *exchange) error {
 			return newError(codeInvalidRequest, "%s needs a signed request", parameter)
 		}
 	}
+	if filebody.MayRefuseOnArrival(e.request) && !e.query.Has("partNumber") {
+		if err := h.Files.CheckArrival(e.ctx, func() ([32]byte, bool) { return h.Names.PeekHash(e.name) }); err != nil {
+			return err
+		}
+	}
 	err := h.Names.VisitVersion(e.ctx, e.name, e.versionID, func(object *names.Object) error {
 		if e.isDownloadPageRequest() {
 			h.serveDownloadPage(e, object)
