@@ -124,7 +124,7 @@ func TestLongerRouteIsNoCongestedNetwork(t *testing.T) {
 		for _, peer := range c.peers {
 			peer.latency.Store(int64(300 * time.Millisecond))
 		}
-		l.offerReads(t, 2*networkCapacity, 6*time.Second)
+		l.offerReads(t, 2*networkCapacity, 10*time.Second)
 		counts := l.offerReads(t, 2*networkCapacity, 2*time.Second)
 		if l.readers.Wait(); counts.timely.Load() != counts.offered.Load() {
 			t.Errorf("%d of %d reads were in time; expected all", counts.timely.Load(), counts.offered.Load())

@@ -15,7 +15,7 @@ const (
 	// One measurement lowers it by at most maxDecrease of those bytes.
 	maxDecrease = 0.2
 	// The limit is at least minNetworkBytes. A delay that remains after drainTime with no more in flight is not the reads' queue.
-	minNetworkBytes = 16 << 20
+	minNetworkBytes = 4 << 20
 	drainTime       = time.Second
 )
 
