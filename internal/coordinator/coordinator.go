@@ -191,7 +191,7 @@ func (c *coordinator) serve(ctx context.Context, authority *identity.Authority, 
 	group.Go(func() error { return c.saveModels(groupContext) })
 	group.Go(func() error { return c.applyMemberships(groupContext) })
 	if c.config.MetricsAddress != "" {
-		group.Go(func() error { return c.serveMetrics(groupContext) })
+		group.Go(func() error { return c.serveMetrics(groupContext, mux) })
 	}
 	group.Go(func() error {
 		select {

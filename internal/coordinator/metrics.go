@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
 const metricsHeaderTimeout = 10 * time.Second
@@ -63,10 +65,11 @@ func (c *coordinator) collectGroupMetrics(metrics chan<- prometheus.Metric) {
 }
 
 // serveMetrics serves /metrics, and /healthz, which is 200 while every replica is current, knows its leader and can use its disk.
-func (c *coordinator) serveMetrics(ctx context.Context) error {
+func (c *coordinator) serveMetrics(ctx context.Context, methods *link.Mux) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(c.collectGroupMetrics), collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(newCallCollector(methods))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {

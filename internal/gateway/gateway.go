@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
@@ -36,6 +37,9 @@ type Gateway struct {
 	address    string
 	resources  *wire.GatewayResources
 	getGateway func(address string) link.Caller
+	// failedOwners maps an address to the time.Time at which its gateway last failed a task.
+	failedOwners sync.Map
+	statusRounds statusRounds
 
 	// resolver is nil without a registration.
 	resolver       atomic.Pointer[locate.Resolver]
@@ -135,6 +139,7 @@ func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.UploadFoundFile.Handle(mux, g.uploadFoundFile)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)
 	wire.ConfirmDelete.Handle(mux, g.confirmDelete)
+	wire.GetShardStatuses.Handle(mux, g.serveShardStatuses)
 	wire.FindTombstones.Handle(mux, g.findTombstones)
 	wire.FindLocations.Handle(mux, g.findLocations)
 	wire.ReadSegment.HandleWithBorrowedPayload(mux, g.serveSegment)

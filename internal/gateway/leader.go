@@ -2,11 +2,7 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/selwyn-commons/holdfast/internal/gateway/shardclient"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -22,24 +18,4 @@ func (g *Gateway) DescribeFile(ctx context.Context, sha256 [32]byte) (crypt.File
 	id := g.key.ComputeFileID(sha256)
 	answer, err := g.shards.DescribeFile(ctx, id)
 	return id, answer, err
-}
-
-// GetShardStatuses returns the status of every shard, by index.
-func (g *Gateway) GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error) {
-	shards, err := g.shards.ListShards(ctx)
-	if err != nil {
-		return nil, err
-	}
-	statuses := make([]*wire.ShardStatus, len(shards))
-	group, ctx := errgroup.WithContext(ctx)
-	for index, shard := range shards {
-		group.Go(func() (err error) {
-			statuses[index], err = shardclient.Call(ctx, shard, wire.GetShardStatus, &wire.ShardRequest{Shard: shard.Index})
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return statuses, nil
 }

@@ -114,11 +114,9 @@ func (d *daemon) handlePollReleases(_ context.Context, request *wire.PollRelease
 		}
 		return &wire.PollReleasesResponse{AllVolumes: true}, nil
 	}
-	volumes, remaining := d.store.ListUsage(), map[uint64]bool{}
-	for _, volume := range volumes {
-		remaining[volume.VolumeID] = volume.ExtentBytes > 0
-	}
-	r.excessVolumeIDs = slices.DeleteFunc(r.excessVolumeIDs, func(volumeID uint64) bool { return !remaining[volumeID] })
+	r.excessVolumeIDs = slices.DeleteFunc(r.excessVolumeIDs, func(volumeID uint64) bool {
+		return wire.GetVolumeShard(volumeID) == request.Shard && !d.store.HasExtents(volumeID)
+	})
 	r.isActive.Store(len(r.excessVolumeIDs) > 0)
 	return &wire.PollReleasesResponse{VolumeIds: slices.DeleteFunc(slices.Clone(r.excessVolumeIDs), func(volumeID uint64) bool {
 		return wire.GetVolumeShard(volumeID) != request.Shard

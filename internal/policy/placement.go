@@ -271,10 +271,6 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 
 // isEligible has the checks that read more than a peer's profile.
 func (p *Planner) isEligible(s *search, index PeerIndex) bool {
-	neededBytes := s.volumeBytes
-	if s.allowsPartialFit {
-		neededBytes = 1
-	}
-	return !slices.Contains(p.set.excluded, index) && p.population.peers[index].space.hasRoom(neededBytes, s.reserveShare) &&
+	return !slices.Contains(p.set.excluded, index) && s.getRoomRule().hasSpace(p.population.peers[index].space, s.volumeBytes) &&
 		(s.isEligible == nil || s.isEligible(index))
 }

@@ -72,6 +72,8 @@ type Planner struct {
 	planCount uint64
 	// blockedNeeds has the searches of the current plan that found only busy peers.
 	blockedNeeds []spreadNeed
+	// unfitBytes has the smallest size for which no candidate has room, for the rules under which a search of the current plan has failed.
+	unfitBytes map[roomRule]int64
 	// intervalSlots holds the slot of each forecast interval.
 	intervalSlots [intervalCount]uint8
 

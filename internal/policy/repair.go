@@ -94,7 +94,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 		return cmp.Or(cmp.Compare(b.urgency, a.urgency), cmp.Compare(b.risk, a.risk), cmp.Compare(volumes[a.volumeIndex].ID, volumes[b.volumeIndex].ID))
 	})
 	var transfers []Transfer
-	p.planCount, p.blockedNeeds = p.planCount+1, p.blockedNeeds[:0]
+	p.planCount, p.blockedNeeds, p.unfitBytes = p.planCount+1, p.blockedNeeds[:0], nil
 	for _, repair := range p.repairs {
 		if p.IsAtTransferLimit(repair.urgency) {
 			break

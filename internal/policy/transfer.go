@@ -234,6 +234,9 @@ func (p *Planner) isBusyDestination(index PeerIndex, urgency Urgency) bool {
 
 // selectNewHolder is selectPartialHolder for the peers that have none of the volume's files.
 func (p *Planner) selectNewHolder(volume *Volume, s *search, urgency Urgency) (best PeerIndex, exists bool) {
+	if !p.hasCandidateWithRoom(s.getRoomRule(), s.volumeBytes) {
+		return noPeer, false
+	}
 	isNew := func(index PeerIndex) bool {
 		return !slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
 	}

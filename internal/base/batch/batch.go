@@ -3,6 +3,7 @@ package batch
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,11 @@ type batch[Key comparable, Value any] struct {
 	// timer sends the batch. isLingering means that it is set for MinInterval, and not for MaxDelay.
 	timer       *time.Timer
 	isLingering bool
+}
+
+// LimitRate sets the fields from MaxSize on, for a Batcher with one key. Its calls then begin at least minInterval apart.
+func (b *Batcher[Key, Value]) LimitRate(minInterval, maxDelay time.Duration) {
+	b.MaxSize, b.MaxDelay, b.GetMinSize, b.MinInterval = math.MaxInt, max(maxDelay, minInterval), func() int { return math.MaxInt }, minInterval
 }
 
 // Load returns the value of key. It returns false if the call fails or ctx ends.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"math/rand/v2"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -10,6 +12,23 @@ func (t *shardTransaction) readBucket(bucket string) *wire.BucketRecord {
 	record := &wire.BucketRecord{}
 	t.read(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
 	return record
+}
+
+func (t *shardTransaction) writeBucket(bucket string, record *wire.BucketRecord) {
+	t.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, bucket), record)
+	t.shard.hasBucketChange = true
+}
+
+// renewBucketTableVersion requires s.mutex.
+func (s *Shard) renewBucketTableVersion() {
+	s.bucketTableVersion, s.hasBucketChange = rand.Uint64()|1, false
+}
+
+// GetBucketTableVersion returns a random ID that changes after each change of a bucket's record.
+func (s *Shard) GetBucketTableVersion() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.bucketTableVersion
 }
 
 // setBucketOnce applies only the first attempt of a client's request that leaves the shard with its record.
@@ -46,7 +65,7 @@ func (t *shardTransaction) setBucket(command *wire.SetBucket) *wire.NameResult {
 			return &wire.NameResult{Status: wire.NameResult_STATUS_BUCKET_NOT_EMPTY, Bucket: current}
 		}
 	}
-	t.write(wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS, command.Bucket), next)
+	t.writeBucket(command.Bucket, next)
 	return result
 }
 

@@ -117,7 +117,7 @@ func (t *rootTransaction) acceptLoss(command *catalogpb.AcceptLoss) Result {
 func (t *shardTransaction) closePublicBuckets() {
 	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_BUCKETS), func(key []byte, record *wire.BucketRecord) error {
 		if record.ClosePublicRead() {
-			t.write(key, record)
+			t.writeBucket(string(key[1:]), record)
 		}
 		return nil
 	}))

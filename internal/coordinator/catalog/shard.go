@@ -25,6 +25,7 @@ type Shard struct {
 	// nextVolumes has nil for a purged volume.
 	nextVolumes       map[uint64]*Volume
 	nextPurgedVolumes seqset.Set
+	hasBucketChange   bool
 
 	mutex         sync.RWMutex
 	meta          *catalogpb.ShardMeta
@@ -33,6 +34,8 @@ type Shard struct {
 	volumeLog     volumeLog
 	deadCopies    deadCopyIndex
 	onChange      func(id uint64, volume *Volume)
+	// bucketTableVersion is no part of the replicated state.
+	bucketTableVersion uint64
 }
 
 // Result is the outcome of a shard command.
@@ -99,6 +102,7 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	defer s.mutex.Unlock()
 	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
 	s.volumeLog, s.deadCopies = newVolumeLog(), newDeadCopyIndex(volumes)
+	s.renewBucketTableVersion()
 	return nil
 }
 
@@ -191,6 +195,9 @@ func (s *Shard) Publish() {
 		}
 	}
 	clear(s.nextVolumes)
+	if s.hasBucketChange {
+		s.renewBucketTableVersion()
+	}
 }
 
 // GetMeta returns the shard's settings and counters, or nil while the replica is empty.

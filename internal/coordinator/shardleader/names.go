@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -123,7 +124,23 @@ func (n *nameService) GetNames(ctx context.Context, request *wire.GetNamesReques
 
 // ScanNames reads a page of a name table linearizably.
 func (n *nameService) ScanNames(ctx context.Context, request *wire.ScanNamesRequest) (*wire.ScanNamesResponse, error) {
-	return readCurrentState(ctx, n.Group, request, catalog.ScanNames)
+	if !bytes.Equal(request.Prefix, wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS)) {
+		return readCurrentState(ctx, n.Group, request, catalog.ScanNames)
+	}
+	if err := n.Group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	page, version := &wire.ScanNamesResponse{}, n.Shard.GetBucketTableVersion()
+	if version != request.KnownTableVersion {
+		if err := n.Group.View(func(reader pebble.Reader) (err error) {
+			page, err = catalog.ScanNames(reader, request)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	page.TableVersion = version
+	return page, nil
 }
 
 func readCurrentState[Request, Response any](ctx context.Context, group Group, request Request,

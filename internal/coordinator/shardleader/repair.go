@@ -67,14 +67,16 @@ func (r *repairScheduler) startRepairs(ctx context.Context) {
 				r.placer.planner.FinishTransfer(transfer)
 			}
 		}
+		var blocked []*volumeState
 		for index, volume := range volumes {
 			if state := r.index.volumes[volume.ID]; volume.IsDue && state.work.transfer.isReady() {
-				r.startTrustProbe(ctx, state)
+				blocked = append(blocked, state)
 			}
 			if work := r.index.volumes[volume.ID].work; index == 0 || volumes[index-1].ID != volume.ID || volume.WaitUntil < work.waitUntil {
 				work.waitUntil = volume.WaitUntil
 			}
 		}
+		r.startTrustProbes(ctx, blocked)
 	})
 	duration := time.Since(start)
 	r.nextRepairRun = start.Add(max(repairPlanningShare*duration, min(totalPlanningShare*time.Duration(r.Settings.ShardCount)*duration, maxPlanningDelay)))

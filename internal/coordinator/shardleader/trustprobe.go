@@ -20,9 +20,10 @@ const (
 	maxProbeDoubles  = 4
 )
 
-// lacksDestination reports whether no accepting peer can take a file. The planner must be locked.
+// lacksDestination reports whether no accepting peer can take a file. The planner must have been locked since its plan.
 func (r *repairScheduler) lacksDestination(state *volumeState, generation uint64) bool {
-	return !r.transfers.hasOutsideDestination(state, generation, 0) && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
+	hasOutsideDestination := r.placer.planner.HasCapacityAfterPlan(estimateBytes(state.volume, state.work.belowFloor)) && r.transfers.hasOutsideDestination(state, generation, 0)
+	return !hasOutsideDestination && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
 		peer := r.index.peers[holder.PeerID]
 		return peer.IsOnline() && peer.Accepting && !state.isFailedDestination(peer.ID) && r.index.listReceivableFiles(state.volume, &holder).Contains(generation)
 	})
@@ -35,13 +36,31 @@ func (p *peerState) canProbe() bool {
 	})
 }
 
-// startTrustProbe follows a repair that was due and did not start. The planner must be locked.
-func (r *repairScheduler) startTrustProbe(ctx context.Context, state *volumeState) {
+// startTrustProbes follows the plan in which the repairs of states were due and did not start. The planner must still be locked.
+func (r *repairScheduler) startTrustProbes(ctx context.Context, states []*volumeState) {
+	if len(states) == 0 {
+		return
+	}
+	var peers []*peerState
+	for _, peer := range r.index.peerList {
+		if peer.canProbe() {
+			peers = append(peers, peer)
+		}
+	}
+	for _, state := range states {
+		if len(peers) > 0 && state.work.transfer.isReady() {
+			r.startTrustProbe(ctx, state, peers)
+		}
+	}
+}
+
+// startTrustProbe sends a file to the first of peers that can take one.
+func (r *repairScheduler) startTrustProbe(ctx context.Context, state *volumeState, peers []*peerState) {
 	volume, files := state.volume, r.sampleFiles(state.work.belowFloor, 1)
 	if !r.lacksDestination(state, files.GetMinimum()) {
 		return
 	}
-	for _, peer := range r.index.peerList {
+	for _, peer := range peers {
 		if !peer.canProbe() {
 			continue
 		}

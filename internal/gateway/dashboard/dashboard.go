@@ -47,6 +47,8 @@ type Config struct {
 	Cluster Cluster
 	// GetGateway and GetCoordinator return a caller for the server with a link address.
 	GetGateway, GetCoordinator func(address string) link.Caller
+	// Delegate, which may be nil, passes the gateway that loads the metrics for all to call. It reports whether that succeeded.
+	Delegate func(ctx context.Context, call func(context.Context, link.Caller) error) bool
 	// GetReadTotals returns this gateway's counts since its start, and GetState a new status without counts.
 	GetReadTotals func() *wire.ReadTotals
 	GetState      func() *wire.GatewayStatus

@@ -1,15 +1,20 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // scrapeTimeout is short so that a gateway's own metrics stay available while coordinators are down. It exceeds
-// callTimeout, so that one silent server does not hide every figure.
-const scrapeTimeout = callTimeout + time.Second
+// callTimeout and the timeout of Config.Delegate, so that one silent server does not hide every figure.
+const scrapeTimeout = callTimeout + 1500*time.Millisecond
 
 // Describe implements prometheus.Collector. It sends nothing: describing by collecting would query the coordinators.
 func (*Dashboard) Describe(chan<- *prometheus.Desc) {}
@@ -28,11 +33,10 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	current, err := d.metricsSnapshot.getValue(ctx)
+	overview, err := d.getSharedOverview(ctx)
 	if err != nil {
 		return
 	}
-	overview := &current.overview
 	for state, count := range overview.PeersByState {
 		addGauge("peers", "Peers by state.", float64(count), prometheus.Labels{"state": state})
 	}
@@ -47,4 +51,30 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	if days := overview.Capacity.DaysLeft; days != nil {
 		addGauge("capacity_left_seconds", "Time until the free quota is used at the last week's growth.", *days*daySeconds, nil)
 	}
+}
+
+// getSharedOverview prefers the overview that one gateway loads for all, because a load reads every shard and the whole peer table.
+func (d *Dashboard) getSharedOverview(ctx context.Context) (*Overview, error) {
+	overview := &Overview{}
+	if d.config.Delegate != nil && d.config.Delegate(ctx, func(ctx context.Context, owner link.Caller) error {
+		_, payload, err := wire.GetOverview.CallWithPayload(ctx, owner, &wire.Empty{}, nil)
+		return cmp.Or(err, json.Unmarshal(payload, overview))
+	}) {
+		return overview, nil
+	}
+	current, err := d.metricsSnapshot.getValue(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &current.overview, nil
+}
+
+// ServeOverview serves wire.GetOverview.
+func (d *Dashboard) ServeOverview(ctx context.Context, _ *wire.Empty, _ []byte) (*wire.Empty, []byte, error) {
+	current, err := d.metricsSnapshot.getValue(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	payload, err := json.Marshal(&current.overview)
+	return nil, payload, err
 }

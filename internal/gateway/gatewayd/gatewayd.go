@@ -246,6 +246,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.names.RegisterHandlers(mux)
 	d.dashboard = d.newDashboard(files, tlsConfig)
 	wire.GetGatewayStatus.Handle(mux, d.dashboard.GetGatewayStatus)
+	wire.GetOverview.HandleWithPayload(mux, d.dashboard.ServeOverview)
 	metrics.MustRegister(d.dashboard, newCertificateGauge(tlsConfig))
 	api := d.newHTTPHandler(files, metrics)
 	acceptAll := func(*http.Request) bool { return true }

@@ -187,11 +187,20 @@ func scanRequestedRecords[Record any, Pointer interface {
 	proto.Message
 }](ctx context.Context, shard *shard, request *wire.ScanNamesRequest, visit func(key []byte, record Pointer) error,
 ) error {
-	for {
-		page, err := shard.scanPage(ctx, request)
-		if err != nil {
-			return err
-		}
+	page, err := shard.scanPage(ctx, request)
+	if err != nil {
+		return err
+	}
+	return visitPages(ctx, shard, request, page, visit)
+}
+
+// visitPages is scanRequestedRecords for a caller that has the first page.
+func visitPages[Record any, Pointer interface {
+	*Record
+	proto.Message
+}](ctx context.Context, shard *shard, request *wire.ScanNamesRequest, page *wire.ScanNamesResponse, visit func(key []byte, record Pointer) error,
+) (err error) {
+	for err == nil {
 		for index, key := range page.Keys {
 			record := Pointer(new(Record))
 			if err := decodeRecord(page.Values[index], record); err != nil {
@@ -205,5 +214,7 @@ func scanRequestedRecords[Record any, Pointer interface {
 			return nil
 		}
 		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+		page, err = shard.scanPage(ctx, request)
 	}
+	return err
 }

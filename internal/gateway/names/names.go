@@ -188,6 +188,9 @@ type shard struct {
 	released chan struct{}
 	// cancellations has the changes that the gateway has abandoned.
 	cancellations chan *wire.FileReference
+	// releases lets the requests of all gateways share one release of references.
+	releases batch.Batcher[struct{}, error]
+	bulk     *bulkSlots
 }
 
 func (s *Store) listShards(ctx context.Context) ([]*shard, error) {
@@ -219,7 +222,9 @@ func (s *Store) startShards(shardCount uint32) {
 				},
 				Go: s.readers.Go, MaxSize: maxReadBatchSize, MaxDelay: maxReadBatchDelay,
 			},
+			bulk: newBulkSlots(shardCount),
 		}
+		s.initializeReleases(shards[index])
 	}
 	if s.config.CacheBytes > 0 && shardCount > 0 {
 		s.cache.Store(newObjectCache(s.config, shardCount, s.leaseLapses))
@@ -241,7 +246,11 @@ func (s *Store) findShard(ctx context.Context, name Name) (*shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	return shards[wire.GetNameShard(name.Bucket, name.Key, uint32(len(shards)))], nil
+	return selectShard(shards, name), nil
+}
+
+func selectShard(shards []*shard, name Name) *shard {
+	return shards[wire.GetNameShard(name.Bucket, name.Key, uint32(len(shards)))]
 }
 
 func callShard[Request, Response any](ctx context.Context, s *shard, method link.Method[Request, Response], request *Request) (*Response, error) {

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -46,10 +47,13 @@ type publicSnapshot struct {
 	corsRules map[string][]*wire.CorsRule
 	// privatePrefixes are in normalization form C.
 	privatePrefixes map[string][]string
-	scannedAt       time.Time
+	// tableVersion is wire.ScanNamesResponse.TableVersion.
+	tableVersion uint64
+	scannedAt    time.Time
 	// lease also ends while the machine is suspended.
-	lease        syncutil.Lease
-	isRefreshing atomic.Bool
+	lease syncutil.Lease
+	// refreshCount is the number of intervals of snapshotRefreshAge that had passed when the latest refresh began.
+	refreshCount atomic.Int64
 }
 
 func (p *publicSnapshot) addBucket(bucket string, record *wire.BucketRecord) {
@@ -117,7 +121,8 @@ func (s *Store) getFreshSnapshot(ctx context.Context) (*publicSnapshot, error) {
 	for calledAt := time.Now(); ; {
 		// A scan that began after this call is current for it, whatever the wall clock has done since.
 		if snapshot := s.publicSnapshot.Load(); snapshot != nil && (snapshot.lease.IsValidAt(calledAt) || snapshot.scannedAt.After(calledAt)) {
-			if calledAt.Sub(snapshot.scannedAt) > snapshotRefreshAge && !snapshot.isRefreshing.Swap(true) {
+			if count := int64(calledAt.Sub(snapshot.scannedAt) / snapshotRefreshAge); count > snapshot.refreshCount.Load() {
+				snapshot.refreshCount.Store(count)
 				s.startPublicScan()
 			}
 			return snapshot, nil
@@ -149,11 +154,33 @@ func (s *Store) startPublicScan() <-chan singleflight.Result {
 			buckets: map[string]*PublicBucket{}, corsRules: map[string][]*wire.CorsRule{}, privatePrefixes: map[string][]string{}, scannedAt: time.Now(),
 		}
 		snapshot.lease.Renew(snapshot.scannedAt.Add(snapshotLifetime))
-		if err := s.scanBuckets(s.ctx, snapshot.addBucket); err != nil {
+		if err := s.loadSnapshot(snapshot, cmp.Or(s.publicSnapshot.Load(), &publicSnapshot{})); err != nil {
 			return nil, err
 		}
 		s.publicSnapshot.Store(snapshot)
 		return snapshot, nil
+	})
+}
+
+// loadSnapshot fills next. It takes the buckets of previous if shard 0 confirms that none has changed.
+func (s *Store) loadSnapshot(next, previous *publicSnapshot) error {
+	shards, err := s.listShards(s.ctx)
+	if err != nil {
+		return err
+	}
+	request := &wire.ScanNamesRequest{Prefix: wire.MakeNameKey(wire.NameTable_NAME_TABLE_BUCKETS), Limit: MaxListEntries, KnownTableVersion: previous.tableVersion}
+	page, err := shards[0].scanPage(s.ctx, request)
+	if err != nil {
+		return err
+	}
+	if next.tableVersion = page.TableVersion; next.tableVersion != 0 && next.tableVersion == previous.tableVersion {
+		next.buckets, next.corsRules, next.privatePrefixes = previous.buckets, previous.corsRules, previous.privatePrefixes
+		return nil
+	}
+	request.KnownTableVersion = 0
+	return visitPages(s.ctx, shards[0], request, page, func(key []byte, record *wire.BucketRecord) error {
+		next.addBucket(string(key[1:]), record)
+		return nil
 	})
 }
 

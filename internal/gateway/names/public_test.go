@@ -133,3 +133,32 @@ func TestSteadyPublicReadsDoNotWaitForCoordinator(t *testing.T) {
 		}
 	})
 }
+
+func TestUnchangedBucketsAreNotScannedAgainAndFailedRefreshIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		buckets, cluster := newBucketShard(), &mockCluster{shard: link.NewMux()}
+		startPublisher(t, buckets)
+		var scanCount atomic.Int64
+		wire.ScanNames.Handle(cluster.shard, func(ctx context.Context, request *wire.ScanNamesRequest) (page *wire.ScanNamesResponse, err error) {
+			if page = (&wire.ScanNamesResponse{}); request.KnownTableVersion != 7 {
+				scanCount.Add(1)
+				page, err = wire.ScanNames.Call(ctx, buckets, request)
+			}
+			page.TableVersion = 7
+			return page, err
+		})
+		reader := startStore(t, cluster)
+		for index := range 100 {
+			// The first three refreshes of each snapshot fail.
+			cluster.isPartitioned.Store(index%4 != 0)
+			if bucket, err := reader.FindPublicBucket(t.Context(), Name{Bucket: testBucket}); bucket == nil {
+				t.Fatalf("request %d returned %v; expected the bucket", index, err)
+			}
+			synctest.Wait()
+			time.Sleep(snapshotRefreshAge + 50*time.Millisecond)
+		}
+		if scanCount.Load() != 1 {
+			t.Errorf("the buckets were scanned %d times; expected once", scanCount.Load())
+		}
+	})
+}

@@ -18,7 +18,33 @@ const (
 	// releaseInterval is the least time between two batches of released references.
 	releaseInterval      = 50 * time.Millisecond
 	releaseRetryInterval = 10 * time.Second
+	// releaseDelegationTimeout bounds the delay that a silent owner causes.
+	releaseDelegationTimeout = 3 * time.Second
 )
+
+func (s *Store) initializeReleases(shard *shard) {
+	shard.releases.Go, shard.releases.Call = s.readers.Go, func([]struct{}) []error { return []error{s.releaseReferences(s.ctx, shard)} }
+	shard.releases.LimitRate(releaseInterval, callTimeout)
+}
+
+// joinRelease returns the result of a release that begins after the call. That continues if ctx ends.
+func (s *shard) joinRelease(ctx context.Context) error {
+	if err, ok := s.releases.Load(ctx, struct{}{}); ok {
+		return err
+	}
+	return ctx.Err()
+}
+
+// requestRelease prefers the gateway that owns shard, because every release reads the same table and commits to the same shards.
+func (s *Store) requestRelease(shard *shard) error {
+	if s.config.Files != nil && s.config.Files.DelegateTask(s.ctx, uint64(shard.index), releaseDelegationTimeout, func(ctx context.Context, owner link.Caller) error {
+		_, err := wire.ReleaseReferences.Call(ctx, owner, &wire.ShardRequest{Shard: shard.index})
+		return err
+	}) {
+		return nil
+	}
+	return shard.joinRelease(s.ctx)
+}
 
 func (s *Store) releaseOnDemand(shard *shard) {
 	var retry <-chan time.Time
@@ -29,7 +55,7 @@ func (s *Store) releaseOnDemand(shard *shard) {
 		case <-shard.released:
 		case <-retry:
 		}
-		if err := s.releaseReferences(s.ctx, shard); err == nil || s.ctx.Err() != nil {
+		if err := s.requestRelease(shard); err == nil || s.ctx.Err() != nil {
 			retry = nil
 		} else {
 			if retry == nil {
@@ -59,7 +85,7 @@ func (s *Store) RegisterHandlers(mux *link.Mux) {
 
 // serveRelease continues in the background what the leader's timeout or an error leaves.
 func (s *Store) serveRelease(ctx context.Context, shard *shard) error {
-	err := s.releaseReferences(ctx, shard)
+	err := shard.joinRelease(ctx)
 	if err != nil {
 		syncutil.Notify(shard.released)
 	}

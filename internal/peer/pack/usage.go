@@ -14,20 +14,32 @@ type VolumeUsage struct {
 // ListUsage returns the usage of each volume in order of ID, without touching the disk. It also works after Close.
 func (s *Store) ListUsage() (volumes []VolumeUsage) {
 	for _, p := range s.listRegisteredPacks() {
-		p.mu.Lock()
-		usage := VolumeUsage{VolumeID: p.volumeID, PackBytes: p.size, IsUnavailable: p.failure != nil}
-		for i := range p.entries {
-			if hasExtent(p.entries[i]) {
-				usage.ExtentBytes += p.entries[i].getExtentSize()
-			}
-			if p.entries[i].kind == kindCopy {
-				usage.FileCount++
-			}
-		}
-		p.mu.Unlock()
-		volumes = append(volumes, usage)
+		volumes = append(volumes, p.measureUsage())
 	}
 	return volumes
+}
+
+// HasExtents reports whether a volume's VolumeUsage.ExtentBytes is above zero. It reads no other volume's index, and does not touch the disk.
+func (s *Store) HasExtents(volumeID uint64) bool {
+	s.mu.RLock()
+	p := s.packs[volumeID]
+	s.mu.RUnlock()
+	return p != nil && p.measureUsage().ExtentBytes > 0
+}
+
+func (p *pack) measureUsage() VolumeUsage {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	usage := VolumeUsage{VolumeID: p.volumeID, PackBytes: p.size, IsUnavailable: p.failure != nil}
+	for i := range p.entries {
+		if hasExtent(p.entries[i]) {
+			usage.ExtentBytes += p.entries[i].getExtentSize()
+		}
+		if p.entries[i].kind == kindCopy {
+			usage.FileCount++
+		}
+	}
+	return usage
 }
 
 // SetQuota replaces Options.QuotaBytes. A quota below the current use refuses appends and removes nothing.

@@ -11,6 +11,8 @@ package link
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -108,22 +110,25 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 
 // HandleWithPayload registers a handler, and replaces any previous handler of the method.
 func (m Method[Req, Resp]) HandleWithPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
-	mux.register(m.ID, m.adaptHandler(handler, Response{}))
+	mux.register(m.ID, m.adaptHandler(mux.getCallCounter(m.Name), handler, Response{}))
 }
 
 // HandleWithPooledPayload is HandleWithPayload for a handler that keeps no reference to the payload that it returns.
 // The payload goes to bufferpool.Put once it is sent.
 func (m Method[Req, Resp]) HandleWithPooledPayload(mux *Mux, handler func(context.Context, *Req, []byte) (*Resp, []byte, error)) {
-	mux.register(m.ID, m.adaptHandler(handler, Response{isPooled: true}))
+	mux.register(m.ID, m.adaptHandler(mux.getCallCounter(m.Name), handler, Response{isPooled: true}))
 }
 
-func (m Method[Req, Resp]) adaptHandler(handler func(context.Context, *Req, []byte) (*Resp, []byte, error), template Response) CallerFunc {
+func (m Method[Req, Resp]) adaptHandler(callCount *atomic.Uint64, handler func(context.Context, *Req, []byte) (*Resp, []byte, error), template Response) CallerFunc {
 	return func(ctx context.Context, message Request) (Response, error) {
 		request := new(Req)
 		if err := decodeHeader(message.Header, request); err != nil {
 			return Response{}, Errorf(CodeInvalid, "malformed %s request header: %w", m.Name, err)
 		}
 		response, payload, err := handler(ctx, request, message.Payload)
+		if !errors.Is(err, ErrWouldBlock) {
+			callCount.Add(1)
+		}
 		if err != nil {
 			return Response{}, err
 		}

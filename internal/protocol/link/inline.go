@@ -16,7 +16,7 @@ var ErrWouldBlock = errors.New("the request cannot be served without a wait")
 // payload. That saves a goroutine and a context. The handler must not wait, for I/O or for a lock that is held during
 // I/O; it returns ErrWouldBlock instead. The payload that it returns goes to bufferpool.Put once it is sent.
 func (m Method[Req, Resp]) HandleInline(mux *Mux, handler func(*Req) (*Resp, []byte, error)) {
-	mux.registerInline(m.ID, m.adaptHandler(func(_ context.Context, request *Req, _ []byte) (*Resp, []byte, error) {
+	mux.registerInline(m.ID, m.adaptHandler(mux.getCallCounter(m.Name), func(_ context.Context, request *Req, _ []byte) (*Resp, []byte, error) {
 		return handler(request)
 	}, Response{isPooled: true}))
 }

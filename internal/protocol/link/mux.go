@@ -7,12 +7,15 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Mux routes requests to handlers by method ID. Handlers may be registered while it serves.
 type Mux struct {
 	mu                       sync.RWMutex
 	handlers, inlineHandlers map[uint16]CallerFunc
+	// callCounts maps a method's name to an *atomic.Uint64.
+	callCounts sync.Map
 }
 
 // NewMux returns a Mux without handlers.
@@ -30,6 +33,20 @@ func (m *Mux) registerInline(method uint16, handler CallerFunc) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inlineHandlers[method] = handler
+}
+
+func (m *Mux) getCallCounter(methodName string) *atomic.Uint64 {
+	counter, _ := m.callCounts.LoadOrStore(methodName, &atomic.Uint64{})
+	return counter.(*atomic.Uint64)
+}
+
+// CountCalls returns the number of calls that each method's handlers have finished, by the method's name.
+func (m *Mux) CountCalls() map[string]uint64 {
+	counts := map[string]uint64{}
+	for name, counter := range m.callCounts.Range {
+		counts[name.(string)] = counter.(*atomic.Uint64).Load()
+	}
+	return counts
 }
 
 func (m *Mux) getInlineHandler(method uint16) CallerFunc {

@@ -18,9 +18,10 @@ type BorrowedPayload struct {
 
 // HandleWithBorrowedPayload registers a handler whose payload is not copied before it is encrypted.
 func (m Method[Req, Resp]) HandleWithBorrowedPayload(mux *Mux, handler func(context.Context, *Req) (*Resp, BorrowedPayload, error)) {
+	callCount := mux.getCallCounter(m.Name)
 	mux.register(m.ID, CallerFunc(func(ctx context.Context, request Request) (Response, error) {
 		var borrowed BorrowedPayload
-		response, err := m.adaptHandler(func(ctx context.Context, decoded *Req, _ []byte) (header *Resp, _ []byte, err error) {
+		response, err := m.adaptHandler(callCount, func(ctx context.Context, decoded *Req, _ []byte) (header *Resp, _ []byte, err error) {
 			header, borrowed, err = handler(ctx, decoded)
 			return header, nil, err
 		}, Response{})(ctx, request)

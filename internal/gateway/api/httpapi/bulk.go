@@ -42,13 +42,20 @@ func (h *Handler) serveBulk(current exchange) (int, error) {
 		return 0, err
 	}
 	response := client.BulkResponse{Results: make([]client.BulkResult, len(changes))}
-	h.bulkRunner.RunChanges(len(changes), func(index int) {
+	changedNames := make([]names.Name, len(changes))
+	for index, change := range changes {
+		changedNames[index] = names.Name{Bucket: current.name.Bucket, Key: change.Key}
+	}
+	for index, err := range h.config.Names.Store.RunChanges(current.ctx, changedNames, func(index int) error {
 		isUnchanged, err := h.applyBulkChange(current, changes[index])
-		if response.Results[index] = (client.BulkResult{Status: http.StatusOK, IsUnchanged: isUnchanged}); err != nil {
+		response.Results[index] = client.BulkResult{Status: http.StatusOK, IsUnchanged: isUnchanged}
+		return err
+	}) {
+		if err != nil {
 			failure := h.classifyError(current, err)
 			response.Results[index] = client.BulkResult{Status: failure.StatusCode, Error: failure}
 		}
-	})
+	}
 	return h.writeJSON(current, http.StatusOK, response), nil
 }
 

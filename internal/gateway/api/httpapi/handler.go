@@ -120,7 +120,6 @@ type Handler struct {
 	redactor          httperror.Redactor
 	// refusalBodies maps an admission.Refusal to its encodedJSON.
 	refusalBodies sync.Map
-	bulkRunner    names.BulkRunner
 	bulkMemory    httpbody.Budget
 }
 
@@ -128,7 +127,7 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	config.StallTimeout = cmp.Or(config.StallTimeout, httpbody.DefaultStallTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	h := &Handler{config: config, bulkRunner: names.NewBulkRunner(), bulkMemory: httpbody.Budget{TotalBytes: bulkMemoryBytes}, cacheControl: []string{"private, max-age=3600, immutable"}}
+	h := &Handler{config: config, bulkMemory: httpbody.Budget{TotalBytes: bulkMemoryBytes}, cacheControl: []string{"private, max-age=3600, immutable"}}
 	h.gatewayIDValue, h.blockLimiter.createdAt = []string{config.GatewayID.String()}, time.Now()
 	if config.PublicRead {
 		h.cacheControl = []string{"public, max-age=3600, immutable"}

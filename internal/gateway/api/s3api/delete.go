@@ -83,9 +83,16 @@ func (h *Handler) deleteObjects(e *exchange) error {
 	if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
 		return err
 	}
-	markerIDs, failures := make([]uint64, len(request.Object)), make([]error, len(request.Object))
+	markerIDs, deletedNames := make([]uint64, len(request.Object)), make([]names.Name, len(request.Object))
+	for index, entry := range request.Object {
+		deletedNames[index] = names.Name{Bucket: e.name.Bucket, Key: entry.Key}
+	}
+	var failures []error
 	if err := e.runWithKeepalive(func() error {
-		h.bulkRunner.RunChanges(len(request.Object), func(index int) { markerIDs[index], failures[index] = h.deleteListedObject(e, request.Object[index]) })
+		failures = h.Names.RunChanges(e.ctx, deletedNames, func(index int) (err error) {
+			markerIDs[index], err = h.deleteListedObject(e, request.Object[index])
+			return err
+		})
 		return nil
 	}); err != nil {
 		return err

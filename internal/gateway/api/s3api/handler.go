@@ -54,7 +54,6 @@ type Handler struct {
 	redactor   httperror.Redactor
 	operations []operation
 	xmlMemory  httpbody.Budget
-	bulkRunner names.BulkRunner
 	requests   *prometheus.CounterVec
 	durations  *prometheus.HistogramVec
 }
@@ -63,7 +62,7 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	h := &Handler{Config: config, verifier: verifier{findCredential: config.Keyring.FindCredential}, xmlMemory: httpbody.Budget{TotalBytes: xmlMemoryBytes}}
-	h.operations, h.bulkRunner = h.listOperations(), names.NewBulkRunner()
+	h.operations = h.listOperations()
 	h.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "holdfast_s3_requests_total", Help: "S3 requests by operation and status.",
 	}, []string{"operation", "status"})
