@@ -11,7 +11,7 @@ further evidence could fix them. Without a quorum it also bypassed both caches, 
 | Option | Result |
 | --- | --- |
 | More evidence from peers | Rejected: a cluster that lost the change looks the same as one that never made it. |
-| Confirmation by a gateway that kept running | Rejected by argument. B is cut off; A is stopped and removed, restarts, and is confirmed by B's old directory. B reconnects, a delete answers 204, and A serves the file. |
+| Confirmation by a gateway that kept running | Rejected by argument. B is cut off; A is stopped and removed, restarts, and is confirmed by B's old directory. B reconnects, a delete answers 204, and A serves the file. [No variant is safe](bugs/restarted-gateways-serve-nothing.md). |
 | A time limit on reads without the catalog | Rejected: readability by hash has no time limit. |
 | Confirmation by a quorum only, and a proxy until then | Chosen. If every gateway restarts without a quorum, reads get 503 where b2fc85d often served them. |
 
