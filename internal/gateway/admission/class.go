@@ -41,7 +41,7 @@ const (
 	rateTickCount = 16
 	// An overloaded class refuses a request that has waited for a quarter of its timeout, or for maxOverloadWait.
 	maxOverloadWait = 750 * time.Millisecond
-	// It also refuses small reads on arrival, while those that wait need over arrivalBacklog.
+	// It also refuses small requests on arrival, while those that wait need over arrivalBacklog.
 	arrivalBacklog = 100 * time.Millisecond
 	// New pages are refused while the deferred reads need over maxDeferredBacklog.
 	maxDeferredBacklog = 12 * time.Second
@@ -180,7 +180,7 @@ func (s *classState) addBacklog(p *Permit, sign int64) {
 		add(&s.deferred)
 		return
 	}
-	if add(&s.urgent); p.isSmallRead() {
+	if add(&s.urgent); p.isSmall() {
 		add(&s.small)
 		s.publishSmallBacklog()
 	}

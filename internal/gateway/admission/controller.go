@@ -125,14 +125,18 @@ func (c *Controller) CheckRead(ctx context.Context, isInMemory func() bool) erro
 func (p *Permit) Admit(ctx context.Context, class Class, isContinuation bool) error {
 	c, state := p.controller, &p.controller.classes[class]
 	p.class, p.isContinuation = class, isContinuation
-	if class == ClassMemoryHit && p.isSmallRead() {
+	if class == ClassMemoryHit && p.isSmall() {
 		return nil
 	}
 	now := time.Now()
 	p.isLight = c.shares.addDemand(now, getClient(ctx).addressHash, p.costBytes)
-	if state.requestCount.Add(1) > MaxRequestCount {
+	switch {
+	case state.requestCount.Add(1) > MaxRequestCount:
 		return p.refuseArrival(errTooMany)
-	} else if state.refusesPage(p) {
+	// A small read has passed CheckRead instead, and its lookups would be wasted.
+	case state.refusesPage(p), class == ClassUpload && p.isSmall() && !p.isLight && state.hasSmallBacklog.Load():
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		return p.refuseArrival(c.selectRefusal(class, now))
 	}
 	if class != ClassUpload && c.credit.Load() > 0 && (class != ClassRead || c.networkLimit.getCongestion(now) == nil) {

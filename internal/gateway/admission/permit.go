@@ -55,9 +55,7 @@ func (c *Controller) NewPermit(length int64) Permit {
 	return Permit{controller: c, length: length, costBytes: min(length, maxCostBytes) + requestCostBytes, timeout: timeout, Deadline: time.Now().Add(timeout)}
 }
 
-func (p *Permit) isSmallRead() bool {
-	return p.class != ClassUpload && p.costBytes <= maxSmallCostBytes
-}
+func (p *Permit) isSmall() bool { return p.costBytes <= maxSmallCostBytes }
 
 // getStartCredit leaves an upload's bytes to BeginStore.
 func (p *Permit) getStartCredit() int64 {
@@ -71,7 +69,7 @@ func (p *Permit) getBacklogTimes() (maxTime, measurementTime time.Duration) {
 	switch {
 	case p.class >= ClassUpload:
 		return maxTransferBacklog, transferMeasurementTime
-	case p.isSmallRead():
+	case p.isSmall():
 		return maxSmallReadBacklog, readMeasurementTime
 	}
 	return min(maxReadBacklog, p.timeout*3/4), readMeasurementTime
