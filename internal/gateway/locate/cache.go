@@ -7,11 +7,10 @@ import (
 )
 
 // locationEntryBytes estimates the heap cost of a cached location.
-const locationEntryBytes = 576
+const locationEntryBytes = 448
 
-// locationCache holds file IDs and locations. A nil cache is disabled.
+// locationCache is disabled if it is nil.
 type locationCache struct {
-	fileIDs   *otter.Cache[[32]byte, crypt.FileID]
 	locations *otter.Cache[crypt.FileID, *Location]
 }
 
@@ -19,31 +18,17 @@ func newLocationCache(capacityBytes int64) *locationCache {
 	if capacityBytes == 0 {
 		return nil
 	}
-	count := int(max(capacityBytes/locationEntryBytes, 1))
-	return &locationCache{
-		fileIDs:   otter.Must(&otter.Options[[32]byte, crypt.FileID]{MaximumSize: count}),
-		locations: otter.Must(&otter.Options[crypt.FileID, *Location]{MaximumSize: count}),
-	}
+	return &locationCache{otter.Must(&otter.Options[crypt.FileID, *Location]{
+		MaximumSize: int(max(capacityBytes/locationEntryBytes, 1)),
+		// An eviction costs less than the start of a goroutine for it.
+		Executor: func(run func()) { run() },
+	})}
 }
 
 func (c *locationCache) close() {
 	if c != nil {
-		c.fileIDs.StopAllGoroutines()
 		c.locations.StopAllGoroutines()
 	}
-}
-
-// getFileID memoizes the HMAC of a content hash.
-func (c *locationCache) getFileID(key *crypt.Key, sha256 [32]byte) crypt.FileID {
-	if c == nil {
-		return key.ComputeFileID(sha256)
-	}
-	id, ok := c.fileIDs.GetIfPresent(sha256)
-	if !ok {
-		id = key.ComputeFileID(sha256)
-		c.fileIDs.Set(sha256, id)
-	}
-	return id
 }
 
 func (c *locationCache) getLocation(id crypt.FileID) *Location {

@@ -187,7 +187,7 @@ func (r *Resolver) getShard(id crypt.FileID) *shard {
 
 // Resolve establishes that the gateway may serve a file, also from its caches, and returns where it is.
 func (r *Resolver) Resolve(ctx context.Context, sha256 [32]byte) (*Location, error) {
-	id := r.cache.getFileID(&r.config.Key, sha256)
+	id := r.config.Key.ComputeFileID(sha256)
 	s := r.getShard(id)
 	if !s.isConfirmed() && !s.waitForLoad(ctx) {
 		return nil, fmt.Errorf("%w: this gateway has not loaded the deletes of shard %d since its start, because %w", ErrUnavailable, s.index, ErrNoCatalogAnswer)

@@ -60,6 +60,8 @@ func newObjectCache(config Config, shardCount uint32, lapses prometheus.Counter)
 		Weigher: func(name Name, entry cachedObject) uint32 {
 			return uint32(len(name.Bucket) + len(name.Key) + 2*proto.Size(entry.object) + entryOverheadBytes)
 		},
+		// An eviction costs less than the start of a goroutine for it.
+		Executor: func(run func()) { run() },
 	})
 	c.leases = lease.NewClient(lease.ClientConfig{
 		Kind: lease.Names, Cluster: config.Cluster, ShardCount: shardCount, CacheCapacity: uint64(config.CacheBytes) / entryOverheadBytes / uint64(shardCount),
