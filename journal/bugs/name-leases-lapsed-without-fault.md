@@ -11,6 +11,6 @@ A lease lasts 600 ms and is renewed every 250 ms, so it should survive a stall o
 | A confirmation that took over 187 ms was passed on only by the next round. One of 225 ms let every lease lapse. | It wakes the waiting calls. |
 | A coordinator skipped a round if no call had arrived since the last. | Rounds go on for four intervals after a call. |
 
-**Tests.** `TestLateCallsLetNoLeaseLapse` and `TestLateConfirmationsLetNoLeaseLapse`. The first failed until all of its three causes were fixed.
+**Tests.** `TestDelayedCallDoesNotShortenLease`, `TestLateCallsLetNoLeaseLapse` and `TestLateConfirmationsLetNoLeaseLapse`.
 
 **Cost.** At most one more call for each late call or confirmation. A stall of over 350 ms still ends a lease; a longer lease would delay every overwrite after a failover.

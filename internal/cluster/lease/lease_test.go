@@ -350,3 +350,12 @@ func TestReadingFromBeforeClockStepGivesNoLease(t *testing.T) {
 		t.Errorf("isKnown is %t, and the next request asks for a confirmation after %v; expected false and 1s", isKnown, clock.getEarliest())
 	}
 }
+
+func TestDelayedCallDoesNotShortenLease(t *testing.T) {
+	origin, clock := time.Now(), remoteClock{leaseDuration: Names.Duration}
+	clock.addReading(1, origin, 0)
+	clock.addReading(1, origin.Add(time.Millisecond), 200*time.Millisecond)
+	if local, _ := clock.convertTime(Names.RenewInterval); local.Sub(origin) != Names.RenewInterval {
+		t.Errorf("%v on an equal clock was converted to %v", Names.RenewInterval, local.Sub(origin))
+	}
+}
