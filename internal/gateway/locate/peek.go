@@ -5,10 +5,6 @@ func (r *Resolver) PeekLocation(sha256 [32]byte) *Location {
 	if r.cache == nil {
 		return nil
 	}
-	id, isCached := r.cache.fileIDs.GetEntryQuietly(sha256)
-	if !isCached {
-		return nil
-	}
-	location, _ := r.cache.locations.GetEntryQuietly(id.Value)
+	location, _ := r.cache.locations.GetEntryQuietly(r.config.Key.ComputeFileID(sha256))
 	return location.Value
 }
