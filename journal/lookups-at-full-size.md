@@ -53,9 +53,18 @@ Its profile is flat: the Raft loops take 14% of a coordinator, applying entries 
 
 In a gateway's profile at full size, all calls for lookups took about 8%, without their share of the scheduler. The hop to the owner takes about a fifth, by estimate, and most hops end in a refusal to serve the file.
 
+Two changes to the hop were built, timed in two rounds of the setup above, and removed. The gateways' CPU time is a multiple of the peers', which cancels most of the machine's noise.
+
+| Version | Gateways' CPU | Their writes for each read | Median latency, ms |
+| --- | --- | --- | --- |
+| With the four changes | 3.47, 3.05 | 4.67, 4.74 | 7.4, 9.7 |
+| And refusals on the link's reading goroutine | 2.99, 2.97 | 4.66, 4.71 | 9.2, 7.9 |
+| And a busy gateway's hops to one owner share a write each 8 ms | 2.93, 3.18 | 4.29, 4.38 | 14.4, 11.0 |
+
+Neither gain exceeds the noise. The first makes a link wait for the disk cache's lock. The second delays hits, and helps only while few gateways carry the whole load.
+
 | Not built | Why |
 | --- | --- |
 | A digest of each owner's cache, so that no refused hop is made | It would save about a tenth of a gateway's time with 8 KiB files, and nothing measurable with photos. It needs a second protocol for the owners' counts of accesses. |
-| Holding hops for 4 ms, so that they share packets | By computation 3% of the time. It helps only while few gateways carry the whole load, and delays every hit. |
 | No lookup at an owner that has the bytes | Lookups share calls, so it would save under 2 µs a read. |
 | An index of every shard at every gateway | It would end the lookups of files in that run, but the archive's 200 million files do not fit. |
