@@ -52,6 +52,5 @@ A lost store without a spare is kept. Dropping it would let a timeout lower the 
 
 ## Open
 
-- A store never deletes a group that has moved away.
 - A standalone store that is given a second address counts twice until `log-stores remove` names the first.
 - Only the cache's reserve puts the store's disk space first, and only its exemption from admission control its CPU time.

@@ -197,6 +197,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 	var worker sync.WaitGroup
 	defer worker.Wait()
 	worker.Go(func() { c.upgrader.RaiseVersion(ctx, group) })
+	worker.Go(func() { c.deleteRetiredLogs(ctx, group) })
 	if group.ID() != wire.RootGroup {
 		worker.Go(func() { c.maintainIndex(ctx, group) })
 	}

@@ -19,6 +19,7 @@ const (
 	// A choice costs a hash for each store, so a group that has all of its stores chooses only in one of settledSelectionRatio rounds.
 	storeSelectionInterval = 100 * time.Millisecond
 	settledSelectionRatio  = 20
+	retiredLogInterval     = 10 * time.Second
 )
 
 func (c *coordinator) registerLogStoreMethods(mux *link.Mux) {
@@ -117,6 +118,24 @@ func (c *coordinator) recordStandaloneStores(ctx context.Context, root *consensu
 		}
 		if err := c.proposeToRoot(ctx, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_UpdateDirectory{UpdateDirectory: change}}); err != nil {
 			c.config.Logger.Debug("a standalone log store was not recorded", "error", err)
+		}
+	}
+}
+
+// deleteRetiredLogs frees the stores that a group has left, until ctx ends. Coordinators before catalog version 5 would not follow a relocation.
+func (c *coordinator) deleteRetiredLogs(ctx context.Context, group *consensus.Group) {
+	var retired selection.RetiredLogs
+	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(retiredLogInterval)) {
+		if _, root := c.getRoot(); !root.Directory.HasCatalogVersion(wire.CatalogVersion5) {
+			continue
+		}
+		now, current := time.Now(), selection.Group{ID: group.ID(), Stores: group.GetStatus().Stores}
+		for _, address := range retired.ListDueStores(current, c.logStores.ListAnnouncements(now), now) {
+			if err := group.DeleteRetiredLog(ctx, address); err != nil {
+				c.config.Logger.Debug("a retired log store keeps its log", "group", group.ID(), "log_store", address, "error", err)
+			} else {
+				c.config.Logger.Info("a retired log store has deleted its log", "group", group.ID(), "log_store", address)
+			}
 		}
 	}
 }

@@ -29,7 +29,10 @@ func (l *MemoryLog) ApplyDecision(decision Decision) *logstorepb.Result {
 	if decision.State == l.state {
 		return decision.GetResult()
 	}
-	l.state = decision.State
+	if l.state = decision.State; !IsFilled(l.state) {
+		l.entries = nil
+		return decision.GetResult()
+	}
 	lastKeptIndex := l.state.GetLast().GetIndex() - uint64(len(decision.Entries))
 	l.entries = slices.DeleteFunc(slices.Clone(l.entries), func(stored StoredEntry) bool {
 		return stored.Position.Index > lastKeptIndex || stored.Position.Index <= l.state.Snapshots[0].Position.Index

@@ -16,6 +16,7 @@ var (
 	ReportMethod       = link.Method[logstorepb.ReportRequest, logstorepb.ReportResponse]{ID: 324, Name: "LogReport"}
 	ReadEntriesMethod  = link.Method[logstorepb.ReadEntriesRequest, logstorepb.ReadEntriesResponse]{ID: 325, Name: "LogReadEntries"}
 	ReadSnapshotMethod = link.Method[logstorepb.ReadSnapshotRequest, logstorepb.ReadSnapshotResponse]{ID: 326, Name: "LogReadSnapshot"}
+	DeleteMethod       = link.Method[logstorepb.DeleteRequest, logstorepb.Result]{ID: 327, Name: "LogDelete"}
 )
 
 // The methods of a coordinator that concern stores.

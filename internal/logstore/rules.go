@@ -45,9 +45,9 @@ func (d Decision) GetResult() *logstorepb.Result {
 	return &logstorepb.Result{Outcome: d.Outcome, State: d.State}
 }
 
-// ClearLog returns the state of a store that lost its entries or snapshots, but still knows its fences.
+// ClearLog returns the state of a store that lost its entries or snapshots, but still knows its fences and its relocation.
 func ClearLog(state *logstorepb.State) *logstorepb.State {
-	return &logstorepb.State{Ballot: state.GetBallot(), RestoreBallot: state.GetRestoreBallot(), RestoreVoter: state.GetRestoreVoter()}
+	return &logstorepb.State{Ballot: state.GetBallot(), RestoreBallot: state.GetRestoreBallot(), RestoreVoter: state.GetRestoreVoter(), Relocation: state.GetRelocation()}
 }
 
 // copyState returns a copy, at ballot, that shares its messages and slices with state.
@@ -243,8 +243,34 @@ func DecideInstall(log Log, request *logstorepb.InstallRequest, sizeBytes uint64
 			return Decision{Outcome: Unmatched, State: state}, nil
 		}
 	}
+	// A deposed leader's snapshot would show old disks a current store without its successors.
+	if moved := state.GetRelocation().GetPosition(); moved != nil && moved.Term >= request.Authority.GetLossBallot() {
+		if areContradictory(position, moved) {
+			return Decision{Outcome: Conflict, State: state}, nil
+		} else if position.Index < moved.Index {
+			return Decision{Outcome: Unmatched, State: state}, nil
+		}
+	}
+	next.Relocation = nil
 	next.Snapshots, next.Configurations = []*logstorepb.Snapshot{snapshot}, []*logstorepb.Configuration{snapshot.Configuration}
 	next.Last, next.Applied, next.TimeMs = position, position, request.TimeMs
+	return Decision{Outcome: Accepted, State: next}, nil
+}
+
+// DecideDelete decides a DeleteRequest. Its error is CodeInvalid, for a malformed request.
+func DecideDelete(state *logstorepb.State, request *logstorepb.DeleteRequest) (Decision, error) {
+	ballot, moved := request.GetAuthority().GetBallot(), request.GetRelocation().GetPosition()
+	switch {
+	case len(moved.GetHash()) != HashSize || len(request.Relocation.Stores) == 0 || moved.Index < request.ObservedLast.GetIndex():
+		return Decision{}, link.Errorf(link.CodeInvalid, "the relocation at %s needs stores, a hash of %d bytes and an index of at least %d",
+			FormatPosition(moved), HashSize, request.ObservedLast.GetIndex())
+	case ballot < state.GetBallot():
+		return Decision{Outcome: Superseded, State: state}, nil
+	case !IsFilled(state) || !IsSamePosition(state.Last, request.ObservedLast):
+		return Decision{Outcome: Unmatched, State: state}, nil
+	}
+	next := ClearLog(state)
+	next.Ballot, next.Relocation = ballot, request.Relocation
 	return Decision{Outcome: Accepted, State: next}, nil
 }
 

@@ -21,6 +21,8 @@ func decideRequest(log *logstore.MemoryLog, request proto.Message) (logstore.Dec
 		return logstore.DecideAppend(log, request)
 	case *logstorepb.InstallRequest:
 		return logstore.DecideInstall(log, request, 0)
+	case *logstorepb.DeleteRequest:
+		return logstore.DecideDelete(log.GetState(), request)
 	case *logstorepb.FenceRequest:
 		return logstore.DecideFence(log.GetState(), request), nil
 	}
@@ -112,6 +114,38 @@ func TestEmptyStoreAcknowledgesNothing(t *testing.T) {
 	for _, request := range []proto.Message{history.MakeAppendRequest(10, 0, 0), makeConfirmRequest(10)} {
 		if outcome := applyRequest(t, log, request); outcome != logstore.NeedsSnapshot {
 			t.Errorf("%T has outcome %v", request, outcome)
+		}
+	}
+}
+
+func TestDeletedLogIsRefilledOnlyFromAfterItsRelocation(t *testing.T) {
+	makeDeleteRequest := func(ballot, observedIndex uint64) *logstorepb.DeleteRequest {
+		return &logstorepb.DeleteRequest{
+			Authority: &logstorepb.Authority{Ballot: ballot}, ObservedLast: history[observedIndex].Position,
+			Relocation: &logstorepb.Relocation{Position: history[11].Position, Stores: []string{"successor"}},
+		}
+	}
+	log := newFilledLog(t)
+	if _, err := decideRequest(log, &logstorepb.DeleteRequest{}); link.GetCode(err) != link.CodeInvalid {
+		t.Errorf("an empty request has the error %v; expected CodeInvalid", err)
+	}
+	for index, step := range []struct {
+		request     proto.Message
+		outcome     logstorepb.Outcome
+		isRelocated bool
+	}{
+		{makeDeleteRequest(9, 9), logstore.Superseded, false},
+		{makeDeleteRequest(10, 8), logstore.Unmatched, false},
+		{makeDeleteRequest(10, 9), logstore.Accepted, true},
+		{history.MakeInstallRequest(10, 10), logstore.Unmatched, true},
+		{&logstorepb.FenceRequest{Ballot: 20}, logstore.Accepted, true},
+		{history[:5].AddEntries(21, 1, "second").MakeInstallRequest(20, 5), logstore.Conflict, true},
+		{history.MakeInstallRequest(20, 11), logstore.Accepted, false},
+		{makeDeleteRequest(20, 9), logstore.Unmatched, false},
+	} {
+		outcome, state := applyRequest(t, log, step.request), log.GetState()
+		if outcome != step.outcome || logstore.IsFilled(state) == step.isRelocated || (state.Relocation != nil) != step.isRelocated {
+			t.Fatalf("step %d has outcome %v and state %v; expected %v, and isRelocated %v", index, outcome, state, step.outcome, step.isRelocated)
 		}
 	}
 }

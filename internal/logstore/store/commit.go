@@ -122,10 +122,10 @@ func (d *database) commitTasks(task *commitTask) {
 	}
 }
 
-// selectStoredState returns what to store in place of replaced for a group whose state becomes next. Only another log
+// selectStoredState returns what to store in place of replaced for a group whose state becomes next. Only another log or a relocation
 // replaces a log: an unusable one may be the only copy, and usable at the next start. Until then, only its fences change.
 func (d *database) selectStoredState(groupID uint32, replaced, next *logstorepb.State) *logstorepb.State {
-	if logstore.IsFilled(next) || !logstore.IsFilled(replaced) {
+	if logstore.IsFilled(next) || next.Relocation != nil || !logstore.IsFilled(replaced) {
 		delete(d.unusableLogs, groupID)
 		return next
 	}

@@ -11,6 +11,7 @@ import (
 func (s *Store) registerMethods(mux *link.Mux) {
 	handleMethod(s, mux, logstore.FenceMethod, (*database).raiseBallot)
 	handleMethod(s, mux, logstore.AppendMethod, (*database).appendEntries)
+	handleMethod(s, mux, logstore.DeleteMethod, (*database).deleteLog)
 	handleMethod(s, mux, logstore.ConfirmMethod, (*database).confirmBallots)
 	handleMethod(s, mux, logstore.ReportMethod, (*database).reportStates)
 	handleMethod(s, mux, logstore.ReadEntriesMethod, (*database).readEntries)
@@ -48,6 +49,12 @@ func (d *database) raiseBallot(ctx context.Context, request *logstorepb.FenceReq
 func (d *database) appendEntries(ctx context.Context, request *logstorepb.AppendRequest) (*logstorepb.Result, error) {
 	return d.commitDecision(ctx, request.GroupId, func(log logstore.Log) (logstore.Decision, error) {
 		return logstore.DecideAppend(log, request)
+	})
+}
+
+func (d *database) deleteLog(ctx context.Context, request *logstorepb.DeleteRequest) (*logstorepb.Result, error) {
+	return d.commitDecision(ctx, request.GroupId, func(log logstore.Log) (logstore.Decision, error) {
+		return logstore.DecideDelete(log.GetState(), request)
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 
 var (
 	failedMetric = prometheus.NewDesc("holdfast_log_store_failed", "1 while this process's log store cannot use its disk.", nil, nil)
-	groupsMetric = prometheus.NewDesc("holdfast_log_store_groups", "Groups whose log the store has, including those that have moved to other stores.", nil, nil)
+	groupsMetric = prometheus.NewDesc("holdfast_log_store_groups", "Groups whose log the store has, including those that have just moved to other stores.", nil, nil)
 	bytesMetric  = prometheus.NewDesc("holdfast_log_store_bytes", "Size of the store's snapshots and uncompressed entries.", nil, nil)
 )
 

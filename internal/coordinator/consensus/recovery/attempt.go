@@ -192,6 +192,7 @@ func (a *Attempt) continueStateQuery() []Call {
 	}
 	known := cmp.Or(winner, a.StateQuery.Applied)
 	stores := ListStores(known, o.RestoreStores...)
+	stores = append(stores, a.queried.listSuccessors(slices.Concat(stores, a.askedStores))...)
 	if o.mayHaveUnknownStores(a.queried, known) {
 		stores = slices.Concat(stores, o.PossibleStores, o.FilledStores)
 	} else if a.pendingCount == 0 && len(a.askedStores) > 0 && !a.queried.hasFilledQuorum(known.GetStores()) {
@@ -225,6 +226,9 @@ func (a *Attempt) finishStateQuery() []Call {
 	a.StateQuery.IsSufficient = false
 	reservationErr := a.dropReservedStores()
 	a.winner = o.selectWinner(a.queried)
+	if a.Err = a.queried.checkRelocations(a.winner); a.Err != nil {
+		return nil
+	}
 	a.options.TrustsDisk = false
 	if o.TrustsDisk && (a.options.checkWinner(a.queried, a.winner) != nil || a.options.checkPossibleStores(a.queried, a.winner) != nil) {
 		a.options.TrustsDisk, o.BallotSuffix = true, o.BallotSuffix|TrustedSuffix
