@@ -81,7 +81,7 @@ func (g *Group) makeCall(ctx context.Context, call recovery.Call) recovery.Reply
 	if call.Fence != nil || call.StateQuery.GetBallot() != 0 {
 		timeout = fenceTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, g.scaleDuration(timeout))
 	defer cancel()
 	switch pool := g.host.config.Pool; {
 	case call.StateQuery != nil && call.Address == g.host.config.Address:

@@ -90,8 +90,10 @@ type Group struct {
 	intendedMembership atomic.Pointer[logstorepb.Configuration]
 	intendedStores     atomic.Pointer[intendedStores]
 	isColdStarting     atomic.Bool
-	receiver           snapshotReceiver
-	exports            exportTable
+	// slowdown is the latest result of computeSlowdown.
+	slowdown atomic.Int32
+	receiver snapshotReceiver
+	exports  exportTable
 
 	// databaseMutex is held exclusively to install a snapshot and to close db.
 	databaseMutex sync.RWMutex

@@ -200,7 +200,7 @@ func (r *replica) findHealthyMembers() map[string]bool {
 	requiredIndex := max(min(r.commitHistory[0], r.durableIndex), r.log.membership.Index)
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := r.contacts[id]
-		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < maxLag && !member.isRecovering &&
+		if progress.State == tracker.StateReplicate && time.Since(member.heardAt) < r.scaleDuration(maxLag) && !member.isRecovering &&
 			progress.Match >= r.commitHistory[0] && member.appliedIndex >= requiredIndex {
 			isHealthy[member.address] = true
 		}

@@ -218,9 +218,9 @@ func (r *replica) advanceTerm(term uint64) error {
 func (r *replica) startAttemptIfDue() {
 	schedule, now := &r.recovery, time.Now()
 	if r.member.IsQueried && r.isLeaderActive() {
-		schedule.nextAttemptTime, schedule.waitReason, schedule.incarnationCount = now.Add(leaderlessStateQueryInterval), "", 0
+		schedule.nextAttemptTime, schedule.waitReason, schedule.incarnationCount = now.Add(r.scaleDuration(leaderlessStateQueryInterval)), "", 0
 		schedule.failedCandidates = nil
-		schedule.postponePreemption(now, preemptionDelay)
+		schedule.postponePreemption(now, r.scaleDuration(preemptionDelay))
 	}
 	restore := schedule.restore
 	if schedule.isAttemptRunning || restore == nil && (now.Before(schedule.nextAttemptTime) || len(r.contacts) == 0) {
@@ -258,7 +258,7 @@ func (r *replica) startAttemptIfDue() {
 // isLeaderActive reports whether the replica leads or has recently heard its leader. A learner never forgets a leader.
 func (r *replica) isLeaderActive() bool {
 	leader := r.contacts[r.softState.Lead]
-	return r.softState.RaftState == raft.StateLeader || leader != nil && time.Since(leader.heardAt) < electionTicks*tickInterval
+	return r.softState.RaftState == raft.StateLeader || leader != nil && time.Since(leader.heardAt) < r.scaleDuration(electionTicks*tickInterval)
 }
 
 // finishAttempt uses the state query of an attempt that began in incarnation. A cold start has had its effect already.

@@ -21,7 +21,7 @@ func (r *replica) handleTimer() time.Duration {
 	// The ticks before the leader's last message do not count toward the election timeout.
 	timedCount := r.dueTickCount
 	if leader := r.contacts[r.softState.Lead]; leader != nil && r.softState.RaftState == raft.StateFollower {
-		timedCount = min(timedCount, 1+int(time.Since(leader.heardAt)/tickInterval))
+		timedCount = min(timedCount, 1+int(time.Since(leader.heardAt)/r.scaleDuration(tickInterval)))
 	}
 	for remainingCount := r.dueTickCount; remainingCount > 0; remainingCount-- {
 		r.handleTick(remainingCount <= timedCount)
@@ -29,13 +29,13 @@ func (r *replica) handleTimer() time.Duration {
 	if r.dueTickCount = 1; r.isSteady() {
 		r.dueTickCount = heartbeatTicks
 	}
-	return syncutil.GetTimeToTick(time.Duration(r.dueTickCount) * tickInterval)
+	return syncutil.GetTimeToTick(time.Duration(r.dueTickCount) * r.scaleDuration(tickInterval))
 }
 
 // isSteady reports whether the replica leads, or follows a leader whose heartbeat is not late.
 func (r *replica) isSteady() bool {
 	leader := r.contacts[r.softState.Lead]
-	return r.member.IsComplete && (r.leadership != nil || r.softState.RaftState == raft.StateFollower && leader != nil && time.Since(leader.heardAt) < heartbeatInterval)
+	return r.member.IsComplete && (r.leadership != nil || r.softState.RaftState == raft.StateFollower && leader != nil && time.Since(leader.heardAt) < r.scaleDuration(heartbeatInterval))
 }
 
 func (r *replica) handleTick(isTimed bool) {
@@ -45,6 +45,7 @@ func (r *replica) handleTick(isTimed bool) {
 	}
 	r.startAttemptIfDue()
 	if r.tickCount%heartbeatTicks == 0 {
+		r.updateSlowdown()
 		r.recordDurableIndex()
 		r.checkStorage()
 		r.checkStoreAccess()

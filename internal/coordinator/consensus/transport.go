@@ -50,6 +50,7 @@ type route struct {
 	address string
 	window  *flowcontrol.Window
 	appends *appendQueues
+	delays  delayMeter
 
 	mutex           sync.Mutex
 	controlMessages []outboundMessage
@@ -127,8 +128,15 @@ func (r *route) deliverControlMessages() {
 	messages := r.controlMessages
 	r.controlMessages = nil
 	r.mutex.Unlock()
-	if len(messages) > 0 && r.window.RunExemptCall(r.host.ctx, deliveryTimeout, r.makeDelivery(messages)) != nil {
+	if len(messages) == 0 {
+		return
+	}
+	startTime := time.Now()
+	if err := r.window.RunExemptCall(r.host.ctx, deliveryTimeout, r.makeDelivery(messages)); err != nil {
 		r.reportUnreachable(messages)
+	} else {
+		now := time.Now()
+		r.delays.recordLatency(now.Sub(startTime), now)
 	}
 }
 
