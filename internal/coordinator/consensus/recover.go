@@ -91,7 +91,7 @@ func (r *replica) beginIncarnation() error {
 	r.member, r.durableIndex = recovery.Member{Ballot: recovery.GetBallot(r.getTerm()), Incarnation: rand.Uint64() | 1}, 0
 	clear(r.durableHistory[:])
 	now := time.Now()
-	r.recovery.postponePreemption(now, preemptionDelay)
+	r.recovery.postponePreemption(now, r.scaleDuration(preemptionDelay))
 	r.recovery.incarnationCount++
 	if next := now.Add(firstStateQueryInterval); next.Before(r.recovery.nextAttemptTime) {
 		r.recovery.nextAttemptTime = next
@@ -187,12 +187,12 @@ func (r *replica) acceptDecision(decision *consensuspb.Decision) error {
 	if !r.member.AcceptDecision(decision) {
 		return nil
 	}
-	r.recovery.nextAttemptTime, r.recovery.waitReason = time.Now().Add(leaderlessStateQueryInterval), ""
+	r.recovery.nextAttemptTime, r.recovery.waitReason = time.Now().Add(r.scaleDuration(leaderlessStateQueryInterval)), ""
 	if !slices.Contains(r.recovery.failedCandidates, decision.Candidate) {
 		r.recovery.failedCandidates = append(r.recovery.failedCandidates, decision.Candidate)
 	}
 	if decision.Candidate == r.address {
-		r.recovery.postponePreemption(time.Now(), candidateDelayFactor*preemptionDelay)
+		r.recovery.postponePreemption(time.Now(), r.scaleDuration(candidateDelayFactor*preemptionDelay))
 	}
 	if r.log.last != recovery.GetEntryID(decision.Floor) {
 		return nil
@@ -278,7 +278,7 @@ func (r *replica) finishAttempt(attempt *recovery.Attempt, incarnation uint64) e
 		}
 		r.completeRecoveryIfCaughtUp()
 	}
-	schedule.nextAttemptTime = now.Add(leaderlessStateQueryInterval)
+	schedule.nextAttemptTime = now.Add(r.scaleDuration(leaderlessStateQueryInterval))
 	if !r.member.IsQueried {
 		interval := min(max(now.Sub(schedule.preemptionTime)/10, firstStateQueryInterval), maxStateQueryInterval)
 		schedule.nextAttemptTime = now.Add(interval/2 + rand.N(interval))
