@@ -14,31 +14,28 @@ const (
 	delayLifetime    = 10 * time.Second
 )
 
-// delayMeter measures how much longer than the shortest one the recent calls to a host have taken. It is safe for concurrent use.
+// delayMeter measures how long the recent calls to a host have taken. It is safe for concurrent use.
 type delayMeter struct {
 	mutex      sync.Mutex
 	latencies  [delaySampleCount]time.Duration
-	minLatency time.Duration
 	recordedAt time.Time
 }
 
 func (m *delayMeter) recordLatency(latency time.Duration, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.recordedAt.IsZero() || latency < m.minLatency {
-		m.minLatency = latency
-	}
 	copy(m.latencies[:], m.latencies[1:])
 	m.latencies[delaySampleCount-1], m.recordedAt = latency, now
 }
 
-// getDelay returns false if no call has succeeded within delayLifetime.
+// getDelay returns false if few calls have succeeded, or none within delayLifetime.
 func (m *delayMeter) getDelay(now time.Time) (delay time.Duration, isKnown bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latencies := m.latencies
 	slices.Sort(latencies[:])
-	return max(latencies[delaySampleCount/2]-m.minLatency, 0), now.Sub(m.recordedAt) < delayLifetime
+	delay = latencies[delaySampleCount/2]
+	return delay, delay > 0 && now.Sub(m.recordedAt) < delayLifetime
 }
 
 // computeSlowdown returns the factor for a replica's timeouts, from the known delays of the other voters. It is above 1 only while
@@ -49,7 +46,7 @@ func computeSlowdown(delays []time.Duration, voterCount int) int32 {
 		return 1
 	}
 	slices.Sort(delays)
-	return int32(min(1+delays[count-1]/heartbeatInterval, maxSlowdown))
+	return int32(min(max(delays[count-1]/heartbeatInterval, 1), maxSlowdown))
 }
 
 func (r *replica) updateSlowdown() {

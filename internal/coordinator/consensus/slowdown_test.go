@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func TestSlowdownNeedsLastingDelaysOfEveryMajority(t *testing.T) {
-	const fast, slow, distant = time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond
+	const fast, slow, distant = time.Millisecond, 350 * time.Millisecond, 150 * time.Millisecond
 	for name, test := range map[string]struct {
 		latenciesByVoter [][]time.Duration
 		age              time.Duration
@@ -23,6 +24,7 @@ func TestSlowdownNeedsLastingDelaysOfEveryMajority(t *testing.T) {
 		"distant voters":   {[][]time.Duration{{distant, distant, distant}, {distant, distant, distant}}, 0, 1},
 		"starved majority": {[][]time.Duration{{fast, slow, slow, slow}, {fast, time.Minute, time.Minute, time.Minute}}, 0, 3},
 		"one silent voter": {[][]time.Duration{{fast, time.Minute, time.Minute, time.Minute}, nil}, 0, maxSlowdown},
+		"new route":        {[][]time.Duration{{slow, slow, slow}, {slow}}, 0, 3},
 		"earlier delays":   {[][]time.Duration{{fast, slow, slow, slow}, {fast, slow, slow, slow}}, delayLifetime, 1},
 	} {
 		now := time.Now()
@@ -45,13 +47,24 @@ func TestSlowdownNeedsLastingDelaysOfEveryMajority(t *testing.T) {
 func TestGroupCommitsWhileEveryMessageIsLaterThanTheElectionTimeout(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, 3)
+	var delayMs atomic.Int64
 	for _, node := range c.nodes {
 		node.mux.Load().WrapHandler(deliverMethod.ID, func(handler link.Caller) link.CallerFunc {
 			return func(ctx context.Context, request link.Request) (link.Response, error) {
-				syncutil.Sleep(ctx, electionTicks*tickInterval+heartbeatInterval)
+				syncutil.Sleep(ctx, time.Duration(delayMs.Load())*time.Millisecond)
 				return handler.Call(ctx, request)
 			}
 		})
 	}
-	testutil.WaitUntil(t, "three commands in a row are acknowledged", func() bool { return c.proposeCommand(16) && c.proposeCommand(16) && c.proposeCommand(16) })
+	// The delay rises in two steps, as a load does. An election at the final delay could take most of the test's deadline.
+	for _, delay := range []time.Duration{350 * time.Millisecond, electionTicks*tickInterval + heartbeatInterval} {
+		delayMs.Store(delay.Milliseconds())
+		acknowledgedCount := 0
+		testutil.WaitUntil(t, "four commands in a row are acknowledged", func() bool {
+			if acknowledgedCount++; !c.proposeCommand(16) {
+				acknowledgedCount = 0
+			}
+			return acknowledgedCount == 4
+		})
+	}
 }
