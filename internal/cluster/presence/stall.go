@@ -24,6 +24,9 @@ const (
 	alternativeProbeTimeout = time.Second
 	// The time between two probes of the other routes doubles up to maxAlternativeInterval.
 	maxAlternativeInterval = 2 * time.Second
+	// Each probesPerSlowdown unanswered probes add routeCheckInterval and stallMargin once more, up to maxSlowdown times.
+	probesPerSlowdown = 16
+	maxSlowdown       = 40
 )
 
 // RouteMonitor detects that one route to a peer has stalled: it delivers nothing, while another route to the same peer
@@ -65,6 +68,12 @@ func (v *View) getOrCreateRelayedRoute(peerID uint64, relay *gateway) *RouteMoni
 	return &RouteMonitor{view: v, peerID: peerID, relay: relay, caller: relay.monitor}
 }
 
+// scaleByProbes lengthens a time of stall detection while many routes wait for a probe. That delay is most likely this
+// server's own, and more probes and repeated calls would add to it.
+func (v *View) scaleByProbes(duration time.Duration) time.Duration {
+	return duration * time.Duration(min(1+v.routeProbeCount.Load()/probesPerSlowdown, maxSlowdown))
+}
+
 func (m *RouteMonitor) isResponsive() bool {
 	return !m.isStalled.Load() && (m.relay == nil || m.relay.isUsable())
 }
@@ -94,10 +103,10 @@ func (m *RouteMonitor) endCall(err error) {
 // startTimer requires m.mutex.
 func (m *RouteMonitor) startTimer() {
 	m.hasResponse = false
-	if m.timer == nil {
-		m.timer = time.AfterFunc(routeCheckInterval, m.checkRoute)
+	if interval := m.view.scaleByProbes(routeCheckInterval); m.timer == nil {
+		m.timer = time.AfterFunc(interval, m.checkRoute)
 	} else {
-		m.timer.Reset(routeCheckInterval)
+		m.timer.Reset(interval)
 	}
 }
 
@@ -107,6 +116,8 @@ func (m *RouteMonitor) checkRoute() {
 		return
 	}
 	defer m.endProbe()
+	m.view.routeProbeCount.Add(1)
+	defer m.view.routeProbeCount.Add(-1)
 	ctx, cancel := context.WithTimeout(m.view.ctx, routeProbeTimeout)
 	var probe sync.WaitGroup
 	defer probe.Wait()
@@ -116,9 +127,9 @@ func (m *RouteMonitor) checkRoute() {
 		_, _ = m.caller.Call(ctx, link.Request{Method: wire.Probe.ID, Target: m.peerID})
 	})
 	// The backoff keeps slow peers that have only this route from costing the servers ten calls a second each.
-	for delay, start := routeCheckInterval, time.Now(); syncutil.Sleep(ctx, max(delay-time.Since(start), routeCheckInterval)); delay = min(2*delay, maxAlternativeInterval) {
+	for delay, start := routeCheckInterval, time.Now(); syncutil.Sleep(ctx, max(delay-time.Since(start), m.view.scaleByProbes(routeCheckInterval))); delay = min(2*delay, maxAlternativeInterval) {
 		start = time.Now()
-		if m.hasCalls() && m.probeAlternatives(ctx) && syncutil.Sleep(ctx, time.Since(start)+stallMargin) {
+		if m.hasCalls() && m.probeAlternatives(ctx) && syncutil.Sleep(ctx, time.Since(start)+m.view.scaleByProbes(stallMargin)) {
 			m.interruptCalls()
 			if m.onStall != nil {
 				m.onStall()

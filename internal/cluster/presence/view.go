@@ -58,6 +58,8 @@ type View struct {
 	localAddress   string
 	getDirectRoute DirectRouteFunc
 	load           loadMonitor
+	// routeProbeCount is the number of routes whose probe is unanswered.
+	routeProbeCount atomic.Int64
 	// ctx ends the probes of routes when the view is closed.
 	ctx    context.Context
 	cancel context.CancelFunc

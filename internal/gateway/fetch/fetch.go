@@ -95,6 +95,7 @@ type Fetcher struct {
 
 	// hedgeDebt is the bytes of hedges that later fetches have not yet earned.
 	hedgeDebt atomic.Int64
+	stalls    stallBudget
 }
 
 // Fetch passes every needed chunk to the sink, or fails with ErrUnavailable or admission.ErrDropped.

@@ -38,9 +38,9 @@ func (t *transfer) hedgeLateChunks(now time.Time) {
 			continue
 		}
 		maxCost := t.predictChunk(index) - minGainSeconds
-		if now.Sub(chunk.requestedAt) > maxRequestAge {
+		if age := now.Sub(chunk.requestedAt); age > maxRequestAge {
 			maxCost = math.Inf(1)
-		} else if maxCost <= 0 {
+		} else if maxCost <= 0 || age < t.graceTime {
 			continue
 		}
 		length := chunks.GetSealedLength(t.File.Size)

@@ -20,6 +20,8 @@ const (
 	// A holder is stalled once its oldest request is late by twice its expected duration plus the delay of its priority.
 	urgentStallDelay   = 300 * time.Millisecond
 	deferredStallDelay = 3 * time.Second
+	// The shared network delay is a lower quartile, and networkDelayFactor times it covers most of the others.
+	networkDelayFactor = 6
 	// responseTimeout is the delay after which a holder that still answers probes has failed.
 	responseTimeout = time.Minute
 
@@ -33,19 +35,27 @@ const (
 	stablePenaltyShare = 1.0 / 32
 )
 
+// estimateHolder predicts a request to peer, which is at index of Holders.
+func (f *File) estimateHolder(peer *health.Peer, index int, now time.Time, timeLeft time.Duration) health.Estimate {
+	estimate := peer.EstimateRead(now, timeLeft)
+	if f.DamagedHolders.Load()&(1<<index) != 0 {
+		estimate.Tier = max(estimate.Tier, health.TierSuspect)
+	} else if index >= f.RecordedCount {
+		estimate.Tier = max(estimate.Tier, health.TierUncertain)
+	}
+	return estimate
+}
+
 // refreshHolders updates each holder's estimate, and predicts when its pending requests end.
 func (t *transfer) refreshHolders(now time.Time) {
-	timeLeft, damagedHolders, stallDelay := t.getTimeLeft(now), t.File.DamagedHolders.Load(), urgentStallDelay
+	timeLeft, stallDelay := t.getTimeLeft(now), urgentStallDelay
 	if timeLeft >= link.DeferredDeadline {
 		stallDelay = deferredStallDelay
 	}
+	t.graceTime = min(max(t.stalls.getGraceTime(now), networkDelayFactor*t.Health.GetNetworkDelay(now)), maxGraceTime)
 	for index := range t.holders {
 		h := &t.holders[index]
-		if h.Estimate = h.peer.EstimateRead(now, timeLeft); damagedHolders&(1<<index) != 0 {
-			h.Tier = max(h.Tier, health.TierSuspect)
-		} else if index >= t.File.RecordedCount {
-			h.Tier = max(h.Tier, health.TierUncertain)
-		}
+		h.Estimate = t.File.estimateHolder(h.peer, index, now, timeLeft)
 		h.isStalled, h.isExpired, h.overdue, h.freeSeconds = false, false, 0, max(h.LatencySeconds, h.BacklogSeconds)
 		if len(h.requests) == 0 {
 			continue
@@ -55,10 +65,14 @@ func (t *transfer) refreshHolders(now time.Time) {
 			r.remainingSeconds, h.overdue, h.freeSeconds = remaining.Seconds(), overdue, max(h.freeSeconds, remaining.Seconds())
 		}
 		oldest := h.requests[0]
+		if now.Sub(oldest.read.StartedAt) < t.graceTime {
+			continue
+		}
 		silence, duration := h.peer.CheckSilence(now, oldest.read.StartedAt), health.ConvertSeconds(h.LatencySeconds+float64(oldest.message.Length)/h.Rate)
 		// A retransmission behind a modem's queue can take longer than any fixed silence, so the session's heartbeats decide.
 		h.isExpired = silence > health.SilenceTimeout && !h.IsOnline || h.overdue > responseTimeout
-		h.isStalled = h.isExpired || silence > h.peer.GetProbeDelay() || h.overdue > 2*duration+stallDelay
+		h.isStalled = h.isExpired || silence > max(h.peer.GetProbeDelay(), t.graceTime) || h.overdue > 2*duration+stallDelay
+		oldest.wasStalled = oldest.wasStalled || h.isStalled
 	}
 }
 
@@ -68,16 +82,6 @@ func (h *holder) isUsable(now time.Time) bool {
 
 func (h *holder) hasRequested(chunkIndex int64) bool {
 	return slices.ContainsFunc(h.requests, func(r *request) bool { return r.chunks.ContainsChunk(chunkIndex) })
-}
-
-// sumCapacity returns the total uplink of the healthy holders, in bytes per second.
-func (t *transfer) sumCapacity() (capacity float64) {
-	for index := range t.holders {
-		if h := &t.holders[index]; h.Tier == health.TierHealthy {
-			capacity += h.Capacity
-		}
-	}
-	return capacity
 }
 
 // selectHolder returns the usable holder of the best tier that delivers length bytes at the lowest cost, or nil.

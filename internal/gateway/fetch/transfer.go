@@ -53,6 +53,8 @@ type transfer struct {
 	successorCount int
 	// description is shared with each request's health.Read.
 	description health.Transfer
+	// graceTime is the age below which a request is repeated only if its deadline is at risk. refreshHolders sets it.
+	graceTime time.Duration
 }
 
 type chunkState struct {
@@ -96,6 +98,7 @@ type request struct {
 	read    health.Read
 	// remainingSeconds is the expected time until the response.
 	remainingSeconds float64
+	wasStalled       bool
 	cancel           context.CancelFunc
 	// sendRequest sets payload and err before the request goes to transfer.results.
 	payload []byte
@@ -173,7 +176,8 @@ func (t *transfer) awaitNextPlan(ctx context.Context, timeout <-chan time.Time, 
 }
 
 // computePlanInterval returns the time until the plan is revised unless a response arrives. Little can change before
-// the first request is due. After that, the interval grows with the time since the last response.
+// the first request is due. After that, the interval grows with the time since the last response, and
+// with the grace time.
 func (t *transfer) computePlanInterval(now time.Time) time.Duration {
 	tail := t.Health.GetTailLatency()
 	untilDue := tail
@@ -186,7 +190,7 @@ func (t *transfer) computePlanInterval(now time.Time) time.Duration {
 			}
 		}
 	}
-	return min(max(untilDue, now.Sub(t.answeredAt)/4, tail/8, minPlanInterval), maxPlanInterval)
+	return min(max(untilDue, now.Sub(t.answeredAt)/4, tail/8, minPlanInterval), maxPlanInterval) + min(t.graceTime/4, maxPlanInterval)
 }
 
 // followSuccessor moves to a newer location if every holder is suspect, or if peers reported this one and the transfer
@@ -273,6 +277,8 @@ func (t *transfer) finishRequest(finished *request) error {
 		return nil
 	}
 	if err == nil {
+		isRepeated := t.getChunk(finished.chunks.First).requestedAt.After(finished.read.StartedAt)
+		t.stalls.recordResponse(now, now.Sub(finished.read.StartedAt), finished.wasStalled && isRepeated)
 		err = t.acceptPayload(now, finished)
 	}
 	t.cancelRequests(func(r *request) bool {

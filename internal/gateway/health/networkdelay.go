@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,20 @@ type networkMeter struct {
 	delays    map[uint64]time.Duration
 	// lastDelay is the previous measurement's. One alone may have the responses that waited for a pause of the host.
 	lastDelay time.Duration
+	result    atomic.Pointer[networkDelay]
+}
+
+type networkDelay struct {
+	delay      time.Duration
+	measuredAt time.Time
+}
+
+// GetNetworkDelay returns the last measurement of the shared delay, or 0 if there is no recent one.
+func (t *Table) GetNetworkDelay(now time.Time) time.Duration {
+	if result := t.network.result.Load(); result != nil && now.Sub(result.measuredAt) < 2*maxMeasurementTime {
+		return result.delay
+	}
+	return 0
 }
 
 // addSample returns the shared delay if the sample completes a measurement.
@@ -41,6 +56,7 @@ func (m *networkMeter) addSample(now time.Time, peerID uint64, delay time.Durati
 	quartile := slices.Sorted(maps.Values(m.delays))[len(m.delays)/4]
 	sharedDelay, m.lastDelay, m.startedAt = min(quartile, m.lastDelay), quartile, now
 	clear(m.delays)
+	m.result.Store(&networkDelay{sharedDelay, now})
 	return sharedDelay, true
 }
 
