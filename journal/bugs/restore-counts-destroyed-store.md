@@ -24,7 +24,7 @@ None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has one of e
 | --- | --- | --- |
 | 2220908, 3241449, 3245136, 6028256 | Every current store is destroyed, and the only other one is retired and needs a snapshot, which [it must not get](store-replacements-in-cold-starts.md). | Start a store at another address. |
 | 3184097, 5011756 | The sole voter's disk is empty. A learner's log makes a second voter, but no current store has that entry, so the learners leave the start to the voter. | `restore`. The simulated operator does not run it, because it also sees a store that was still being filled. |
-| 9024694 | Two of three voters do not recover beside one that cannot send, within the limit of steps. It fails without these fixes too, and its cause was not traced. | Not known |
+| 9024694 | Two of three voters do not recover beside one that cannot send. | [Fixed](cold-start-awaits-retired-first-store.md) |
 
 ## Old histories that a cold start continues
 

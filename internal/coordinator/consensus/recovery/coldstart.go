@@ -122,7 +122,10 @@ func (r reports) listStoreConfigurations(winner reportedLog) []*Configuration {
 		next := replacement.next
 		hasEntry := func(store string) bool { return getLast(r.stores[store].GetConfigurations()).GetIndex() >= next.Index }
 		hasApplied := func(voter string) bool {
-			return r.replicas[voter].GetAppliedEntry().GetIndex() >= next.Index && proto.Equal(r.replicas[voter].Membership, next)
+			// Its configuration is next, or a later one of the same log.
+			return slices.ContainsFunc(winner.configurations, func(applied *Configuration) bool {
+				return applied.GetIndex() >= next.Index && r.replicas[voter].GetAppliedEntry().GetIndex() >= applied.Index && proto.Equal(r.replicas[voter].Membership, applied)
+			})
 		}
 		if !slices.ContainsFunc(next.Stores, hasEntry) && !slices.ContainsFunc(winner.configuration.Voters, hasApplied) {
 			configurations = append(configurations, replacement.previous)

@@ -474,6 +474,7 @@ func TestSimulationOfUnappliedStoreReplacements(t *testing.T) {
 		1073777: "only a voter whose log loses has applied the first store, which is destroyed",
 		1151027: "the only surviving store has its log, and is named only by an earlier pending configuration",
 		1156300: "only a retired store has the entry of a forced change",
+		9024694: "the winner has yet to apply the first store, which is retired, and another voter has applied a later change",
 	} {
 		if err := newWorld(seed, map[string]int{}).run(); err != nil {
 			t.Errorf("seed %d, in which %s: %v", seed, description, err)
@@ -486,12 +487,11 @@ func TestSimulationOfSeedsWithoutProgress(t *testing.T) {
 	for issue, seed := range map[string]uint64{
 		"a retired store is not refilled in place of the destroyed ones": 3245136,
 		"an empty sole voter is not restored by its learners":            3184097,
-		"two voters do not recover beside one that cannot send":          9024694,
 	} {
 		t.Run(issue, func(t *testing.T) {
 			t.Parallel()
 			err := newWorld(seed, map[string]int{}).run()
-			if err != nil && !errors.Is(err, errNoProgress) && !strings.Contains(err.Error(), "did not recover beside") {
+			if err != nil && !errors.Is(err, errNoProgress) {
 				t.Fatal(err)
 			}
 			testutil.ExpectFailure(t, issue, err)
