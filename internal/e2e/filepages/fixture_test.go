@@ -45,7 +45,7 @@ func TestFileBrowser(t *testing.T) {
 		"camera": testUploadOfCameraFiles, "paging": testPagingAndSearch, "video": testDroppedVideoPlays, "tickets": testTickets, "zip": testArchive, "zip64": testLargeArchive,
 		"slow-moves": testMovesShrinkUntilVersionsArriveInTime, "publishing": testMoveAsksBeforePublishing, "targets": testMoveTargets, "outcomes": testUnknownOutcomes,
 		"stale": testStalePage, "replacing": testUploadReplacements, "downloads": testDownloadsKeepBytesOrFail, "direction": testDirectionCharacters,
-		"renamed": testVersionsUnderFormerNames,
+		"renamed": testVersionsUnderFormerNames, "hashing": testBarAdvancesDuringHashing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -186,3 +186,14 @@ func testDroppedVideoPlays(p *page) {
 	p.waitForScript(`document.querySelector("video").ended`)
 	p.expectNoScriptError()
 }
+
+// The page cannot read the file beyond its first chunks.
+func testBarAdvancesDuringHashing(p *page) {
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows()
+	p.evaluateScript(`import("/files/upload.js").then(({ startUpload }) => {
+		const file = { size: 8 << 20, slice: (start, end) => (start < 4 << 20 ? new Blob([new Uint8Array(end - start)]) : { arrayBuffer: () => new Promise(() => {}) }) };
+		startUpload({ max_file_bytes: file.size }, "hashing/", [{ path: "hashing/video", file }]);
+	})`)
+	p.waitForScript(`document.querySelector(".job progress")?.value === 0.25`)
+}

@@ -191,7 +191,13 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d.pressKeys("#resume", kb.Enter)
 	d.WaitForPeersOnline(4)
 
+	// Keys that are typed before the panel has filled its form would be overwritten.
+	d.waitForScript(`(document.getElementById("quota").value = "") === ""`)
 	d.pressKeys("#settings-panel summary", kb.Enter)
+	d.waitForScript(`document.getElementById("quota").value === "2"`)
+	d.pressKeys("#quota", "99999999999"+kb.Enter)
+	d.waitForScript(`document.getElementById("quota").validity.rangeOverflow`)
+	d.pressKeys("#save", "")
 	d.pressKeys("#quota", "99999999"+kb.Enter)
 	d.waitForText("expected at most the size of the disk")
 	d.pressKeys("#updates", " ")
@@ -201,6 +207,9 @@ func TestPagePausesMovesAndShowsProblems(t *testing.T) {
 	d.pressKeys("#quiet-end", quietEnd.Format("0304PM"))
 	d.pressKeys("#quota", "1.5"+kb.Enter)
 	d.waitForText("of 1.5 GB")
+	d.waitForText("Saved.")
+	d.waitForScript(`Boolean(fetch("api/change", { method: "POST", headers: { Authorization: "Bearer " + history.state }, body: '{"quota_bytes": 2500000000}' }))`)
+	d.waitForScript(`document.getElementById("quota").value === "2.5" && !document.getElementById("saved").textContent`)
 	d.pressKeys("#move-panel summary", kb.Enter)
 	d.pressKeys("#destination", d.formatPath(source)+kb.Enter)
 	d.waitForText("already has a peer's files")

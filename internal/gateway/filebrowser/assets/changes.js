@@ -35,7 +35,7 @@ function runOnObjects({ verb, outcome, bucket, isDeleted }, entries, createPlann
     const plans = [];
     for (const object of objects) plans.push(await planChange(object));
     const errors = await applyChanges(bucket, plans.filter((plan) => !(plan instanceof Error)), job.requestOptions);
-    return plans.map((plan) => (plan instanceof Error ? plan : errors.shift() ?? outcome));
+    return plans.map((plan, index) => (plan instanceof Error ? plan : errors.shift() ?? (isDirectory(objects[index].path) ? "" : outcome)));
   });
 }
 

@@ -17,6 +17,7 @@ class Job {
   #unknownCount = 0;
   #denialCount = 0;
   #doneBytes = 0;
+  #hashedBytes = 0;
   #totalBytes;
   #needsEveryTask;
   #summary = createHTML("p", {});
@@ -69,18 +70,18 @@ class Job {
     return counts.map(([outcome, count]) => `${formatCount(count)} ${outcome}`).join(", ");
   }
 
-  // byteCount is negative when an upload starts again.
-  addBytes(byteCount) {
-    this.#doneBytes += byteCount;
-    if (this.#totalBytes) this.#bar.value = this.#doneBytes / this.#totalBytes;
+  // byteCount is negative when an upload starts again. Hashing fills half of the bar, in a job that does it separately.
+  addBytes(byteCount, hashedByteCount = byteCount) {
+    [this.#doneBytes, this.#hashedBytes] = [this.#doneBytes + byteCount, this.#hashedBytes + hashedByteCount];
+    if (this.#totalBytes) this.#bar.value = (this.#doneBytes + this.#hashedBytes) / (2 * this.#totalBytes);
     const bytes = this.#totalBytes && `${formatBytes(this.#doneBytes)} of ${formatBytes(this.#totalBytes)}`;
     this.#summary.textContent = [bytes, this.#describeCounts()].filter(Boolean).join("; ");
   }
 
-  // outcome is a word such as "deleted", or an error.
+  // outcome is a word such as "deleted", or an error. It is empty for a success that is not counted.
   #recordOutcome(task, outcome) {
     if (!(outcome instanceof Error)) {
-      this.#outcomeCounts.set(outcome, (this.#outcomeCounts.get(outcome) ?? 0) + 1);
+      if (outcome) this.#outcomeCounts.set(outcome, (this.#outcomeCounts.get(outcome) ?? 0) + 1);
       [this.#denialCount, this.#announcement.textContent] = [0, ""];
     } else if (outcome.isOutcomeUnknown || !this.#controller.signal.aborted) {
       if (outcome.isOutcomeUnknown) this.#unknownCount++;

@@ -29,11 +29,12 @@ function hashBlocks(state, view) {
   }
 }
 
-// Returns the hash in hexadecimal.
-export async function hashFile(file, signal) {
+// Returns the hash in hexadecimal. onProgress gets the number of hashed bytes.
+export async function hashFile(file, signal, onProgress) {
   const state = Int32Array.from(primes.slice(0, 8), (prime) => getFractionBits(Math.sqrt(prime))), wholeBytes = file.size - (file.size % 64);
   for (let offset = 0; offset < wholeBytes; offset += chunkBytes) {
     signal?.throwIfAborted();
+    onProgress?.(offset);
     hashBlocks(state, new DataView(await file.slice(offset, Math.min(offset + chunkBytes, wholeBytes)).arrayBuffer()));
   }
   const rest = new Uint8Array(await file.slice(wholeBytes).arrayBuffer()), padded = new Uint8Array(rest.length < 56 ? 64 : 128), view = new DataView(padded.buffer);

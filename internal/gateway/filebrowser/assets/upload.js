@@ -34,10 +34,10 @@ async function isConfirmed({ sha256, path }, options) {
   return (await findResource(`/v1/files/${sha256}/confirmation`, { ...options, headers: { "X-Holdfast-Name": encodeURIComponent(path) } }))?.confirmed;
 }
 
-async function uploadFile({ path, file }, { session, mayOverwrite, requestOptions, onProgress }) {
+async function uploadFile({ path, file }, { session, mayOverwrite, requestOptions, onHashProgress, onProgress }) {
   if (isDirectory(path)) return putDirectoryMarker(path, requestOptions).then(() => "kept as an empty folder");
   if (file.size > session.max_file_bytes) throw new Error(`it has ${formatBytes(file.size)}; the limit is ${formatBytes(session.max_file_bytes)}`);
-  const stored = session.may_read && await findStoredObject(path, requestOptions), sha256 = await hashFile(file, requestOptions.signal);
+  const stored = session.may_read && await findStoredObject(path, requestOptions), sha256 = await hashFile(file, requestOptions.signal, onHashProgress);
   if (stored && stored.sha256 !== sha256 && !mayOverwrite) throw Object.assign(new Error("the name exists with different content"), { code: "conflict" });
   if (stored?.sha256 === sha256 && await isConfirmed(stored, requestOptions)) return "already stored";
   await putObject(stored?.path ?? path, {
@@ -70,11 +70,15 @@ export async function startUpload(session, directory, uploads, { mayOverwrite = 
   const repeatedUploads = findRepeatedUploads(uploads);
   if (note) job.addNote(note);
   await job.runTasks(uploads.values(), async (upload) => {
-    let sentBytes = 0;
-    const onProgress = (byteCount) => { job.addBytes(byteCount - sentBytes); sentBytes = byteCount; };
+    let sentBytes = 0, hashedBytes = 0;
+    const onProgress = (sentCount, hashedCount = upload.file.size) => {
+      job.addBytes(sentCount - sentBytes, hashedCount - hashedBytes);
+      [sentBytes, hashedBytes] = [sentCount, hashedCount];
+    };
+    const onHashProgress = (byteCount) => onProgress(0, byteCount);
     try {
       if (repeatedUploads.has(upload)) throw new Error("another file of this upload has the same name; rename this one, or upload it to another folder");
-      return await uploadFile({ ...upload, path: await respellPath(upload.path) }, { session, mayOverwrite, requestOptions: job.requestOptions, onProgress });
+      return await uploadFile({ ...upload, path: await respellPath(upload.path) }, { session, mayOverwrite, requestOptions: job.requestOptions, onHashProgress, onProgress });
     } catch (error) {
       if (error.code === "conflict") conflicts.push(upload);
       throw error;

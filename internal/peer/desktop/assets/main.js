@@ -10,6 +10,8 @@ const token = history.state;
 
 // view is null once the program has gone. savedLimits are the form's values when it was last filled or saved.
 let view, savedLimits, screen, latestRequest = 0;
+// filledSettings describes the view from which the form was last filled.
+let filledSettings, savedLogin;
 
 async function callAPI(name, parameters = {}) {
   const response = await fetch(`api/${name}`, { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(parameters) });
@@ -40,6 +42,19 @@ function enableLimitInputs() {
   getElement("quota").required = screen === "join" || view?.status?.quota_bytes > 0;
 }
 
+const describeSettings = ({ status, has_login_item: hasLoginItem }) =>
+  JSON.stringify([status.quota_bytes, status.monthly_traffic_bytes, status.quiet_hours, status.declines_updates, hasLoginItem]);
+
+const hasUnsavedLimits = () => Object.keys(selectChangedLimits(readLimits())).length > 0 || getElement("login").checked !== savedLogin;
+
+// An open form takes the changes from elsewhere, unless it has edits of its own.
+function followSettings() {
+  if (!getElement("settings-panel").open || describeSettings(view) === filledSettings || hasUnsavedLimits()) return;
+  const previous = JSON.stringify([savedLimits, savedLogin]);
+  fillLimits(view);
+  if (JSON.stringify([savedLimits, savedLogin]) !== previous) setText("saved", "");
+}
+
 function fillLimits({ status, has_login_item: hasLoginItem }) {
   getElement("quota").value = status.quota_bytes / bytesPerGB || "";
   getElement(status.monthly_traffic_bytes ? "has-cap" : "no-cap").checked = true;
@@ -52,7 +67,7 @@ function fillLimits({ status, has_login_item: hasLoginItem }) {
   setText("quiet-note", periods.length > 1 ? `A change here replaces all of ${status.quiet_hours}.` : "");
   getElement("login").checked = hasLoginItem;
   getElement("updates").checked = !status.declines_updates;
-  savedLimits = readLimits();
+  [savedLimits, savedLogin, filledSettings] = [readLimits(), hasLoginItem, describeSettings(view)];
   enableLimitInputs();
 }
 
@@ -111,6 +126,7 @@ function showView() {
   setText("version", describeVersion(view?.status));
   setText("link-path", view?.link_path ?? "");
   if (screen === "peer") showPeer(view.status);
+  if (screen === "peer") followSettings();
   if (screen === "join" && previousScreen !== screen) prepareJoin();
   if (screen === "peer" && getElement("limits").parentElement.id !== "settings") getElement("settings").prepend(getElement("limits"));
   // The keyboard's focus must not stay on an element that is gone.
@@ -155,11 +171,12 @@ handleSubmit("join", async (button) => {
 });
 
 handleSubmit("settings", async () => {
-  const limits = readLimits();
+  const limits = readLimits(), startsAtLogin = getElement("login").checked;
   // Only changes are sent, so that the form does not undo what it cannot show.
   await callAPI("change", selectChangedLimits(limits));
   savedLimits = limits;
-  await callAPI("login-item", getElement("login").checked);
+  await callAPI("login-item", startsAtLogin);
+  savedLogin = startsAtLogin;
   setText("saved", "Saved.");
 });
 
