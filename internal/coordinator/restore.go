@@ -128,5 +128,8 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Prepar
 			return err
 		}
 	}
+	if err := catalog.UndoLostMoves(batch, request.LastVersionIds, getLossTime(request)); err != nil {
+		return err
+	}
 	return catalog.RestoreShard(batch, request.Directory.Epoch, getLossTime(request))
 }

@@ -14,5 +14,5 @@ Ballots decide, and not the chain's hashes, because two sources rarely share a s
 
 **Cost.** A backup of an earlier release needs `--only-from` if any server has a history. A coordinator's history is now copied through `TMPDIR`, as a store's is.
 
-**Not fixed.** Entries have no times, so the last known time of a coordinator's history is still that of its last observation of the peers. Without a backup, shards from servers that lag differently can lose both names of an object
-that was moved between their last known times.
+**Not fixed.** Entries have no times, so the last known time of a coordinator's history is still that of its last observation of the peers.
+[Lost moves](accepted-loss-loses-both-names.md) were fixed later.

@@ -11,7 +11,7 @@ The command repeats the moves that the quota refused, once its first four reques
 
 **Tests.** `TestAbandonedMoveIsFinishedInBackground`, `TestPurgeAfterAbandonedMoveRemovesContent` and `TestRefusedMovesAreRetriedAfterLeadingRequests`.
 
-**Cost.** A move writes and removes one more row, in its existing commits. A purge of a name or a version takes one more read, and one for each shard if the name was written in the last 10 minutes. An unavailable shard delays it by up to 1 s.
+**Cost.** A move writes and removes one more row, in its existing commits. A purge of a name or a version takes one more read, and one for each shard if the name was written in the last 10 minutes.
 
-**What remains.** A purge that cannot reach the source's shard within 1 s proceeds. If it comes before the background step, it counts as
-[concurrent with the move](move-outlived-its-destination.md), and the source stays retained.
+**Second fix.** A purge that could not reach the source's shard within 1 s proceeded. It then counted as [concurrent with the move](move-outlived-its-destination.md), and the source stayed retained.
+Such a purge now gets 503 and changes nothing (`TestPurgeWaitsForShardThatMayHavePendingMove`). A shard can be away for over 10 minutes, so the purge of an older name needs one pass over all shards too, which then serves all names of that age at that gateway.

@@ -1,9 +1,11 @@
-# A purge unlists a deleted key whose earlier version was consumed (open)
+# A purge unlisted a deleted key whose earlier version was consumed
 
-**Found by** a model tester. In a full bucket, an undelete [consumed a deleted key's version](undelete-consumed-other-key.md). The key was uploaded and deleted again, and that later version was purged. `undelete -r` then skips the key. `undelete NAME` restores it.
+**Found by** a model tester. In a full bucket, an undelete [consumed a deleted key's version](undelete-consumed-other-key.md). The key was uploaded and deleted again, and that later version was purged. `undelete -r` then skipped the key.
 
-**Cause.** `listDeletedKey` considers only retained versions, not the history records that keep their order.
+**Cause.** `listDeletedKey` considered only retained versions, not the history records that keep their order.
 
-**Fix.** None was attempted, for lack of time before the release.
+**Fix.** It takes the later of both, also after an expiry, the end of another history record, or the removal of the object by its version ID.
 
-**Test.** `TestKeyWithConsumedVersionStaysListedAfterPurgeOfLaterVersion`, expected to fail.
+**Test.** `TestKeyWithConsumedVersionStaysListedAfterPurgeOfLaterVersion`.
+
+**Cost.** Those commands also scan the key's history records.

@@ -12,3 +12,4 @@ committed, because that group's latest history may be in the prepared replicas a
 **Tests.** `TestChangedChoiceAfterPartialCommitKeepsChosenHistory` and `TestChangedChoiceAfterPartialCommitMustCoverPreparedGroups`.
 
 **Cost.** One more replay of the root group in such a run. A dry run cannot read prepared replicas, so it only warns of the commit that the run would complete.
+At first it then named an older source for a group that no coordinator had committed. It now exits with 6 in that case, which the second test checks.

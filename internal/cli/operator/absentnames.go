@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -23,6 +24,8 @@ import (
 type AbsentName struct {
 	Name   string `json:"name"`
 	SHA256 string `json:"sha256"`
+	// destination is the result of catalog.FindMoveDestination.
+	destination *wire.VersionName
 }
 
 // objectSpool has the objects of some of a backup's shards in temporary files, because the backup mixes the shards' chunks.
@@ -31,8 +34,8 @@ type objectSpool struct {
 	paths     map[uint32]string
 }
 
-// spoolObjects reads the backup only if there are groupIDs. The caller must call Close.
-func spoolObjects(backup *Backup, groupIDs []uint32) (*objectSpool, error) {
+// spoolObjects reads the backup only if there are groupIDs, and then passes every chunk to visit. The caller must call Close.
+func spoolObjects(backup *Backup, groupIDs []uint32, visit func(*wire.StateChunk) error) (*objectSpool, error) {
 	directory, err := os.MkdirTemp("", "holdfast-restore-")
 	if err != nil {
 		return nil, err
@@ -42,7 +45,7 @@ func spoolObjects(backup *Backup, groupIDs []uint32) (*objectSpool, error) {
 		spool.paths[groupID] = filepath.Join(directory, strconv.Itoa(int(groupID)))
 	}
 	if len(groupIDs) > 0 {
-		if err := backup.ReadChunks(spool.appendChunk); err != nil {
+		if err := backup.ReadChunks(func(chunk *wire.StateChunk) error { return errors.Join(spool.appendChunk(chunk), visit(chunk)) }); err != nil {
 			return nil, errors.Join(err, spool.Close())
 		}
 	}
@@ -72,7 +75,7 @@ func (s *objectSpool) appendChunk(chunk *wire.StateChunk) error {
 }
 
 // findAbsentNames passes each of a group's spooled objects that state lacks to visit.
-func (s *objectSpool) findAbsentNames(groupID uint32, state pebble.Reader, visit func(AbsentName)) error {
+func (s *objectSpool) findAbsentNames(groupID uint32, state *pebble.DB, visit func(AbsentName)) error {
 	if s.paths[groupID] == "" {
 		return nil
 	}
@@ -92,8 +95,9 @@ func (s *objectSpool) findAbsentNames(groupID uint32, state pebble.Reader, visit
 		if err := proto.Unmarshal(value, object); err != nil {
 			return fmt.Errorf("decode the backup's record of %q: %w", describeName(key), err)
 		}
-		visit(AbsentName{describeName(key), hex.EncodeToString(object.Sha256)})
-		return nil
+		destination, err := catalog.FindMoveDestination(state, wire.ParseRecordKey(key))
+		visit(AbsentName{describeName(key), hex.EncodeToString(object.Sha256), destination})
+		return err
 	}
 	for reader := bufio.NewReader(file); ; {
 		objects := &wire.StateChunk{}

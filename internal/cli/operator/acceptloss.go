@@ -41,10 +41,14 @@ type lossAcceptance struct {
 	// histories has the chosen history of each group, by group ID.
 	histories []history
 	buckets   bucketCollector
+	// lastVersionIDs is complete once the groups are staged.
+	lastVersionIDs catalog.LastVersionIDs
 
-	// reportMutex guards report while the groups are staged.
+	// reportMutex guards report and movedNames while the groups are staged.
 	reportMutex sync.Mutex
 	report      RestoreReport
+	// movedNames are the absent names that return if their move is lost.
+	movedNames []AbsentName
 }
 
 // earlierLoss describes the accepted loss with which the root group's latest history begins. The zero value stands for none.
@@ -137,6 +141,9 @@ func (a *lossAcceptance) commitInterruptedEpoch(ctx context.Context) (commitCoun
 			return 0, a.checkAbandonedEpoch(status.PreparedEpoch)
 		}
 		if a.IsDryRun {
+			if err := a.stateQuery.checkEpochIsReadable(status.PreparedEpoch); err != nil {
+				return 0, err
+			}
 			a.logger.Warn("without --dry-run, the replicas of the interrupted run first replace this coordinator's histories", "address", address)
 			continue
 		}
@@ -254,6 +261,7 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	a.report.ClosedBuckets = a.buckets.closedNames
 	directory := a.report.Directory
 	request := &wire.PrepareRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli(), Buckets: a.buckets.listCorrections()}
+	request.LastVersionIds = a.lastVersionIDs
 	request.LostTerm, request.LostIndex = a.stateQuery.findHighestPosition()
 	for _, found := range a.histories {
 		if found.Source != SourceNothing {

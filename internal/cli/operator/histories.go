@@ -134,18 +134,32 @@ func (a *lossAcceptance) chooseHistory(ctx context.Context, groupID uint32) (his
 	return a.findCompleteHistory(ctx, sortHistories(append(servers, *saved)))
 }
 
+func (v *stateQuery) countGroups() (groupCount uint32) {
+	for _, status := range v.coordinators {
+		groupCount = max(groupCount, status.GroupCount)
+	}
+	return groupCount
+}
+
+// checkEpochIsReadable refuses a dry run that would miss a history, because it cannot read the prepared replicas of a partly committed epoch.
+func (v *stateQuery) checkEpochIsReadable(epoch uint32) error {
+	for groupID := range v.countGroups() {
+		if !v.hasReplicaOfEpoch(groupID, epoch) {
+			return link.Errorf(link.CodeConflict, "a dry run cannot name the source of group %d, whose latest history is in the replicas that an "+
+				"interrupted run has prepared; omit --dry-run to complete that run", groupID)
+		}
+	}
+	return nil
+}
+
 // checkAbandonedEpoch refuses to discard the prepared replicas of a partly committed epoch, unless each group is chosen or has begun in it.
 // AnyServer does not choose between that epoch's history and one that it was to replace.
 func (a *lossAcceptance) checkAbandonedEpoch(epoch uint32) error {
 	if index := slices.Index(a.OnlySources, SourceBackup); a.BackupFile != nil && index >= 0 && !slices.Contains(a.OnlySources[:index], AnyServer) {
 		return nil
 	}
-	var groupCount uint32
-	for _, status := range a.stateQuery.coordinators {
-		groupCount = max(groupCount, status.GroupCount)
-	}
 	isChosen := func(server history) bool { return slices.Contains(a.OnlySources, server.Address) }
-	for groupID := range groupCount {
+	for groupID := range a.stateQuery.countGroups() {
 		servers := a.stateQuery.listHistories(groupID)
 		if slices.ContainsFunc(servers, isChosen) {
 			continue

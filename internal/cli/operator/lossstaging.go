@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -32,7 +34,8 @@ func (a *lossAcceptance) stageGroups(ctx context.Context) error {
 		}
 		usesBackup = usesBackup || found.Source == SourceBackup
 	}
-	saved, err := spoolObjects(a.BackupFile, comparedIDs)
+	a.lastVersionIDs = make(catalog.LastVersionIDs, a.report.Directory.Settings.ShardCount)
+	saved, err := spoolObjects(a.BackupFile, comparedIDs, a.collectBackupVersionID)
 	if err != nil {
 		return err
 	}
@@ -40,10 +43,28 @@ func (a *lossAcceptance) stageGroups(ctx context.Context) error {
 	err = visitConcurrently(ctx, uint32(len(a.histories)), min(runtime.GOMAXPROCS(0), maxReplayedGroups), func(ctx context.Context, groupID uint32) error {
 		return a.stageServerHistory(ctx, a.histories[groupID], saved)
 	})
-	if err != nil || a.IsDryRun || !usesBackup {
+	if err != nil {
 		return err
 	}
+	for _, name := range a.movedNames {
+		if !a.lastVersionIDs.IsLost(name.destination) {
+			a.reportAbsentName(name)
+		}
+	}
+	if a.IsDryRun || !usesBackup {
+		return nil
+	}
 	return a.stageBackup(ctx)
+}
+
+// collectBackupVersionID takes any chunk of the backup.
+func (a *lossAcceptance) collectBackupVersionID(chunk *wire.StateChunk) error {
+	if chunk.GroupId == wire.RootGroup || int(chunk.GroupId) >= len(a.histories) || a.histories[chunk.GroupId].Source != SourceBackup {
+		return nil
+	}
+	return consensus.DecodeRecords(chunk.Records, func(key, value []byte) error {
+		return a.lastVersionIDs.AddRecord(wire.GetGroupShard(chunk.GroupId), key, value)
+	})
 }
 
 // stageServerHistory omits the backup, which is read once for all its groups.
@@ -58,7 +79,10 @@ func (a *lossAcceptance) stageServerHistory(ctx context.Context, found history, 
 	if err != nil {
 		return err
 	}
-	if err = saved.findAbsentNames(found.GroupID, replayed.db, a.reportAbsentName); err == nil && !a.IsDryRun {
+	if found.GroupID != wire.RootGroup {
+		err = errors.Join(a.lastVersionIDs.AddShard(wire.GetGroupShard(found.GroupID), replayed.db), saved.findAbsentNames(found.GroupID, replayed.db, a.addAbsentName))
+	}
+	if err == nil && !a.IsDryRun {
 		err = replayed.exportChunks(found.GroupID, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) })
 	}
 	return errors.Join(err, replayed.Close())
@@ -77,11 +101,19 @@ func (a *lossAcceptance) replayHistory(ctx context.Context, found history) (repl
 	return replayed, nil
 }
 
+func (a *lossAcceptance) addAbsentName(name AbsentName) {
+	a.reportMutex.Lock()
+	defer a.reportMutex.Unlock()
+	if name.destination == nil {
+		a.reportAbsentName(name)
+	} else {
+		a.movedNames = append(a.movedNames, name)
+	}
+}
+
 // reportAbsentName logs every name, because the report has only the first.
 func (a *lossAcceptance) reportAbsentName(name AbsentName) {
 	a.logger.Warn("the backup has a name that the chosen history lacks", "name", name.Name, "sha256", name.SHA256)
-	a.reportMutex.Lock()
-	defer a.reportMutex.Unlock()
 	if a.report.AbsentNameCount++; a.report.AbsentNameCount <= maxListedNames {
 		a.report.FirstAbsentNames = append(a.report.FirstAbsentNames, name)
 	}
@@ -99,7 +131,7 @@ func (a *lossAcceptance) stageBackup(ctx context.Context) error {
 		queues[group.GroupID] = queue
 		senders.Go(func() error {
 			for chunk := range queue {
-				if err := a.stageChunk(ctx, chunk); err != nil {
+				if err := errors.Join(a.collectBackupVersionID(chunk), a.stageChunk(ctx, chunk)); err != nil {
 					return err
 				}
 			}

@@ -24,17 +24,21 @@ func (b *Batch) PlanUndeletesAsOf(ctx context.Context, name, prefix client.Name,
 			change.BulkChange, isBarrier = client.BulkChange{Action: client.ActionUndelete, Key: key, AsOf: asOf, Overwrite: true, IsDryRun: b.options.IsDryRun}, false
 			return yield(change, nil)
 		}
-		for _, records := range []iter.Seq2[client.Version, error]{versions, history} {
-			for record, err := range records {
+		// Under a quota, a moved key fits only once the key that it was moved onto is restored. And a key that was moved within the
+		// bucket may need no space, but uses any that is free, so it follows those that were moved out.
+		for _, phase := range []struct {
+			records              iter.Seq2[client.Version, error]
+			hasSuccessorInBucket bool
+		}{{versions, false}, {history, false}, {history, true}} {
+			for record, err := range phase.records {
 				if err != nil {
 					yield(Change{}, err)
 					return
 				}
-				if record.WasCurrentAt(asOf) && !planKey(record.Key) {
+				if record.HasSuccessorInBucket == phase.hasSuccessorInBucket && record.WasCurrentAt(asOf) && !planKey(record.Key) {
 					return
 				}
 			}
-			// Under a quota, a moved key fits only once the key that it was moved onto is restored.
 			isBarrier = true
 		}
 		changedKeys, err := b.listChangedKeys(ctx, name, prefix, asOf)

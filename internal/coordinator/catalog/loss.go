@@ -32,8 +32,7 @@ func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
 
 // RestoreShard moves the shard state in an indexed batch, from a backup or from SeedShard, to a new epoch.
 func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) error {
-	t := &shardTransaction{transaction: transaction{batch: batch}, meta: &catalogpb.ShardMeta{}}
-	t.read(makeKey(prefixMeta), t.meta)
+	t := openRestoreTransaction(batch)
 	if err := checkFormatVersion(t.meta.FormatVersion); err != nil {
 		return err
 	}

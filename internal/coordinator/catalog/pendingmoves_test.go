@@ -7,10 +7,10 @@ import (
 )
 
 // deleteMoveSource returns the marker of the delete, and the FinishMove of a gateway that then sees the destination.
-func (s *fencedShard) deleteMoveSource() (markerID uint64, command *wire.FinishMove) {
+func (s *fencedShard) deleteMoveSource(destination *wire.VersionName) (markerID uint64, command *wire.FinishMove) {
 	source, move := s.readCurrentObject(), &wire.PendingMove{}
 	markerID = s.changeAt(100, 0, func(change *wire.ChangeName) {
-		change.PendingMove = &wire.PendingMove{Consumption: &wire.ConsumeVersion{FileId: source.FileId, Reference: source.Reference}}
+		change.PendingMove = &wire.PendingMove{Destination: destination, Consumption: &wire.ConsumeVersion{FileId: source.FileId, Reference: source.Reference, Successor: destination}}
 	}).VersionId
 	s.readInto(makePendingMoveKey(source.Reference), move)
 	return markerID, &wire.FinishMove{Reference: source.Reference, ObservedId: move.Consumption.ObservedId, HasContentHolder: true}
@@ -27,10 +27,10 @@ func TestLateFinishMoveLeavesSecondMoveOfRestoredSource(t *testing.T) {
 			}
 		}
 		shard.changeAt(100, 1, nil)
-		markerID, first := shard.deleteMoveSource()
+		markerID, first := shard.deleteMoveSource(nil)
 		first.HasContentHolder = hasContentHolder
 		shard.changeAt(100, 0, func(change *wire.ChangeName) { change.RemovedVersionId = &markerID })
-		_, second := shard.deleteMoveSource()
+		_, second := shard.deleteMoveSource(nil)
 		finishMove(first, 1)
 		finishMove(second, 0)
 	}

@@ -41,28 +41,48 @@ func (t *shardTransaction) expireHistory(expiryKey []byte, name *wire.VersionNam
 	t.meta.Versions.HistoryCount--
 }
 
+// visitHistory calls visit, which may remove the record, for each of a key's history records, the latest first.
+func (t *shardTransaction) visitHistory(bucket, key string, visit func(recordKey []byte, record *wire.ObjectRecord)) {
+	request := &wire.ScanNamesRequest{Prefix: wire.MakeHistoryPrefix(bucket, key), Limit: maxScanEntries}
+	for isTruncated := t.meta.Versions.GetHistoryCount() > 0; isTruncated && t.err == nil; {
+		page, err := ScanNames(t.batch, request)
+		t.fail(err)
+		for index, recordKey := range page.Keys {
+			record := &wire.ObjectRecord{}
+			t.fail(proto.Unmarshal(page.Values[index], record))
+			visit(recordKey, record)
+			request.Start = append(recordKey, 0)
+		}
+		isTruncated = page.IsTruncated
+	}
+}
+
+// findLatestHistory returns the selected history record of a key's latest version after earlier, or nil. earlier may be nil.
+func (t *shardTransaction) findLatestHistory(bucket, key string, earlier *wire.ObjectRecord, isSelected func(*wire.ObjectRecord) bool) (latest *wire.ObjectRecord) {
+	t.visitHistory(bucket, key, func(_ []byte, record *wire.ObjectRecord) {
+		if isSelected(record) && (earlier == nil || record.VersionId > earlier.VersionId) {
+			earlier, latest = record, record
+		}
+	})
+	return latest
+}
+
 // purgeHistory removes a key's history records of one version, or all of them for nil.
 func (t *shardTransaction) purgeHistory(bucket, key string, versionID *uint64) {
 	if t.meta.Versions.GetHistoryCount() == 0 {
 		return
 	}
-	t.unlistHistory(bucket, key, func(record *wire.ObjectRecord) bool { return versionID == nil || record.VersionId == *versionID })
-	request := &wire.ScanNamesRequest{Prefix: wire.MakeHistoryPrefix(bucket, key), Limit: maxScanEntries}
-	for isTruncated := true; isTruncated && t.err == nil; {
-		page, err := ScanNames(t.batch, request)
-		if t.fail(err); page.IsTruncated && versionID == nil {
-			t.fail(t.batch.DeleteRange(request.Prefix, wire.ComputePrefixEnd(request.Prefix), nil))
-			return
-		}
-		for index, recordKey := range page.Keys {
-			record := &wire.ObjectRecord{}
-			if t.fail(proto.Unmarshal(page.Values[index], record)); versionID == nil || record.VersionId == *versionID {
+	isPurged := func(record *wire.ObjectRecord) bool { return versionID == nil || record.VersionId == *versionID }
+	if prefix := wire.MakeHistoryPrefix(bucket, key); versionID == nil && t.scanNames(prefix, maxScanEntries).IsTruncated {
+		t.fail(t.batch.DeleteRange(prefix, wire.ComputePrefixEnd(prefix), nil))
+	} else {
+		t.visitHistory(bucket, key, func(recordKey []byte, record *wire.ObjectRecord) {
+			if isPurged(record) {
 				t.remove(recordKey)
 			}
-			request.Start = append(recordKey, 0)
-		}
-		isTruncated = page.IsTruncated
+		})
 	}
+	t.unlistHistory(bucket, key, isPurged)
 }
 
 // consumeVersion replaces an existing retained version by a history record, or by nothing if command.Successor is nil.

@@ -3,11 +3,14 @@
 package namechanges
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -79,4 +82,37 @@ func TestPurgeAfterAbandonedMoveRemovesContent(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// partitionedCluster reaches every group but one.
+type partitionedCluster struct {
+	gateway.Cluster
+	groupID uint32
+}
+
+func (p partitionedCluster) GetLeader(groupID uint32) link.Caller {
+	if groupID != p.groupID {
+		return p.Cluster.GetLeader(groupID)
+	}
+	return link.CallerFunc(func(context.Context, link.Request) (link.Response, error) { return link.Response{}, errPartitioned })
+}
+
+func TestPurgeWaitsForShardThatMayHavePendingMove(t *testing.T) {
+	c, name := startCluster(t), names.Name{Bucket: bucket, Key: "destination"}
+	c.putObject(name.Key, makeContent())
+	shardCount := c.Client().GetDirectory().Settings.ShardCount
+	store := c.openStore(partitionedCluster{c.Client(), wire.GetShardGroup((wire.GetNameShard(bucket, name.Key, shardCount) + 1) % shardCount)})
+	object, err := store.Stat(t.Context(), name)
+	c.Require(err)
+	c.deleteObject(name.Key)
+	_, removeErr := store.RemoveVersion(t.Context(), name, object.VersionId)
+	for method, err := range map[string]error{
+		"RemoveVersion": removeErr, "PurgeVersion": store.PurgeVersion(t.Context(), name, object.VersionId), "Purge": store.Purge(t.Context(), name),
+	} {
+		if !errors.Is(err, gateway.ErrUnavailable) {
+			t.Errorf("%s returned %v; expected gateway.ErrUnavailable", method, err)
+		}
+	}
+	_, err = store.StatVersion(t.Context(), name, &object.VersionId)
+	c.Require(err)
 }

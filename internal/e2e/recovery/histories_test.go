@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -102,7 +101,7 @@ func TestMixedHistoriesNeedChoiceAndListAbsentNames(t *testing.T) {
 	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", backupPath)
 	result := c.AcceptLoss(backupPath, "--only-from", c.getAddresses(c.coordinators...)[0])
 	if c.requireSources(result, operator.SourceBackup, operator.SourceCoordinator); len(result.AbsentNames) == 0 {
-		t.Fatal("no name is listed; expected those that were moved away from shard 1")
+		t.Fatal("no name is listed; expected those that were moved within shard 1")
 	}
 	c.startPeers()
 	for key, content := range contents {
@@ -113,6 +112,7 @@ func TestMixedHistoriesNeedChoiceAndListAbsentNames(t *testing.T) {
 		}
 		c.RequireStatus(http.StatusNotFound, http.MethodGet, getObjectPath(key), nil)
 		c.requireContent("/v1/files/"+result.AbsentNames[index].SHA256, content)
+		c.requireContent(getObjectPath("moved-"+key), content)
 	}
 	if listing := c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/later", nil).Body; !strings.Contains(string(listing), "object-") {
 		t.Fatalf("the listing is %s; expected the objects of shard 1", listing)
@@ -229,11 +229,7 @@ func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
 
 	c.requireSources(c.AcceptLoss(), operator.SourceCoordinator)
 	c.startPeers()
-	symptom := errors.New("the object has neither its former nor its new name")
-	for _, key := range []string{source, destination} {
-		if c.WaitForAnswer(0, http.MethodHead, getObjectPath(key), nil).StatusCode != http.StatusNotFound {
-			symptom = nil
-		}
-	}
-	testutil.ExpectIntermittentFailure(t, "an accepted loss without a backup can lose both names of a moved object", symptom)
+	c.requireContent(getObjectPath(source), content)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover")
+	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
 }

@@ -74,6 +74,7 @@ func TestChangedChoiceAfterPartialCommitMustCoverPreparedGroups(t *testing.T) {
 	contents, addresses := c.putObjects(namedContents{}, 12), c.getAddresses(c.coordinators...)
 	c.commitOnFirstCoordinator(operator.LossOptions{RestoreOptions: makeRestoreOptions(addresses)})
 	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", "--only-from", addresses[1])
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", "--dry-run")
 	c.AcceptLoss()
 	c.startPeers()
 	c.requireObjects(contents)

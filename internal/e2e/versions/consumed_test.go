@@ -4,14 +4,12 @@ package versions
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
 
 func TestRepeatedUndeleteUnderQuotaKeepsRestoredVersion(t *testing.T) {
@@ -42,15 +40,29 @@ func TestKeyWithConsumedVersionStaysListedAfterPurgeOfLaterVersion(t *testing.T)
 	c.Require(json.Unmarshal(c.RequireStatus(http.StatusOK, http.MethodPut, makePath("objects", "family/album"), []byte("later")).Body, &later))
 	c.deleteObject("family/album")
 	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "--version", later.VersionID, "family/album")
-	var summary transfer.Summary
-	c.Require(json.Unmarshal(c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--json", "family"), &summary))
-	var symptom error
-	if summary.DoneCount == 0 {
-		symptom = errors.New("undelete -r skipped family/album")
-		c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/album")
-	}
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "family")
 	c.requireContent("family/album", content)
-	testutil.ExpectFailure(t, "the purge of a later version unlists a deleted key whose earlier version was consumed", symptom)
+}
+
+func TestRecursiveUndeleteRestoresKeysThatNeedSpaceFirst(t *testing.T) {
+	c, contents := startCluster(t, nil), map[string][]byte{}
+	for index := range 8 {
+		for _, directory := range []string{"inbox", "videos"} {
+			name := fmt.Sprintf("family/%s/%d", directory, index)
+			contents[name] = c.putNewContent(name)
+		}
+	}
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/other", nil)
+	c.setQuota("family", 16000)
+	asOf := markTime()
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "family/inbox", "family/album")
+	c.RequireCommand(cliutil.ExitSuccess, "rm", "-r", "family/album")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "family/videos", "other/videos")
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--as-of", asOf, "family")
+	for name, content := range contents {
+		c.requireContent(name, content)
+	}
+	c.requireUsage("family", 16000)
 }
 
 func TestUndeleteKeepsFreeSpaceForKeysThatNeedIt(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
@@ -119,18 +118,16 @@ func TestDeleteByHashThatRacesWithNewNameIsAtomic(t *testing.T) {
 }
 
 func TestRetryOfUploadSucceedsAfterItsBucketWasDeleted(t *testing.T) {
-	c, content, path := startCluster(t, nil), makeContent(), makePath("objects", "family/photo")
-	key := []string{"Idempotency-Key", computeHash(content)}
-	c.RequireStatus(http.StatusOK, http.MethodPut, path, content, key...)
-	c.deleteObject("family/photo")
-	c.RequireStatus(http.StatusNoContent, http.MethodDelete, "/v1/buckets/family", nil)
-	var symptom error
-	switch retry := c.WaitForAnswer(0, http.MethodPut, path, content, key...); retry.StatusCode {
-	case http.StatusOK:
-	case http.StatusNotFound:
-		symptom = fmt.Errorf("the retry of an applied upload has status 404: %s", retry.Body)
-	default:
-		t.Fatalf("the retry has status %d: %s", retry.StatusCode, retry.Body)
+	c, content := startCluster(t, nil), makeContent()
+	sendRequests := func(status int, idempotencyKey string) {
+		t.Helper()
+		c.RequireStatus(status, http.MethodPut, makePath("objects", "family/photo"), content, "Idempotency-Key", idempotencyKey)
+		c.RequireStatus(status, http.MethodPut, makePath("objects", "family/moved")+"?move_from=family/photo", nil, "Idempotency-Key", idempotencyKey)
 	}
-	testutil.ExpectFailure(t, "the retry of an upload gets 404 if its bucket was deleted since", symptom)
+	sendRequests(http.StatusOK, "first")
+	c.deleteObject("family/moved")
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, "/v1/buckets/family", nil)
+	sendRequests(http.StatusOK, "first")
+	sendRequests(http.StatusNotFound, "second")
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/family", nil)
 }

@@ -16,6 +16,8 @@ type Actor struct {
 	// IdempotencyKey is the value that all attempts of the request share. It is random if the client sent none, because
 	// the gateway too repeats a change whose result it has not received.
 	IdempotencyKey string
+	// MayBeRetry is true if the client sent IdempotencyKey.
+	MayBeRetry bool
 	// ReplacedVersion lists the only versions that the request may destroy, or empty if it may destroy any.
 	ReplacedVersion string
 	// ArrivedAt is when the gateway had the request's header.
@@ -28,9 +30,10 @@ type actorKey struct{}
 // NewActorContext returns ctx with the Actor of request.
 func NewActorContext(ctx context.Context, request *http.Request, credential *Credential, requestID string) context.Context {
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
-	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"), rand.Text())
+	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
 	return WithActor(ctx, &Actor{
-		Credential: credential, IdempotencyKey: key, ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
+		Credential: credential, IdempotencyKey: cmp.Or(key, rand.Text()), MayBeRetry: key != "",
+		ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
 	})
 }
 

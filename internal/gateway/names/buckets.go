@@ -120,6 +120,12 @@ func (s *Store) CheckName(ctx context.Context, name Name) error {
 	}
 	if err == nil {
 		s.knownBuckets.Store(name.Bucket, struct{}{})
+	} else if actor := auth.GetActor(ctx); actor != nil && actor.MayBeRetry && errors.Is(err, ErrNoBucket) {
+		// An earlier attempt may have succeeded before the bucket was deleted. Its request key needs the body.
+		var record *wire.BucketRecord
+		if record, _, err = s.readBucket(ctx, name.Bucket); record.GetState() == wire.BucketRecord_STATE_DELETED {
+			return nil
+		}
 	}
 	return err
 }

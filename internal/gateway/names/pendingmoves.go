@@ -16,10 +16,8 @@ import (
 
 const (
 	maxConcurrentMoveCompletions = 32
-	// maxPendingMoveAge is the age of a destination's reference from which a purge leaves its move to the leaders.
+	// maxPendingMoveAge is the age of a destination's reference from which a purge assumes that its move has sent its delete.
 	maxPendingMoveAge = 10 * time.Minute
-	// purgePreparationTimeout bounds the delay that an unavailable shard adds to a purge.
-	purgePreparationTimeout = time.Second
 )
 
 // finishMoves finishes the pending moves whose source is in shard. The fields of destination that are not empty select them.
@@ -54,17 +52,20 @@ func (s *Store) finishMovesInAllShards(ctx context.Context, destination Name) er
 	return visitShards(ctx, shards, func(ctx context.Context, shard *shard) error { return s.finishMoves(ctx, shard, destination) })
 }
 
-// finishMovesBeforePurge finishes the recent moves to name, whose sources would otherwise stay retained for lack of a destination.
-// A failure does not stop the purge, which then counts as concurrent with those moves.
-func (s *Store) finishMovesBeforePurge(ctx context.Context, name Name) {
-	ctx, cancel := context.WithTimeout(ctx, purgePreparationTimeout)
-	defer cancel()
-	shard, err := s.findShard(ctx, name)
-	if err != nil || checkChangeAccess(ctx, newPurgeChange(name)) != nil {
-		return
-	}
+// finishMovesBeforePurge finishes the moves to name, whose sources would otherwise stay retained for lack of a destination. The purge
+// must not proceed after an error. One pass over all shards serves the purges of all names that were maxPendingMoveAge old at its start.
+func (s *Store) finishMovesBeforePurge(ctx context.Context, shard *shard, name Name) error {
 	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
-	if err == nil && len(latest.GetReference()) == wire.ReferenceSize && time.Since(time.UnixMilli(wire.GetReferenceTime(latest.Reference))) < maxPendingMoveAge {
-		_ = s.finishMovesInAllShards(ctx, name)
+	if err != nil || len(latest.GetReference()) != wire.ReferenceSize {
+		return err
 	}
+	switch endMs, nowMs := wire.GetReferenceTime(latest.Reference)+maxPendingMoveAge.Milliseconds(), time.Now().UnixMilli(); {
+	case endMs >= nowMs:
+		return s.finishMovesInAllShards(ctx, name)
+	case endMs >= s.movesFinishedMs.Load():
+		if err = s.finishMovesInAllShards(ctx, Name{}); err == nil {
+			s.movesFinishedMs.Store(nowMs)
+		}
+	}
+	return err
 }

@@ -25,13 +25,15 @@ func newPurgeChange(name Name) *wire.ChangeName {
 
 // Purge deletes a name's object and retained versions for good. It succeeds if there are none, or the bucket does not exist.
 func (s *Store) Purge(ctx context.Context, name Name) error {
-	s.finishMovesBeforePurge(ctx, name)
-	result, err := s.deleteName(ctx, newPurgeChange(name), nil)
-	if err != nil || result.UnpurgedVersionId == nil {
+	shard, err := s.findShard(ctx, name)
+	if err = cmp.Or(err, checkChangeAccess(ctx, newPurgeChange(name))); err != nil {
 		return err
 	}
-	shard, err := s.findShard(ctx, name)
-	if err != nil {
+	if err := s.finishMovesBeforePurge(ctx, shard, name); err != nil {
+		return err
+	}
+	result, err := s.deleteName(ctx, newPurgeChange(name), nil)
+	if err != nil || result.UnpurgedVersionId == nil {
 		return err
 	}
 	purge := versionPurge{store: s, shard: shard}
@@ -67,7 +69,9 @@ func (s *Store) PurgeVersion(ctx context.Context, name Name, versionID uint64) e
 	if err = cmp.Or(err, checkChangeAccess(ctx, newPurgeChange(name))); err != nil {
 		return err
 	}
-	s.finishMovesBeforePurge(ctx, name)
+	if err := s.finishMovesBeforePurge(ctx, shard, name); err != nil {
+		return err
+	}
 	// The version can become the object before the command, which then leaves it.
 	for range maxAttempts {
 		switch version, err := shard.readVersion(ctx, name, versionID); {

@@ -124,7 +124,9 @@ func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) 
 	if err = cmp.Or(err, checkChangeAccess(ctx, change)); err != nil {
 		return false, err
 	}
-	s.finishMovesBeforePurge(ctx, name)
+	if err := s.finishMovesBeforePurge(ctx, shard, name); err != nil {
+		return false, err
+	}
 	release, err := s.holdLatestVersion(ctx, shard, name, versionID)
 	if err != nil {
 		return false, err

@@ -147,10 +147,7 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 		deletion.RetentionMs = new(minMoveRetention.Milliseconds())
 	}
 	successor := &wire.VersionName{Bucket: t.destination.Bucket, Key: t.destination.Key, VersionId: copied.VersionId}
-	command := &wire.ConsumeVersion{FileId: copied.FileId, Reference: reference}
-	if retention > 0 {
-		command.Successor = successor
-	}
+	command := &wire.ConsumeVersion{FileId: copied.FileId, Reference: reference, Successor: successor}
 	if !keepsVersion && t.hasCatalogVersion5() {
 		deletion.PendingMove = &wire.PendingMove{Destination: successor, Consumption: proto.CloneOf(command)}
 	}

@@ -22,10 +22,17 @@ const (
 
 // NewReference returns a unique reference for a name in a shard.
 func NewReference(nameShard uint32, now time.Time) []byte {
+	reference := MakeReference(nameShard, now, nil)
+	_, _ = rand.Read(reference[10:]) // It never fails.
+	return reference
+}
+
+// MakeReference is NewReference with the first bytes of digest in place of the random ones.
+func MakeReference(nameShard uint32, now time.Time, digest []byte) []byte {
 	reference := make([]byte, ReferenceSize)
 	binary.BigEndian.PutUint64(reference, uint64(now.UnixMilli()))
 	binary.BigEndian.PutUint16(reference[8:], uint16(nameShard))
-	_, _ = rand.Read(reference[10:]) // It never fails.
+	copy(reference[10:], digest)
 	return reference
 }
 

@@ -410,9 +410,11 @@ type PrepareRestoreRequest struct {
 	LostTerm  uint64 `protobuf:"varint,131,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
 	LostIndex uint64 `protobuf:"varint,132,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
 	// Replace shard 0's records of these buckets.
-	Buckets       map[string]*BucketRecord `protobuf:"bytes,460,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Buckets map[string]*BucketRecord `protobuf:"bytes,460,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By shard, the last version ID of its history. A shard undoes the moves to later versions.
+	LastVersionIds []uint64 `protobuf:"fixed64,500,rep,packed,name=last_version_ids,json=lastVersionIds,proto3" json:"last_version_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PrepareRestoreRequest) Reset() {
@@ -483,6 +485,13 @@ func (x *PrepareRestoreRequest) GetLostIndex() uint64 {
 func (x *PrepareRestoreRequest) GetBuckets() map[string]*BucketRecord {
 	if x != nil {
 		return x.Buckets
+	}
+	return nil
+}
+
+func (x *PrepareRestoreRequest) GetLastVersionIds() []uint64 {
+	if x != nil {
+		return x.LastVersionIds
 	}
 	return nil
 }
@@ -1989,7 +1998,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\x84\x03\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xaf\x03\n" +
 	"\x15PrepareRestoreRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12)\n" +
@@ -1997,7 +2006,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\tlost_term\x18\x83\x01 \x01(\x04R\blostTerm\x12\x1e\n" +
 	"\n" +
 	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndex\x12L\n" +
-	"\abuckets\x18\xcc\x03 \x03(\v21.holdfast.wire.PrepareRestoreRequest.BucketsEntryR\abuckets\x1aW\n" +
+	"\abuckets\x18\xcc\x03 \x03(\v21.holdfast.wire.PrepareRestoreRequest.BucketsEntryR\abuckets\x12)\n" +
+	"\x10last_version_ids\x18\xf4\x03 \x03(\x06R\x0elastVersionIds\x1aW\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\",\n" +
