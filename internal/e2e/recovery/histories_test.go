@@ -230,6 +230,6 @@ func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
 	c.requireSources(c.AcceptLoss(), operator.SourceCoordinator)
 	c.startPeers()
 	c.requireContent(getObjectPath(source), content)
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--finish")
 	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
 }
