@@ -4,7 +4,7 @@
 
 **Cause.** The gateway refused the name before the body, but an upload's request key needs the body's hash. A retried copy or move met the same check.
 
-**Fix.** If the bucket once existed and the client sent an idempotency key, the request reaches its shard, which looks the key up first.
+**Fix.** If the bucket once existed and the client sent an idempotency key, the body is received, and the key is looked up before the refusal. The content is not sent to the peers.
 
 **Test.** `TestRetryOfUploadSucceedsAfterItsBucketWasDeleted`.
 

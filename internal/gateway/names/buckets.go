@@ -111,6 +111,19 @@ func (s *Store) StatBucket(ctx context.Context, bucket string) (Bucket, error) {
 // CheckName finds a mistyped name before its body is received. It remembers the buckets that it has seen, so a later
 // put can still fail with ErrNoBucket.
 func (s *Store) CheckName(ctx context.Context, name Name) error {
+	err := s.checkBucketExists(ctx, name)
+	if actor := auth.GetActor(ctx); actor != nil && actor.MayBeRetry && errors.Is(err, ErrNoBucket) {
+		// An earlier attempt may have succeeded before the bucket was deleted. Its request key needs the body.
+		var record *wire.BucketRecord
+		if record, _, err = s.readBucket(ctx, name.Bucket); record.GetState() == wire.BucketRecord_STATE_DELETED {
+			return nil
+		}
+	}
+	return err
+}
+
+// checkBucketExists asks only once for a bucket that exists.
+func (s *Store) checkBucketExists(ctx context.Context, name Name) error {
 	if _, isKnown := s.knownBuckets.Load(name.Bucket); isKnown {
 		return name.Validate()
 	}
@@ -120,12 +133,6 @@ func (s *Store) CheckName(ctx context.Context, name Name) error {
 	}
 	if err == nil {
 		s.knownBuckets.Store(name.Bucket, struct{}{})
-	} else if actor := auth.GetActor(ctx); actor != nil && actor.MayBeRetry && errors.Is(err, ErrNoBucket) {
-		// An earlier attempt may have succeeded before the bucket was deleted. Its request key needs the body.
-		var record *wire.BucketRecord
-		if record, _, err = s.readBucket(ctx, name.Bucket); record.GetState() == wire.BucketRecord_STATE_DELETED {
-			return nil
-		}
 	}
 	return err
 }

@@ -77,6 +77,12 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 	if err := write.applyLimits(ctx); err != nil {
 		return nil, err
 	}
+	// CheckName lets a possible retry pass, whose content must not be stored for a deleted bucket.
+	if write.upload != nil && write.change.UploadId == "" {
+		if err := s.checkBucketExists(ctx, Name{write.change.Bucket, write.change.Key}); err != nil {
+			return nil, err
+		}
+	}
 	// This only saves the upload of a write that commitWithinQuota would refuse.
 	if s.findCreditRound(write.change.Bucket, shard, write.change.Object.Size) == nil {
 		if err := s.checkFit(ctx, shard, write); err != nil {
