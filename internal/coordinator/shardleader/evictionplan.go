@@ -80,12 +80,13 @@ func (j *trimJob) describeFirstFile(table *peertable.Table, volume *catalog.Volu
 		peer := table.Find(holder.PeerID)
 		isUsable, isDamaged := classifyHolder(holder, peer).includes(classWritable|classOnline), splitBy(j.readBacks[peer.ID].unreadable.Union(holder.Corrupt))
 		hasCopy := splitBy(volume.ListCopies(holder).Union(holder.Corrupt))
+		isResponsive := !slices.Contains(j.unresponsivePeerIDs, peer.ID) || slices.Contains(j.keepingPeerIDs, peer.ID) && !splitBy(holder.Unremoved)
 		slots = append(slots, fileSlot{
 			peer: peer, hasCopy: hasCopy, isReadable: isUsable && hasCopy && !isDamaged,
 			hasUncountedBytes: isUsable && !hasCopy && splitBy(holder.Unremoved.Intersect(volume.Live).Union(j.superseded[peer.ID].files)),
 			isUnknown:         splitBy(j.readBacks[peer.ID].unknown),
 			isCorrupt:         splitBy(holder.Corrupt),
-			isEvictable:       isUsable && !slices.Contains(j.unresponsivePeerIDs, peer.ID) && (!j.isForRepair || splitBy(j.obstructingSlots[peer.ID])),
+			isEvictable:       isUsable && isResponsive && (!j.isForRepair || splitBy(j.obstructingSlots[peer.ID])),
 			isVerified:        j.isForUpload && j.listVerifiedFiles(peer.ID).Contains(generation),
 			isSuspect:         isDamaged || peer.Distrusted || isTooSlow(peer) || slices.Contains(j.failedPeerIDs, peer.ID),
 			isUnwritten:       !j.isForRepair && splitBy(j.slots.listUnwrittenSlots(volume, holder).Union(j.slots.listEmptyRestoredSlots(volume, holder))),

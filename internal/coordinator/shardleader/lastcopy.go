@@ -164,11 +164,11 @@ func (g *removalGuard) guardBytes(ctx context.Context, key holderKey, files, spa
 		if err != nil {
 			return verdict, err
 		}
-		earlier, err := g.peerClient.findPredecessors(ctx, key, intact.Union(damaged))
+		superseded, err := g.peerClient.findStoredSuccessors(ctx, key, intact.Union(damaged))
 		if err != nil {
 			return verdict, fmt.Errorf("list the dead files of volume %016x on peer %016x: %w: %w", key.volumeID, key.peerID, errPeerRequestFailed, err)
 		}
-		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged).Subtract(spared).Union(earlier.listLiveFiles()))
+		verdict.listed, stored = intact, stored.Intersect(intact.Union(damaged).Subtract(spared).Union(superseded.listLiveFiles(key.volumeID)))
 		g.verifyRemainingCopies(ctx, key, stored)
 		uncounted = g.observeUncountedBytes(ctx, key, stored.Subtract(g.listRedundantFiles(key, evidenceLifetime)))
 	}
@@ -181,9 +181,11 @@ func (g *removalGuard) guardBytes(ctx context.Context, key holderKey, files, spa
 	return verdict, err
 }
 
+// errBytesNeeded fails a request although its peer answers.
+var errBytesNeeded = fmt.Errorf("no other holder returned an intact copy: %w", errPeerRequestFailed)
+
 func newNeededBytesError(key holderKey, needed seqset.Set) error {
-	return fmt.Errorf("peer %016x keeps %d files of volume %016x, because no other holder returned an intact copy: %w",
-		key.peerID, needed.Count(), key.volumeID, errPeerRequestFailed)
+	return fmt.Errorf("peer %016x keeps %d files of volume %016x, because %w", key.peerID, needed.Count(), key.volumeID, errBytesNeeded)
 }
 
 // verifyRemainingCopies gathers fresh evidence of one copy of each of files on the holders other than key. It reads back the files

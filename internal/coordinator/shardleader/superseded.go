@@ -106,8 +106,6 @@ func (a *shardAccess) listRecordedSuccessors(volume *catalog.Volume, holder *cat
 // predecessors maps live generations to the dead ones under which one peer has their bytes.
 type predecessors map[uint64]uint64
 
-func (p predecessors) listLiveFiles() seqset.Set { return seqset.Of(slices.Collect(maps.Keys(p))...) }
-
 // getStoredEntry returns file under the generation that the peer has, which a proof must name.
 func (p predecessors) getStoredEntry(file *wire.FileEntry) *wire.FileEntry {
 	if generation, isDead := p[file.Generation]; isDead {
@@ -128,23 +126,52 @@ func (p predecessors) listStoredFiles(stored seqset.Set) seqset.Set {
 	return stored.Union(seqset.Of(generations...))
 }
 
-// findPredecessors returns the dead ones of the generations in stored whose content is live in the volume of the holder key.
+// findStoredSuccessors returns the successors of the dead ones among stored, which is the generations of the holder key.
 // It takes the file IDs from the peer, because the catalog may have purged them.
-func (c *peerClient) findPredecessors(ctx context.Context, key holderKey, stored seqset.Set) (predecessors, error) {
+func (c *peerClient) findStoredSuccessors(ctx context.Context, key holderKey, stored seqset.Set) (successors, error) {
 	dead := stored.Intersect(c.getVolume(key.volumeID).ListDead())
 	if dead.IsEmpty() {
 		return nil, nil
 	}
-	result := predecessors{}
+	result := successors{}
 	request := &wire.ListFilesRequest{VolumeId: key.volumeID, AfterGeneration: dead.GetMinimum() - 1, IncludesDamaged: true}
 	err := c.visitRequestedPages(ctx, key.peerID, request, func(page *wire.ListFilesResponse) error {
 		found, err := c.findSuccessors(slices.DeleteFunc(slices.Clone(page.Files), func(file *wire.FileEntry) bool { return !dead.Contains(file.Generation) }))
-		for generation, successor := range found {
-			if successor.volumeID == key.volumeID {
-				result[successor.generation] = max(result[successor.generation], generation)
-			}
-		}
+		maps.Copy(result, found)
 		return err
 	})
 	return result, err
+}
+
+// provePredecessors returns the predecessors of files that the holder key has listed and proves, so that a false entry hides no true one.
+func (c *peerClient) provePredecessors(ctx context.Context, key holderKey, listed, files seqset.Set) (predecessors, error) {
+	found, err := c.findStoredSuccessors(ctx, key, listed)
+	if err != nil {
+		return nil, err
+	}
+	var entries []*wire.FileEntry
+	for generation, successor := range found {
+		if successor.volumeID == key.volumeID && files.Contains(successor.generation) {
+			manifest, _, err := c.readManifest(key.volumeID, seqset.Of(successor.generation), 1, unlimitedBytes)
+			if err != nil {
+				return nil, err
+			}
+			for _, file := range manifest {
+				entries = append(entries, predecessors{file.Generation: generation}.getStoredEntry(file))
+			}
+		}
+	}
+	result, nonce := predecessors{}, c.drawProofNonce()
+	for batch := range slices.Chunk(entries, probeWindow) {
+		proven := selectFilesConcurrently(batch, func(file *wire.FileEntry) bool {
+			ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+			defer cancel()
+			_, err := wire.Prove.Call(ctx, c.Network.Route(key.peerID), &wire.ProveRequest{VolumeId: key.volumeID, File: file, Length: 1, Nonce: nonce})
+			return err == nil
+		})
+		for generation := range proven.All() {
+			result[found[generation].generation] = generation
+		}
+	}
+	return result, nil
 }

@@ -56,6 +56,8 @@ type trimJob struct {
 
 	// unresponsivePeerIDs failed a request of this job.
 	unresponsivePeerIDs []uint64
+	// keepingPeerIDs are those of them whose request only the guard has refused. They can still lose the slots of other files.
+	keepingPeerIDs []uint64
 	// readBacks is keyed by peer ID.
 	readBacks map[uint64]holderReadBack
 	// superseded is keyed by peer ID.
@@ -177,18 +179,30 @@ func (j *trimJob) updateSupersededFiles(volume *catalog.Volume, excess seqset.Se
 }
 
 // finishRemoval sends the request that frees a holder's slots.
-func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (err error) {
 	sendRequest := j.remover.removeFiles
 	if holder.Dropping {
 		sendRequest = j.remover.finishDrop
 	}
 	if j.probeRemoval(ctx, holder.PeerID) {
-		if err := sendRequest(ctx, volume, holder); !errors.Is(err, errPeerRequestFailed) {
+		if err = sendRequest(ctx, volume, holder); !errors.Is(err, errPeerRequestFailed) {
 			return err
 		}
 	}
-	j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, holder.PeerID)
+	if j.markUnresponsive(holder.PeerID); errors.Is(err, errBytesNeeded) {
+		j.keepingPeerIDs = append(j.keepingPeerIDs, holder.PeerID)
+	}
 	return ctx.Err()
+}
+
+func (j *trimJob) markUnresponsive(peerID uint64) {
+	j.forgetFailure(peerID)
+	j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, peerID)
+}
+
+func (j *trimJob) forgetFailure(peerID uint64) {
+	isPeer := func(otherID uint64) bool { return otherID == peerID }
+	j.unresponsivePeerIDs, j.keepingPeerIDs = slices.DeleteFunc(j.unresponsivePeerIDs, isPeer), slices.DeleteFunc(j.keepingPeerIDs, isPeer)
 }
 
 // probeRemoval reports whether a peer answers a removal request.
@@ -222,7 +236,7 @@ func (j *trimJob) listSuspectCopies(volume *catalog.Volume, plan evictionPlan) m
 // probeHolders reports whether all holders that lose copies or have suspect ones answer. An eviction that is not confirmed
 // costs a copy and frees no slot, and a read from an unresponsive peer has a longer timeout than a probe.
 func (j *trimJob) probeHolders(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
-	isProbed, previousCount := map[uint64]bool{}, len(j.unresponsivePeerIDs)
+	isProbed, haveAllAnswered := map[uint64]bool{}, true
 	for key := range plan {
 		isProbed[key.peerID] = true
 	}
@@ -236,12 +250,13 @@ func (j *trimJob) probeHolders(ctx context.Context, volume *catalog.Volume, plan
 			if !j.probeRemoval(ctx, peerID) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, peerID)
+				j.markUnresponsive(peerID)
+				haveAllAnswered = false
 			}
 		})
 	}
 	probes.Wait()
-	return len(j.unresponsivePeerIDs) == previousCount
+	return haveAllAnswered
 }
 
 // verifyCopies reports whether the copies on which a plan relies were read back before the call. If not, it reads them.
@@ -298,7 +313,7 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 		// Without a remaining copy, the holder is asked first, so that a wrong record cannot destroy data.
 		if key.remainingPeerID == 0 && !files.Intersect(volume.Live).IsEmpty() {
 			if err := j.reconciler.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil && !errors.Is(err, errFalseInventory) {
-				j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, key.peerID)
+				j.markUnresponsive(key.peerID)
 				return ctx.Err()
 			}
 		}
@@ -311,5 +326,8 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 		}}})
 	}
 	_, err := catalog.Propose(ctx, j.Group, &catalogpb.ShardCommand{Command: &catalogpb.ShardCommand_Batch{Batch: batch}})
+	for key := range plan {
+		j.forgetFailure(key.peerID) // A keeping peer gets a request for its new evictions before another slot is evicted.
+	}
 	return err
 }

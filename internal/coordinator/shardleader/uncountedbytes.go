@@ -65,7 +65,7 @@ func (g *removalGuard) observeListedBytes(ctx context.Context, job *copyJob) (ob
 	if err != nil {
 		return observation{}, err
 	}
-	if job.predecessors, err = g.peerClient.findPredecessors(ctx, source, listed); err != nil {
+	if job.predecessors, err = g.peerClient.provePredecessors(ctx, source, listed, job.files); err != nil {
 		return observation{}, err
 	}
 	job.files = job.files.Intersect(job.predecessors.listStoredFiles(listed))

@@ -127,3 +127,53 @@ func TestKeptDeadGenerationIsRemovedAsSoonAsFileReachesFloor(t *testing.T) {
 		s.waitForCondition("the dead generation is removed", time.Second, func() bool { return len(s.listDiskCopies(first)) == 0 })
 	})
 }
+
+func TestFalseDeadGenerationHidesNoTrueOne(t *testing.T) {
+	runWithSurplusDeadGenerations(t, volumeFileSize, func(s *simulation, deleted *simulatedFile, deadHolderIDs []uint64) {
+		holderIDs := s.listDiskCopies(deleted)
+		s.setOnline(true, holderIDs...)
+		time.Sleep(time.Second)
+		s.require(s.deleteFile(deleted))
+		time.Sleep(policyHour)
+		file := s.uploadAgain(deleted, 3)
+		s.setOnline(false, s.listDiskCopies(file)...)
+		s.editPeers(func(peer *mockPeer) {
+			peer.claims = map[uint64]seqset.Set{file.volumeID: seqset.Of(deleted.generation)}
+		}, deadHolderIDs[0])
+		s.setOnline(true, deadHolderIDs[:2]...)
+		time.Sleep(reconcileTimeout)
+		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+	})
+}
+
+// The middle peer must keep the evicted bytes of one file. That must not exempt it from the eviction of another.
+func TestHolderThatKeepsOneFileLosesSurplusOfAnother(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		deleted := s.uploadFiles(2, smallFileSize)
+		deadHolderIDs := s.listDiskCopies(deleted[0])
+		for _, peerID := range deadHolderIDs {
+			s.setOnline(false, peerID)
+			time.Sleep(departureTimeout + policyDay)
+		}
+		var files []*simulatedFile
+		for _, previous := range deleted {
+			s.require(s.deleteFile(previous))
+			time.Sleep(policyHour)
+			file, err := s.storeFile(previous.id, smallFileSize, 3)
+			s.require(err)
+			s.require(s.commitFile(file))
+			files = append(files, file)
+		}
+		s.setOnline(false, slices.Concat(s.listDiskCopies(files[0]), s.listDiskCopies(files[1]))...)
+		s.setOnline(true, deadHolderIDs[1])
+		time.Sleep(reconcileTimeout)
+		s.require(s.leader.Load().maintenance.reconciler.slots.evictEmptySlots(s.t.Context(), files[0].volumeID, s.getHolder(files[0], deadHolderIDs[1]).Placement, seqset.Of(files[0].generation)))
+		s.editPeers(func(peer *mockPeer) { peer.getPack(files[0].volumeID).badChunks[deleted[0].generation] = 0 }, deadHolderIDs[0])
+		s.setOnline(true, deadHolderIDs[0])
+		time.Sleep(reconcileTimeout)
+		s.requireDiskCopies(deleted[1], deadHolderIDs[0], deadHolderIDs[2])
+		if stored := s.listDiskCopies(deleted[0]); !slices.Contains(stored, deadHolderIDs[1]) {
+			s.t.Errorf("peers %v have the first file; expected peer %d to keep its only intact reachable bytes", stored, deadHolderIDs[1])
+		}
+	})
+}
