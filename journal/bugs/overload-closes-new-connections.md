@@ -6,6 +6,8 @@
 
 **Fix.** Running requests hold at most 7/8 of the connections (uploads 63/64), and one address a little less. Any further request gets a 503 before its authentication, and keeps its connection. The search looks at 512 connections at most, spares those with unread bytes, and closes at most 500 a second that were used in the last 0.5 s. The generator keeps the connections that have answered since the failed request began.
 
+[Connections in an overload](../connection-overload.md) has the measurements.
+
 **Tests.** `TestWaitingRequestsLeaveConnectionsForRefusals`, `TestNewConnectionsReplaceRecentOnesSlowly`, `TestConnectionWithBytesOnTheirWayIsNotReplaced` and `TestFailureKeepsConnectionsThatHaveAnsweredSince`.
 
 **Cost.** One client or proxy can run reads on 85% of the connections instead of all.
