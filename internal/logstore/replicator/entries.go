@@ -19,7 +19,7 @@ const (
 	// probeInterval is how often an idle store is asked whether it still has the log and the ballot.
 	probeInterval = time.Second
 	// Calls can overtake each other, so each append repeats the entries that are not yet acknowledged. Up to
-	// maxInflightAppends overlap, as long as the latest has at most maxRepeatedBytes, and a quarter of a turn.
+	// maxInflightAppends overlap, as long as the latest has at most maxRepeatedBytes, and no other group waits for the link.
 	maxInflightAppends = 3
 	maxRepeatedBytes   = 64 << 10
 )
@@ -74,7 +74,7 @@ func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
 				})
 			}
 		}
-		canSend := inflightCount == 0 || inflightCount < maxInflightAppends && isRepeatable
+		canSend := inflightCount == 0 || inflightCount < maxInflightAppends && isRepeatable && !s.window.IsCongested()
 		if isProbeDue || canSend && sentIndex < s.commitIndex.Load() {
 			commitIndex := s.commitIndex.Load()
 			request, turn, err := s.prepareAppend(ctx, matchedIndex, commitIndex)
@@ -82,7 +82,7 @@ func (s *sender) streamEntries(ctx context.Context, matchedIndex uint64) error {
 				return err
 			}
 			sentIndex, inflightCount = getEndIndex(request), inflightCount+1
-			isRepeatable = sentIndex >= commitIndex && (turn == nil || proto.Size(request) <= min(maxRepeatedBytes, turn.MaxBytes/4))
+			isRepeatable = sentIndex >= commitIndex && (turn == nil || proto.Size(request) <= maxRepeatedBytes)
 			goroutines.Go(func() {
 				goroutine.GrowStack()
 				results <- s.sendAppendRequest(ctx, request, turn)

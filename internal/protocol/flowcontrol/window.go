@@ -80,16 +80,6 @@ type Turn struct {
 	window   *Window
 }
 
-// GetTurnBytes returns the MaxBytes of a Turn that would begin now.
-func (w *Window) GetTurnBytes() int {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.computeTurnBytes()
-}
-
-// computeTurnBytes leaves room for a second call, which keeps the link busy while the first is answered.
-func (w *Window) computeTurnBytes() int { return min(w.limitBytes/2, MaxTurnBytes) }
-
 // GetDeliveryTime returns when the call of a Turn last succeeded.
 func (w *Window) GetDeliveryTime() time.Time {
 	w.mutex.Lock()
@@ -117,11 +107,15 @@ func (w *Window) WaitForTurn(ctx context.Context) (Turn, error) {
 	}
 }
 
+// IsCongested reports whether a sender waits for a turn.
+func (w *Window) IsCongested() bool { return len(w.queueHead) > 0 }
+
 // reserveBytes returns zero if the window is full. It allows for calls that exceed their MaxBytes by one record.
 func (w *Window) reserveBytes() int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	turnBytes := w.computeTurnBytes()
+	// Half of the window leaves room for a second call, which keeps the link busy while the first is answered.
+	turnBytes := min(w.limitBytes/2, MaxTurnBytes)
 	if w.inflightBytes+turnBytes/2 > w.limitBytes {
 		return 0
 	}
