@@ -27,6 +27,17 @@ A grant needs no second phase. A gateway uses a round only after a reading in wh
 - The catalog's version does not show that every gateway counts credits, because its raise awaits only the coordinators. Credits also need every awaited gateway to have registered its resources.
 - Forty random seeds did not notice a shard that ignores the round. `TestDelayedWriteWithoutCreditRevokesLaterRound` does.
 
+## Measurements
+
+Real processes on three shared cores: five coordinators with three replicas, 84 shards and one gateway. The builds ran alternately, three times each. The CPU time includes the idle servers'.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU time of a small upload under a quota | 114 to 158 ms | 18 to 21 ms |
+| The same without a quota | 14 to 26 ms | 20 to 24 ms |
+| Failed writes of 50 under a quota, with two coordinators down | 50 | 31 to 32 |
+| The same without a quota | 26 to 29 | 27 to 35 |
+
 ## Cost and limits
 
 A write on credit makes 4 calls, like one without a quota. A round costs 84 commits and two readings. A gateway needs one reading after its start and after each change of the directory, so a shard that is down

@@ -171,6 +171,9 @@ So the queue by itself gained nothing here: the timeouts that mattered were the 
 **On one machine the full row still failed**, with all changes but the last row of the first table: 50,000 were online after 35 s, and 18,000 after 75 s. The host withheld about three cores.
 Idle heartbeats take 18 of its cores, and during the restart the hosts got 8. That run was not repeated with the last change.
 
+A later attempt found nothing to remove. With 8,440 peers and three gateways on three cores of a busy machine, two runs had half of the peers back after about 10 s, and all after 35 and 37 s; 237 and 454 of 8,000 reads missed.
+In the first 20 s a gateway used half a core, a fifth of it for handshakes, and its presence view was not among its costs. The peers share those cores, so this size does not show what saturates a gateway among 102,000. That needs a profile on several machines.
+
 ### On several machines
 
 The question was whether the peers return when they have processors of their own. Eleven virtual machines with 8 vCPUs each ran the [commands for several machines](../internal/lab/README.md#several-machines), with 1,000 peers in a process, data on RAM disks, 16 shards,
