@@ -24,3 +24,6 @@ func (g *Gateway) newAdmissionController() *admission.Controller {
 		},
 	})
 }
+
+// IsRefusingReads reports whether the queue of reads is so long that some are refused.
+func (g *Gateway) IsRefusingReads() bool { return g.admission.IsOverloaded(admission.ClassRead) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -20,7 +19,7 @@ func (g *Gateway) newResolverConfig(cacheBytes, indexBytes int64) locate.Config 
 	return locate.Config{
 		Key: g.key, Peers: g.peers, Cluster: g.cluster, Address: g.address, GetGateway: g.getGateway,
 		Fetch: g.reader.Fetcher.Fetch, CountFetches: g.reader.CountFlights, OnDelete: g.dropSegments,
-		IsOverloaded: func() bool { return g.admission.IsOverloaded(admission.ClassRead) },
+		IsOverloaded: g.IsRefusingReads,
 		CacheBytes:   cacheBytes, IndexBytes: indexBytes, StartGoroutine: g.startGoroutine, Metrics: g.metrics.lookups, Logger: g.logger,
 	}
 }

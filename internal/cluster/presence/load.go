@@ -49,7 +49,7 @@ var loadPadding [roundBytes]byte
 
 // loadMonitor decides whether the local gateway is slow. It is delayed when two thirds of its neighbours answer late,
 // which happens when its own network or CPU has a queue. It is slow when those neighbours are not delayed themselves,
-// unless its work helps to fill its processors: it then serves at full capacity, and its exclusion would overload the others.
+// unless its work helps to fill its processors and it refuses no read: it then serves its share at full capacity.
 //
 // A gateway reports that it is delayed before it asks them, so of any set of gateways the last to report cannot
 // count the others: they are never all slow. See journal/slow-gateways.md.
@@ -61,11 +61,12 @@ type loadMonitor struct {
 	wasRoundLate atomic.Bool
 	exclusion    exclusion
 	// The remaining fields belong to MonitorLoad. minRoundTime is 0 before the first round.
-	arePeersLate  func(context.Context, time.Duration) bool
-	readCPUSample func() cputime.Sample
-	lastRoundAt   time.Time
-	minRoundTime  time.Duration
-	roundCount    int
+	arePeersLate    func(context.Context, time.Duration) bool
+	readCPUSample   func() cputime.Sample
+	isRefusingReads func() bool
+	lastRoundAt     time.Time
+	minRoundTime    time.Duration
+	roundCount      int
 }
 
 // RecordActivity keeps MonitorLoad sampling. An idle gateway sends nothing.
@@ -85,8 +86,10 @@ func (v *View) GetLoad(activeCallCount int64) *wire.GatewayLoad {
 }
 
 // MonitorLoad updates IsSlow until ctx ends. arePeersLate reports whether most of the gateway's peers answer threshold later than at best.
-func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool, readCPUSample func() cputime.Sample) {
-	v.load.arePeersLate, v.load.readCPUSample = arePeersLate, readCPUSample
+func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Context, threshold time.Duration) bool,
+	readCPUSample func() cputime.Sample, isRefusingReads func() bool,
+) {
+	v.load.arePeersLate, v.load.readCPUSample, v.load.isRefusingReads = arePeersLate, readCPUSample, isRefusingReads
 	for {
 		select {
 		case <-ctx.Done():
@@ -194,7 +197,7 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 		isBusy = isBusy || wasBusy
 	}
 	m.wasRoundLate.Store(isLate)
-	isImpaired := isLate && !isBusy
+	isImpaired := isLate && (!isBusy || m.isRefusingReads())
 	m.lastRoundAt = time.Now()
 	m.roundCount++
 	// A lost answer neither starts nor ends an exclusion, because a full link loses many.

@@ -200,6 +200,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 		Authority:     authority, Pool: pool, AdvertiseAddress: config.AdvertiseAddress, ServerMux: mux, Logger: config.Logger,
 		PeerSendDelay: config.PeerSendDelay, IsDirectoryConfirmed: d.registrar.isConfirmed, LastSeenPath: filepath.Join(config.DataDirectory, "last-seen.json"),
 		ServerProtocols: map[string]func(net.Conn){readproxy.ServerName: d.proxiedReads.AddConnection}, IsHealthy: func() bool { return d.checkHealth() == nil },
+		IsRefusingReads: func() bool { return d.files.IsRefusingReads() },
 	})
 	d.cluster = clusterclient.New(clusterclient.Options{
 		Pool: pool, CoordinatorAddresses: config.Cluster.CoordinatorAddresses,

@@ -53,6 +53,7 @@ type testGateway struct {
 	network *delayNetwork
 	// The process's CPU time and its cores' idle time advance at these percentages of the wall clock.
 	processPercent, idlePercent atomic.Int64
+	isRefusingReads             atomic.Bool
 }
 
 func (g *testGateway) readCPUSample() cputime.Sample {
@@ -105,6 +106,7 @@ func (c *testCluster) serveGateway(g *testGateway) {
 		LastSeenPath:         g.lastSeenPath,
 		IsDirectoryConfirmed: g.isConfirmed,
 		ReadCPUSample:        g.readCPUSample,
+		IsRefusingReads:      g.isRefusingReads.Load,
 		Logger:               slog.New(slog.DiscardHandler),
 	})
 	g.timeouts = c.timeouts

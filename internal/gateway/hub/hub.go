@@ -40,6 +40,8 @@ type Config struct {
 	IsDirectoryConfirmed func() bool
 	// IsHealthy, which may be nil, reports whether this gateway could take the requests of a slow one.
 	IsHealthy func() bool
+	// IsRefusingReads reports whether this gateway is overloaded. nil means that it never is.
+	IsRefusingReads func() bool
 	// UseInvitation counts a peer against a limited invitation. It returns CodeDenied if that admits no further peer.
 	UseInvitation func(ctx context.Context, invitationID, peerID uint64) error
 	// ServerProtocols has, by TLS server name, the functions that take over the servers' connections of other protocols.
@@ -126,6 +128,9 @@ func New(config Config) *Hub {
 	if config.ReadCPUSample == nil {
 		config.ReadCPUSample = cputime.ReadSample
 	}
+	if config.IsRefusingReads == nil {
+		config.IsRefusingReads = func() bool { return false }
+	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
@@ -173,7 +178,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	h.dataLinks.setContext(ctx)
 	h.waitGroup.Go(func() { h.maintainDataLinks(ctx) })
-	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate, h.config.ReadCPUSample) })
+	h.waitGroup.Go(func() { h.view.MonitorLoad(ctx, h.arePeersLate, h.config.ReadCPUSample, h.config.IsRefusingReads) })
 
 	err := link.Serve(ctx, noKeepaliveListener{listener}, queueHandshakes(h.config.Authority.NewServerTLS()), h.acceptConnection)
 

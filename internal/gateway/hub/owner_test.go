@@ -181,29 +181,50 @@ func TestDelayedGatewayIsSlowUnlessItsWorkSaturatesItsCores(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				delayed := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second).gateways[0]
-				observeFor := func(duration time.Duration) (wasSlow bool) {
-					for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-						delayed.view.RecordActivity()
-						wasSlow = wasSlow || delayed.IsSlow()
-					}
-					return wasSlow
-				}
 				delayed.processPercent.Store(test.processPercent)
 				delayed.idlePercent.Store(test.idlePercent)
-				observeFor(3 * time.Second)
+				wasSlowWithin(delayed, 3*time.Second)
 				delayed.network.delay.Store(int64(50 * time.Millisecond))
-				if wasSlow, isDelayed := observeFor(6*time.Second), delayed.view.GetLoad(0).Delayed; wasSlow != test.isSlow || !isDelayed {
+				if wasSlow, isDelayed := wasSlowWithin(delayed, 6*time.Second), delayed.view.GetLoad(0).Delayed; wasSlow != test.isSlow || !isDelayed {
 					t.Errorf("IsSlow was %t and Delayed is %t; expected %t and true", wasSlow, isDelayed, test.isSlow)
 				}
 				if !test.isSlow {
 					delayed.processPercent.Store(0)
-					if !observeFor(3 * time.Second) {
+					if !wasSlowWithin(delayed, 3*time.Second) {
 						t.Error("without work, the delayed gateway is not slow")
 					}
 				}
 			})
 		})
 	}
+}
+
+func TestSaturatedGatewayThatRefusesReadsIsSlowUnlessOthersRefuseToo(t *testing.T) {
+	for refusingCount, expected := range map[int]bool{1: true, 4: false} {
+		synctest.Test(t, func(t *testing.T) {
+			gateways := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second).gateways
+			starved := gateways[0]
+			starved.processPercent.Store(20)
+			starved.idlePercent.Store(5)
+			wasSlowWithin(starved, 3*time.Second)
+			for _, gateway := range gateways[:refusingCount] {
+				gateway.isRefusingReads.Store(true)
+			}
+			starved.network.delay.Store(int64(50 * time.Millisecond))
+			if wasSlow := wasSlowWithin(starved, 6*time.Second); wasSlow != expected {
+				t.Errorf("IsSlow was %t while %d of 6 gateways refused reads; expected %t", wasSlow, refusingCount, expected)
+			}
+		})
+	}
+}
+
+// wasSlowWithin keeps the gateway in use for the whole duration.
+func wasSlowWithin(gateway *testGateway, duration time.Duration) (wasSlow bool) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		gateway.view.RecordActivity()
+		wasSlow = wasSlow || gateway.IsSlow()
+	}
+	return wasSlow
 }
 
 func TestDistantGatewayIsNotSlow(t *testing.T) {

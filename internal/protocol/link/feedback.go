@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A marker follows quantaPerMarker quanta or markerInterval of a connection's bulk data, and its last byte.
+	// A marker follows quantaPerMarker quanta or markerInterval of a connection's bulk data, and its last byte. A link
+	// that needs longer for those quanta gets that time, because each marker costs three further packets.
 	quantaPerMarker = 3
 	markerInterval  = 30 * time.Millisecond
 	// A marker behind more than maxUnqueuedBytes may wait for TCP's congestion window, which resembles a queue in the
@@ -107,7 +108,11 @@ func (u *Uplink) recordBulk(share *uplinkShare, next *batch, isLast bool, now ti
 		u.isProbing = true
 		time.AfterFunc(0, u.probeIdleConn)
 	}
-	if !isLast && share.isAwaitingSpacing(now) {
+	var spacingTime time.Duration
+	if u.rate > 0 {
+		spacingTime = u.getSendTime(float64(quantaPerMarker * u.quantum))
+	}
+	if !isLast && share.spacingBytes > 0 && now.Sub(share.markedAt) < max(markerInterval, spacingTime) {
 		return marker{}, 0, false
 	}
 	due = marker{
@@ -117,6 +122,9 @@ func (u *Uplink) recordBulk(share *uplinkShare, next *batch, isLast bool, now ti
 	share.unmarkedBytes, share.spacingBytes, share.followsIdle, share.markedAt = 0, 0, false, now
 	if !isLast {
 		share.spacingBytes = quantaPerMarker * u.quantum
+	}
+	if spacingTime > markerInterval {
+		return due, 0, true // The announcement would expire before its bytes.
 	}
 	return due, share.spacingBytes, true
 }

@@ -138,3 +138,23 @@ func TestUplinkCountsDeferredBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowUplinkSendsOneMarkerForThreePackets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, packetCount = 14_000, 60
+		peer, _ := connectThroughModem(t, NewUplink(rate), 10*rate)
+		time.Sleep(time.Second)
+		allocateCallID := func() uint32 {
+			peer.mu.Lock()
+			defer peer.mu.Unlock()
+			return peer.allocateCallIDLocked()
+		}
+		firstID := allocateCallID()
+		_, err := peer.Call(t.Context(), Request{Payload: make([]byte, packetCount*segmentSize)})
+		testutil.RequireNoError(t, err)
+		// Each marker has a call ID.
+		if markerCount := allocateCallID() - firstID - 2; markerCount < packetCount/4 || markerCount > packetCount*2/5 {
+			t.Errorf("%d packets had %d markers; expected about a third as many", packetCount, markerCount)
+		}
+	})
+}

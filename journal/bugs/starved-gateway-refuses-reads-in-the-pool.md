@@ -1,0 +1,8 @@
+# A starved gateway refused reads, and stayed in the pool
+
+- **Found by** a model, in a run [at the archive's size](../full-size.md).
+- **Symptom.** The host withheld half of one gateway's CPU time. For 20 s it refused 2,400 reads a second and answered `/healthz` with 200, while the seven others refused none.
+- **Cause.** A delayed gateway with busy cores counted as saturated, and never as slow, so that its exclusion would not overload the others. Withheld time counts as busy.
+- **Fix.** Saturation excuses a delay only while the gateway refuses no read. A gateway that refuses reads also reports that it is delayed, so in a shared overload all stay in the pool.
+- **Test.** `TestSaturatedGatewayThatRefusesReadsIsSlowUnlessOthersRefuseToo`.
+- **Cost.** The others take its share for 2 s or longer, until a third of them are delayed.
