@@ -37,11 +37,15 @@ func (w *countWindow) addSample(count uint32, period time.Duration) (least, grea
 // history, is cut off from gateways, or would wait for the peers' positions, cannot serve as leader, so it is not preferred as one.
 func (c *coordinator) applyMemberships(ctx context.Context) error {
 	var lostGateways countWindow
+	var pacer transferPacer
+	// permittedIDs are the groups that may leave this coordinator although it can lead them.
+	var permittedIDs []uint32
 	for syncutil.Sleep(ctx, syncutil.GetTimeToTick(membershipInterval)) {
 		_, root := c.getConfirmedRoot()
 		ownCount, reportedCount := lostGateways.addSample(c.view.CountLostGateways(), isolationTimeout+root.Directory.GetSettings().GetHeartbeatInterval())
 		c.unreachedGatewayCount.Store(reportedCount)
 		statuses := map[string]*wire.CoordinatorStatus{c.config.AdvertiseAddress: {HasPeerTable: c.getPeerTable() != nil, UnreachedGatewayCount: &ownCount}}
+		var waitingIDs []uint32
 		for _, group := range c.host.ListGroups() {
 			if int(group.ID()) >= len(root.Directory.GetGroups()) {
 				continue
@@ -69,8 +73,15 @@ func (c *coordinator) applyMemberships(ctx context.Context) error {
 				}
 			}
 			isReady := func(address string) bool { return getUnreachedCount(address) <= min(leastCount, math.MaxUint32-1) }
-			group.SetMembers(preferReady(members.Voters, c.config.AdvertiseAddress, isReady), members.Learners)
+			voters := preferReady(members.Voters, c.config.AdvertiseAddress, isReady)
+			if index := slices.Index(voters, c.config.AdvertiseAddress); index > 0 && isReady(c.config.AdvertiseAddress) && group.GetStatus().IsLeader {
+				if waitingIDs = append(waitingIDs, group.ID()); !slices.Contains(permittedIDs, group.ID()) {
+					voters = slices.Concat(voters[index:], voters[:index])
+				}
+			}
+			group.SetMembers(voters, members.Learners)
 		}
+		permittedIDs = pacer.selectGroups(waitingIDs, time.Now(), c.view.CountReachablePeers)
 	}
 	return nil
 }
