@@ -50,3 +50,19 @@ Beyond that, requests wait for a connection. The profile is then flat: system ca
 | One table for both ports | It would double one port's connections, with descriptors that the peers' links and the spool need. |
 | Omit the read that finds no request after each response | The poller is edge-triggered, so a pipelined request or a close could go unnoticed. |
 | Watch for a client's departure after 0.5 s instead of 50 ms, except for ranges | Kept. It saves a goroutine and a system call for most reads from peers. Its gain was not measured by itself. |
+
+## A saturated network
+
+The corrected generator did not end the collapse at the archive's size, so the guess that it alone sustained it was wrong. Each machine there passes about 48,000 packets a second, and 12,500 reads that each dial twice send 50,000 SYNs to a gateway.
+
+A `tbf` queue of 8,300 packets a second and 1.2 s in each direction reproduces that, on one gateway with 2,000 connections. One generator sent 1,800 reads a second for 35 s, and another 4,500 from second 5 to 15. These are single runs of 1ca16846.
+
+| Each generator | Misses of the first, in each 5 s | Accepts | Overflows of the backlog |
+| --- | --- | --- | --- |
+| Dials whenever no connection is idle | 0, 88, 99, 98, 97, 97, 97% | 38,103 | 43,375 |
+| At most 32 dials at a time, and takes any released connection (not kept) | 0, 54, 88, 89, 89, 93, 100% | 7,256 | 0 |
+| At most 2,000 requests at a time | 0, 80, 85, 66, 50, 51, 53% | 10,010 | 0 |
+| At most 900, so that both fit in the gateway's connections | 0, 57, 64, 42, 29, 30, 32% | 1,823 | 0 |
+
+This is open. The queue is outside the gateway, which refused at most 7% of the reads: few were running, and connections whose requests were on their way looked idle. Once a round trip exceeds the dial timeout, the SYNs alone fill the link, and no answer of the gateway reduces them.
+A client with bounded connections had about 70% of its reads in time afterwards, so it had not recovered within 20 s either. The next attempt is to refuse uncached reads while the clients' sockets show a rising round trip, early enough that no queue forms.
