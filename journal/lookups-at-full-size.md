@@ -46,6 +46,19 @@ Changes 3 and 4 then took the coordinators' writes from 1.36 to 1.12 in one run 
 
 `TestCallsDoNotGrowWithShardsTimesGateways` bounds the calls of an idle second, and of sequential, repeated and simultaneous reads, with 84 shards, 6 coordinators and 8 gateways.
 
+## At full size
+
+One run each on the same noisy machines, with that hour's changes to the other parts: the gateways took 495 µs a read instead of 552, and the coordinators 179 instead of 246. Lookups of files fell from 31,500 to 19,000 a second.
+Those of names stayed at 12,500, because that run's cache of 512 KiB has room for 0.3% of the names.
+
+Reads by name stalled for 15 s while a gateway and a coordinator were down, and the guess was that their return had done it. It had not: the misses began 7 s before the gateway started, and ended 7 s before the coordinator listened.
+Its shards moved back without a burst of misses. Seven gateways were near their machines' limit of packets, and the coordinator that had taken 12 of the 14 shards lost 55% of its CPU time to its host for part of that time.
+
+The product made it worse. Once the leases had lapsed, one gateway had 1,288 calls in progress for 2,394 names, because a shard's batch waited only 10 ms for the call before it. It now waits up to 250 ms, which
+bounds a gateway's calls to slow leaders at about 340 a second with 84 shards (`TestReadsWithoutLeaseShareCallsToSlowLeaders`). That was not measured at full size.
+
+A read could instead wait for any lease that ends after its own start, and then use the cache. That needs leaders to grant leases that have already ended, and was not built.
+
 ## What stands in the way
 
 **Both targets are missed.** The coordinators' time above idle is about halved, but at full size 1.0 of each one's 1.6 cores remained when almost no lookups ran. That is uploads, Raft's heartbeats and the peers' inventories.

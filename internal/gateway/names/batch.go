@@ -16,8 +16,9 @@ import (
 const (
 	// maxReadBatchSize keeps a response of the largest records below the link's message limit.
 	maxReadBatchSize = 128
-	// maxReadBatchDelay is the longest that a batch waits for the call before it.
-	maxReadBatchDelay = 10 * time.Millisecond
+	// maxReadBatchDelay is the longest that a batch waits for the call before it. The leader confirms one round of reads at a time,
+	// so a second call is hardly answered sooner. A short delay would make a call for each read whenever an overload lets the leases lapse.
+	maxReadBatchDelay = 250 * time.Millisecond
 )
 
 // readRequest is a key to read. The leader revokes its object at this gateway only if isCached is set.

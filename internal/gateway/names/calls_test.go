@@ -40,6 +40,9 @@ type countingCatalog struct {
 	// Each shard has one volume, in which a file's generation is its index plus one.
 	fileIDs [archiveShardCount][]crypt.FileID
 
+	// readDelay is the time in which GetNames confirms a leadership.
+	readDelay time.Duration
+
 	mutex      sync.Mutex
 	callCounts map[uint16]int
 }
@@ -91,6 +94,7 @@ func (c *countingCatalog) handleLookups(mux *link.Mux) {
 		return value
 	}
 	wire.GetNames.Handle(mux, func(_ context.Context, request *wire.GetNamesRequest) (*wire.GetNamesResponse, error) {
+		time.Sleep(c.readDelay)
 		response := &wire.GetNamesResponse{}
 		for _, key := range request.Keys {
 			response.Values = append(response.Values, encodeObject(key))
@@ -256,5 +260,29 @@ func TestCallsDoNotGrowWithShardsTimesGateways(t *testing.T) {
 			}
 			readers.Wait()
 		})
+	})
+}
+
+func TestReadsWithoutLeaseShareCallsToSlowLeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCountingCatalog(t)
+		c.readDelay = time.Second
+		store := New(Config{Cluster: c})
+		defer store.Close()
+		counts := c.countCallsDuring(func() {
+			var readers sync.WaitGroup
+			defer readers.Wait()
+			for index := range archiveFileCount {
+				readers.Go(func() {
+					if _, err := store.Stat(t.Context(), makeArchiveName(index)); err != nil {
+						t.Errorf("the read of name %d failed: %v", index, err)
+					}
+				})
+				time.Sleep(time.Second / archiveFileCount)
+			}
+		})
+		if count, limit := counts[wire.GetNames.ID], 5*archiveShardCount; count == 0 || count > limit {
+			t.Errorf("%d reads in a second made %d calls; expected 1 to %d", archiveFileCount, count, limit)
+		}
 	})
 }

@@ -2,12 +2,16 @@ package names
 
 import (
 	"context"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/gateway/locate"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
+
+// maxLookupBatchDelay is the longest that a batch waits for the call before it, which may be held up by the election of one shard.
+const maxLookupBatchDelay = 10 * time.Millisecond
 
 // objectKey is an encoded key of the table of objects, and its shard.
 type objectKey struct {
@@ -40,7 +44,7 @@ func (s *Store) lookUpUnderLease(ctx context.Context, shard *shard, name Name, k
 func (s *Store) getObjectBatcher(address string) *objectBatcher {
 	found, ok := s.objectBatchers.Load(address)
 	if !ok {
-		b := &objectBatcher{Call: s.lookUpObjects, Go: s.readers.Go, MaxSize: wire.MaxObjectLookupSize, MaxDelay: maxReadBatchDelay}
+		b := &objectBatcher{Call: s.lookUpObjects, Go: s.readers.Go, MaxSize: wire.MaxObjectLookupSize, MaxDelay: maxLookupBatchDelay}
 		if s.config.Files != nil {
 			b.GetMinSize, b.MinInterval = s.config.Files.ComputeMinLookupBatchSize, locate.MinLookupInterval
 		}
