@@ -43,6 +43,10 @@ const (
 	maxOverloadWait = 750 * time.Millisecond
 	// It also refuses small requests on arrival, while those that wait need over arrivalBacklog.
 	arrivalBacklog = 100 * time.Millisecond
+	// Those refusals can empty the queue for a moment, so one that forms within resumeTime of that backlog is overloaded too.
+	resumeTime = time.Second
+	// A queue of over maxUploadWaitingCount uploads is overloaded at any rate, because their connections are a load too.
+	maxUploadWaitingCount = 2048
 	// New pages are refused while the deferred reads need over maxDeferredBacklog.
 	maxDeferredBacklog = 12 * time.Second
 )
@@ -61,6 +65,8 @@ type classState struct {
 	// Each waiting request is in urgent or in deferred. small is a part of urgent.
 	urgent, deferred, small backlog
 	enqueuedCount           int64
+	// backloggedAt is the last tick that found hasSmallBacklog set.
+	backloggedAt time.Time
 	// urgentTime is for how long urgent has had a request.
 	urgentTime time.Duration
 	// startedBytes have left the queue in measuredTime. Both decay, and restart with an empty queue.
@@ -96,10 +102,13 @@ func (s *classState) measureBacklog(now time.Time) {
 	s.urgentTime += tickInterval
 	if maxTime, measurementTime := oldest.getBacklogTimes(); s.requestCount.Load()-s.deferred.count <= minOverloadCount {
 		s.isOverloaded.Store(false)
-	} else if s.urgentTime >= measurementTime && s.urgent.costBytes > allowedBytes && s.exceedsTime(s.urgent, maxTime) {
+	} else if isLong := s.exceedsTime(s.urgent, maxTime) || oldest.class == ClassUpload && s.urgent.count > maxUploadWaitingCount; now.Sub(s.backloggedAt) < resumeTime ||
+		s.urgentTime >= measurementTime && s.urgent.costBytes > allowedBytes && isLong {
 		s.isOverloaded.Store(true)
 	}
-	s.publishSmallBacklog()
+	if s.publishSmallBacklog(); s.hasSmallBacklog.Load() {
+		s.backloggedAt = now
+	}
 }
 
 func (s *classState) publishSmallBacklog() {

@@ -242,7 +242,8 @@ func (c *Controller) selectRefusal(class Class, now time.Time) error {
 	switch {
 	case class == ClassUpload && !c.storeLimit.hasRoom(now):
 		return errSlowStores
-	case class == ClassRead && c.networkLimit.getCongestion(now) != nil:
+	// A queue outlasts the congestion that caused it.
+	case class == ClassRead && c.networkLimit.getCongestion(now.Add(-maxOverloadWait)) != nil:
 		return errSlowNetwork
 	}
 	return errNoCPUTime

@@ -143,6 +143,54 @@ func TestRefusalsDoNotOutlastAnOverloadOfUploads(t *testing.T) {
 	})
 }
 
+func TestOverloadOfUploadsContinuesWhenItsQueueEmptiesForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, seconds = 500, 10
+		c := newTestController(func() {})
+		var catalog fifoServer
+		var requests sync.WaitGroup
+		var onset, later outcomes
+		offerUploads := func(results *outcomes, duration time.Duration) {
+			offerRequests(&requests, 2*capacity, duration, func() {
+				results.runRequest(t.Context(), c, ClassUpload, 10_000, func() { catalog.consumeTime(time.Second / capacity) })
+			})
+		}
+		offerUploads(&onset, 8*time.Second)
+		time.Sleep(300 * time.Millisecond)
+		offerUploads(&later, seconds*time.Second)
+		requests.Wait()
+		time.Sleep(time.Second)
+		if later.timely.Load() < seconds*capacity*9/10 || later.late.Load() > 0 {
+			t.Errorf("%d uploads were in time and %d late; expected 90%% of %d, and 0", later.timely.Load(), later.late.Load(), seconds*capacity)
+		}
+	})
+}
+
+func TestBatchThatStartsAboveTheLimitIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController(func() {})
+		var catalog fifoServer
+		var requests sync.WaitGroup
+		var later outcomes
+		// These are admitted before the first body arrives.
+		for range 2000 {
+			permit := c.NewPermit(16)
+			testutil.RequireNoError(t, permit.Admit(t.Context(), ClassUpload, false))
+			requests.Go(func() {
+				time.Sleep(time.Second)
+				permit.BeginStore(16)
+				catalog.consumeTime(time.Millisecond)
+				permit.Finish(true)
+				later.runRequest(t.Context(), c, ClassUpload, 16, func() { catalog.consumeTime(time.Millisecond) })
+			})
+		}
+		requests.Wait()
+		if time.Sleep(time.Second); later.countRefusals() > 0 {
+			t.Errorf("%d uploads were refused; expected 0", later.countRefusals())
+		}
+	})
+}
+
 func TestUploadsOfStalledShardGetNoOtherRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestController(func() {})

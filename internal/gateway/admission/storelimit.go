@@ -117,5 +117,9 @@ func (p *Permit) finishStore(isSuccess bool) {
 	if c.storeLimit.removePermit(p); isSuccess {
 		c.storeLimit.recordSuccess(p, now)
 	}
+	// Above the limit nothing starts, but the queue's turn still comes closer.
+	if state := &c.classes[ClassUpload]; len(state.queue) > 0 && !c.storeLimit.hasRoom(now) {
+		state.startedBytes += p.costBytes
+	}
 	c.startWaiters(now)
 }
