@@ -37,6 +37,7 @@ Four gateways with limited links got 1,200 reads a second for 20 s. Both variant
 | 10 Mbit/s | 772; 413 | 8.2; 4.4 | 9,846; 10,553 | 6,157; 3,817 |
 
 The repetitions fell in each pair, and the misses in two. Equal runs differed fivefold in misses, so that gain is not established. Dials of data links have no budget of their own.
+On starved cores and with churn, one more pair had 1,033 and 491 stall hedges, and 100 and 128 misses of 15,939. With churn alone, neither the earlier code nor this one missed a read, and their mean fetches took 109 and 113 ms.
 
 **Cost.** During congestion, a holder that does fail is replaced later: after about twice the grace time, unless a deadline is at risk.
 
