@@ -82,7 +82,8 @@ If the routes to most peers become 100 ms longer at once, reads are delayed, and
 
 The reference workload, with 200 members, 2,000 files and four gateways, missed none of 47,041 reads on seeds 301 to 303 with either build. The run that once missed 213 did not recur.
 
-At twice the capacity, 700 to 900 uploads a second were late. In the simulation, that happened when refusals on arrival let the queue empty for a moment, which restarted the measurement. An overload now continues across such a moment. That change has not been timed on a quiet machine.
+At twice the capacity, 700 to 900 uploads a second were late. In the simulation, that happened when refusals on arrival let the queue empty for a moment, which restarted the measurement. An overload now continues across such a moment. At `2a7ad02d`, with 4,738 uploads a second offered
+in three further alternating runs, 1,230, 1,568 and 2,681 requests a second were in time and at most 21 late, against 646, 1,175 and 1,510 for `7584cdb5`. That host withheld CPU time unevenly, most in the first run of `7584cdb5`.
 
 ## What is still missed
 
