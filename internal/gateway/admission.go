@@ -13,6 +13,9 @@ const (
 	minWindowBytes          = 4 << 20
 )
 
+// refusalMemory spans the pauses between the refusals of one overload.
+const refusalMemory = time.Second
+
 // newAdmissionController does not read g before it returns.
 func (g *Gateway) newAdmissionController() *admission.Controller {
 	return admission.NewController(admission.Config{
@@ -21,9 +24,15 @@ func (g *Gateway) newAdmissionController() *admission.Controller {
 		ComputeTimeout: func(length int64) time.Duration { return g.reader.ComputeDeadline(length) },
 		CountResult: func(class admission.Class, result string) {
 			g.metrics.admissionWaits.WithLabelValues(class.String(), result).Inc()
+			if result == admission.ResultRefused && class <= admission.ClassRead {
+				g.readRefusedAt.Store(new(time.Now()))
+			}
 		},
 	})
 }
 
-// IsRefusingReads reports whether the queue of reads is so long that some are refused.
-func (g *Gateway) IsRefusingReads() bool { return g.admission.IsOverloaded(admission.ClassRead) }
+// IsRefusingReads reports whether a queue of this gateway had a read refused within refusalMemory.
+func (g *Gateway) IsRefusingReads() bool {
+	refusedAt := g.readRefusedAt.Load()
+	return refusedAt != nil && time.Since(*refusedAt) < refusalMemory
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
@@ -50,8 +51,9 @@ type Gateway struct {
 	shards *shardclient.Client
 	health *health.Table
 
-	admission *admission.Controller
-	marker    *admission.Marker
+	admission     *admission.Controller
+	readRefusedAt atomic.Pointer[time.Time]
+	marker        *admission.Marker
 	// awaitMarker is that of marker, except in tests.
 	awaitMarker func()
 

@@ -50,6 +50,7 @@ var loadPadding [roundBytes]byte
 // loadMonitor decides whether the local gateway is slow. It is delayed when two thirds of its neighbours answer late,
 // which happens when its own network or CPU has a queue. It is slow when those neighbours are not delayed themselves,
 // unless its work helps to fill its processors and it refuses no read: it then serves its share at full capacity.
+// A gateway that refuses reads also counts the neighbours that are delayed but refuse none.
 //
 // A gateway reports that it is delayed before it asks them, so of any set of gateways the last to report cannot
 // count the others: they are never all slow. See journal/slow-gateways.md.
@@ -66,7 +67,9 @@ type loadMonitor struct {
 	isRefusingReads func() bool
 	lastRoundAt     time.Time
 	minRoundTime    time.Duration
-	roundCount      int
+	// wasRefusing is set if the gateway refused reads until its exclusion.
+	wasRefusing bool
+	roundCount  int
 }
 
 // RecordActivity keeps MonitorLoad sampling. An idle gateway sends nothing.
@@ -197,14 +200,19 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 		isBusy = isBusy || wasBusy
 	}
 	m.wasRoundLate.Store(isLate)
-	isImpaired := isLate && (!isBusy || m.isRefusingReads())
+	isRefusing := m.isRefusingReads()
+	isImpaired := isLate && (!isBusy || isRefusing)
+	if !m.exclusion.isActive() {
+		m.wasRefusing = isRefusing
+	}
 	m.lastRoundAt = time.Now()
 	m.roundCount++
 	// A lost answer neither starts nor ends an exclusion, because a full link loses many.
 	isReported := func(ctx context.Context, requiredCount int, isDelayed bool) bool {
 		return reachQuorum(ctx, neighbours, requiredCount, func(ctx context.Context, neighbour *gateway) bool {
 			load, err := neighbour.getLoad(ctx, 0)
-			return err == nil && load.Delayed == isDelayed
+			// A delay at the others costs less than refusals here.
+			return err == nil && (load.Delayed && (!m.wasRefusing || !load.HasCapacity)) == isDelayed
 		})
 	}
 	if !m.exclusion.isActive() {

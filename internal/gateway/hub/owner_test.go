@@ -218,6 +218,40 @@ func TestSaturatedGatewayThatRefusesReadsIsSlowUnlessOthersRefuseToo(t *testing.
 	}
 }
 
+func TestGatewayThatRefusesReadsIsSlowBesideDelayedOnesUntilTheyRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second).gateways
+		countSlowAfter := func(duration time.Duration) (slowCount int) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				slowCount = 0
+				for _, gateway := range gateways {
+					if gateway.IsSlow() {
+						slowCount++
+					}
+				}
+			}
+			return slowCount
+		}
+		countSlowAfter(5 * time.Second)
+		for _, gateway := range gateways {
+			gateway.network.delay.Store(int64(50 * time.Millisecond))
+		}
+		if slowCount := countSlowAfter(10 * time.Second); slowCount != 0 {
+			t.Fatalf("%d gateways are slow in a delay that all share; expected 0", slowCount)
+		}
+		gateways[0].isRefusingReads.Store(true)
+		if slowCount := countSlowAfter(5 * time.Second); slowCount != 1 || !gateways[0].IsSlow() {
+			t.Fatalf("%d gateways are slow; expected only the one that refuses reads", slowCount)
+		}
+		for _, gateway := range gateways {
+			gateway.isRefusingReads.Store(true)
+		}
+		if slowCount := countSlowAfter(5 * time.Second); slowCount != 0 {
+			t.Errorf("%d gateways are slow while all refuse reads; expected 0", slowCount)
+		}
+	})
+}
+
 // wasSlowWithin keeps the gateway in use for the whole duration.
 func wasSlowWithin(gateway *testGateway, duration time.Duration) (wasSlow bool) {
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {

@@ -26,7 +26,8 @@ func (s *serverHandler) Call(ctx context.Context, request link.Request) (link.Re
 		return link.Response{}, nil
 	case request.Method == wire.GetLoad.ID:
 		load := h.view.GetLoad(s.activeCallCount.Load())
-		load.Delayed = load.Delayed || h.config.IsRefusingReads() || h.config.IsHealthy != nil && !h.config.IsHealthy()
+		load.HasCapacity = !h.config.IsRefusingReads() && load.SlowMs == 0 && (h.config.IsHealthy == nil || h.config.IsHealthy())
+		load.Delayed = load.Delayed || !load.HasCapacity
 		header, err := proto.Marshal(load)
 		return link.Response{Header: header, Payload: request.Payload}, err
 	case request.Method == wire.WatchPresence.ID, request.Method == wire.GetLastSeen.ID:

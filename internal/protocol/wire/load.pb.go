@@ -32,8 +32,10 @@ type GatewayLoad struct {
 	SlowMs int64 `protobuf:"varint,2,opt,name=slow_ms,json=slowMs,proto3" json:"slow_ms,omitempty"`
 	// The calls on this connection whose handlers are running, except forwarded ones and those for presence.
 	ActiveCallCount int64 `protobuf:"varint,3,opt,name=active_call_count,json=activeCallCount,proto3" json:"active_call_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True while the gateway's /healthz is 200 and it refuses no read, even if it is delayed.
+	HasCapacity   bool `protobuf:"varint,4,opt,name=has_capacity,json=hasCapacity,proto3" json:"has_capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayLoad) Reset() {
@@ -87,15 +89,23 @@ func (x *GatewayLoad) GetActiveCallCount() int64 {
 	return 0
 }
 
+func (x *GatewayLoad) GetHasCapacity() bool {
+	if x != nil {
+		return x.HasCapacity
+	}
+	return false
+}
+
 var File_wire_load_proto protoreflect.FileDescriptor
 
 const file_wire_load_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/load.proto\x12\rholdfast.wire\"l\n" +
+	"\x0fwire/load.proto\x12\rholdfast.wire\"\x8f\x01\n" +
 	"\vGatewayLoad\x12\x18\n" +
 	"\adelayed\x18\x01 \x01(\bR\adelayed\x12\x17\n" +
 	"\aslow_ms\x18\x02 \x01(\x03R\x06slowMs\x12*\n" +
-	"\x11active_call_count\x18\x03 \x01(\x03R\x0factiveCallCountB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x11active_call_count\x18\x03 \x01(\x03R\x0factiveCallCount\x12!\n" +
+	"\fhas_capacity\x18\x04 \x01(\bR\vhasCapacityB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_load_proto_rawDescOnce sync.Once
