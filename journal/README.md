@@ -48,6 +48,8 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Lookups, and the rest of a coordinator's CPU](lookups.md)
 - [Idle shards, and their default number](idle-shards.md)
 - [A catalog of 200 million named files](large-catalog.md)
+- [One flow control for all groups](flow-control.md)
+- [Credits for quotas](quota-credits.md)
 
 ## Reads
 
@@ -63,6 +65,8 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [A disk cache of 2 TB](large-cache.md)
 - [The hop between gateways](redirects.md)
 - [Routes and caches among gateways](gateway-topology.md)
+- [Lookups with 84 shards](lookups-at-full-size.md)
+- [Why video downloads started later than in the third release](video-first-byte.md)
 
 ## Uploads and transfers
 
@@ -81,6 +85,9 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Timeouts in the HTTP API and its client](http-timeouts.md)
 - [Admission by link capacity](link-admission.md)
 - [Presence, routing and finding leaders](presence.md)
+- [Admission by queue](admission-by-queue.md)
+- [Connections in an overload](connection-overload.md)
+- [Repeated requests at a congested gateway](congested-gateway.md)
 
 ## A gateway's CPU time
 
@@ -92,6 +99,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [The gateway's share of a small uncached read](small-reads.md)
 - [One RPC layer](link.md)
 - [The cost of a call and of a byte between gateway and peer](link-cost.md)
+- [Markers on slow links](markers-on-slow-links.md)
 
 ## Staff and operators
 
