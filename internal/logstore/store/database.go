@@ -128,9 +128,6 @@ func (d *database) checkFormatVersion() error {
 	case d.ctx.Err() != nil: // After a fault, an existing database can appear empty.
 		return context.Cause(d.ctx)
 	case version == nil:
-		if err := quarantineOrphanedSnapshots(d.options); err != nil {
-			return err
-		}
 		return d.db.Set([]byte{versionPrefix}, []byte{formatVersion}, pebble.Sync)
 	case !bytes.Equal(version, []byte{formatVersion}):
 		return fmt.Errorf("%w %v; this program supports %d", errUnknownFormat, version, formatVersion)

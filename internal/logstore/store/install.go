@@ -23,6 +23,8 @@ const (
 	transferIdleTimeout = 2 * time.Minute
 	// snapshotSyncBytes bounds a snapshot's unwritten data, behind which a sync of the log would wait.
 	snapshotSyncBytes = 1 << 20
+	// partialSuffix ends the name of a transfer's file, which no copy of the database can name.
+	partialSuffix = ".partial"
 )
 
 // transfer is a snapshot file that no state names yet. It belongs to whoever took it from database.transfers.
@@ -79,7 +81,7 @@ func (d *database) takeTransfer(request *logstorepb.InstallRequest) (*transfer, 
 	if request.Sequence == 0 {
 		d.discardTransfer(d.swapTransfer(request.GroupId, nil))
 		request.Snapshot.FileId = rand.Uint64()
-		file, err := d.options.Filesystem.Create(d.getSnapshotPath(request.GroupId, request.Snapshot), vfs.WriteCategoryUnspecified)
+		file, err := d.options.Filesystem.Create(d.getSnapshotPath(request.GroupId, request.Snapshot)+partialSuffix, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +108,13 @@ func (d *database) swapTransfer(groupID uint32, next *transfer) (previous *trans
 // installSnapshot leaves the file after a failed commit, whose outcome only the next opening knows.
 func (d *database) installSnapshot(t *transfer) (*logstorepb.Result, error) {
 	groupID, snapshot := t.first.GroupId, t.first.Snapshot
-	if err := errors.Join(t.file.Sync(), t.file.Close(), pebbleutil.SyncDirectory(d.options.Filesystem, d.options.getPath(snapshotDirectoryName))); err != nil {
+	filesystem, path := d.options.Filesystem, d.getSnapshotPath(groupID, snapshot)
+	if err := errors.Join(t.file.Sync(), t.file.Close()); err != nil {
+		d.removeFile(path + partialSuffix)
+		return nil, err
+	}
+	if err := errors.Join(filesystem.Rename(path+partialSuffix, path), pebbleutil.SyncDirectory(filesystem, d.options.getPath(snapshotDirectoryName))); err != nil {
+		d.removeFile(path + partialSuffix)
 		d.removeSnapshot(groupID, snapshot)
 		return nil, err
 	}
@@ -124,7 +132,7 @@ func (d *database) installSnapshot(t *transfer) (*logstorepb.Result, error) {
 func (d *database) discardTransfer(t *transfer) {
 	if t != nil {
 		_ = t.file.Close() // the content no longer matters
-		d.removeSnapshot(t.first.GroupId, t.first.Snapshot)
+		d.removeFile(d.getSnapshotPath(t.first.GroupId, t.first.Snapshot) + partialSuffix)
 	}
 }
 
@@ -142,37 +150,50 @@ func (d *database) expireTransfers() {
 }
 
 func (d *database) removeSnapshot(groupID uint32, snapshot *logstorepb.Snapshot) {
-	if err := d.options.Filesystem.Remove(d.getSnapshotPath(groupID, snapshot)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	d.removeFile(d.getSnapshotPath(groupID, snapshot))
+}
+
+func (d *database) removeFile(path string) {
+	if err := d.options.Filesystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		d.options.Logger.Warn("an unused snapshot stays until the next start", "error", err)
 	}
 }
 
-// removeUnusedSnapshots deletes the files that no state names. Those of an unusable log may belong to another copy of
-// the database, so it quarantines them.
+// removeUnusedSnapshots takes the files that no state names out of the snapshot directory. Another copy of the database may name
+// any complete snapshot, so it quarantines each that has no durable successor.
 func (d *database) removeUnusedSnapshots() error {
 	names, err := d.options.Filesystem.List(d.options.getPath(snapshotDirectoryName))
 	if err != nil {
 		return err
 	}
-	for groupID := range d.unusableLogs {
-		if groupNames := selectGroupSnapshots(names, groupID); len(groupNames) > 0 {
-			if err := quarantineSnapshots(d.options, groupNames); err != nil {
-				return err
-			}
-		}
-	}
-	isUsed := map[string]bool{}
-	for groupID, state := range d.getStates() {
-		for _, snapshot := range state.Snapshots {
-			isUsed[makeSnapshotName(groupID, snapshot)] = true
-		}
-	}
+	var orphanedNames []string
 	for _, name := range names {
-		if !isUsed[name] {
+		var groupID uint32
+		snapshot := &logstorepb.Snapshot{Position: &logstorepb.Position{}}
+		_, parseErr := fmt.Sscanf(name, "group-%d-%d-%x", &groupID, &snapshot.Position.Index, &snapshot.FileId)
+		switch state := d.getStates()[groupID]; {
+		case parseErr == nil && name == makeSnapshotName(groupID, snapshot) && hasSnapshot(state, snapshot):
+		case parseErr != nil || name != makeSnapshotName(groupID, snapshot) || hasSuccessor(state, snapshot):
 			err = errors.Join(err, d.options.Filesystem.RemoveAll(d.options.getPath(snapshotDirectoryName, name)))
+		default:
+			orphanedNames = append(orphanedNames, name)
 		}
+	}
+	if len(orphanedNames) == 0 {
+		return err
+	}
+	if err := quarantineSnapshots(d.options, orphanedNames); err != nil {
+		d.options.Logger.Warn("an unused snapshot stays until the next start", "error", err)
 	}
 	return err
+}
+
+// hasSuccessor reports whether the log or the relocation in state, which may be nil, replaces snapshot.
+func hasSuccessor(state *logstorepb.State, snapshot *logstorepb.Snapshot) bool {
+	if logstore.IsFilled(state) {
+		return snapshot.Position.Index < state.Snapshots[0].Position.Index
+	}
+	return state.GetRelocation() != nil && snapshot.Position.Index <= state.Relocation.GetPosition().GetIndex()
 }
 
 func selectGroupSnapshots(names []string, groupID uint32) []string {

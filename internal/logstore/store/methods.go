@@ -53,9 +53,13 @@ func (d *database) appendEntries(ctx context.Context, request *logstorepb.Append
 }
 
 func (d *database) deleteLog(ctx context.Context, request *logstorepb.DeleteRequest) (*logstorepb.Result, error) {
-	return d.commitDecision(ctx, request.GroupId, func(log logstore.Log) (logstore.Decision, error) {
+	result, err := d.commitDecision(ctx, request.GroupId, func(log logstore.Log) (logstore.Decision, error) {
 		return logstore.DecideDelete(log.GetState(), request)
 	})
+	if err == nil && result.Outcome == logstore.Accepted {
+		d.removeQuarantinedSnapshots(request.GroupId)
+	}
+	return result, err
 }
 
 // confirmBallots waits for no sync: a fence that is being synced has not been answered.

@@ -64,15 +64,6 @@ func listQuarantines(options Options) (map[string][]string, error) {
 	return quarantines, nil
 }
 
-// quarantineOrphanedSnapshots keeps the snapshots that a new database finds, because they belong to an absent one.
-func quarantineOrphanedSnapshots(options Options) error {
-	names, err := options.Filesystem.List(options.getPath(snapshotDirectoryName))
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	return quarantineSnapshots(options, names)
-}
-
 func quarantineSnapshots(options Options, names []string) error {
 	if err := moveSnapshots(options, names, options.Directory, options.getPath(damagedDirectoryName)); err != nil {
 		return err

@@ -164,3 +164,34 @@ func TestQuarantineKeepsEarlierOneWhoseGroupIsNotRefilled(t *testing.T) {
 	setKey(makeStateKey(7), nil)(t, disk)
 	requireCompleteLog(t, disk, 9, 1)
 }
+
+func TestSnapshotsSurviveAlternatingDatabases(t *testing.T) {
+	for _, otherPath := range []string{"/empty", "/old"} {
+		t.Run(otherPath, func(t *testing.T) {
+			disk := vfs.NewMem()
+			openTestStore(t, disk).Close()
+			copyDirectory(t, disk, "/store/log", "/empty")
+			s, history := openFilledStore(t, disk)
+			s.Close()
+			copyDirectory(t, disk, "/store/log", "/old")
+			s = openTestStore(t, disk)
+			s.requireAccepted(history.MakeInstallRequest(1, 7))
+			if _, err := s.sendChunk(history.MakeInstallRequest(1, 8), 0); err != nil {
+				t.Fatal(err)
+			}
+			copyDirectory(t, disk, "/store/snapshots", "/interrupted")
+			s.Close()
+			copyDirectory(t, disk, "/interrupted", "/store/snapshots")
+			copyDirectory(t, disk, "/store/log", "/current")
+			for _, path := range []string{otherPath, "/current", otherPath, "/current"} {
+				copyDirectory(t, disk, path, "/store/log")
+				openTestStore(t, disk).Close()
+			}
+			requireCompleteLog(t, disk, 9, 1)
+			quarantinedNames, _ := disk.List("/store/log.damaged/snapshots")
+			if fileCount := s.countSnapshotFiles(); fileCount != 2 || len(quarantinedNames) > 0 {
+				t.Errorf("the store has %d snapshots, and %v in the quarantine; expected 2, and no partial file", fileCount, quarantinedNames)
+			}
+		})
+	}
+}
