@@ -44,11 +44,13 @@ type lossAcceptance struct {
 	// lastVersionIDs is complete once the groups are staged.
 	lastVersionIDs catalog.LastVersionIDs
 
-	// reportMutex guards report and movedNames while the groups are staged.
+	// reportMutex guards report, movedNames and supersededMoves while the groups are staged.
 	reportMutex sync.Mutex
 	report      RestoreReport
 	// movedNames are the absent names that return if their move is lost.
 	movedNames []AbsentName
+	// supersededMoves are the results of catalog.ScanSupersededMoves.
+	supersededMoves []AbsentName
 }
 
 // earlierLoss describes the accepted loss with which the root group's latest history begins. The zero value stands for none.

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"runtime"
@@ -51,6 +52,12 @@ func (a *lossAcceptance) stageGroups(ctx context.Context) error {
 			a.reportAbsentName(name)
 		}
 	}
+	for _, move := range a.supersededMoves {
+		if a.lastVersionIDs.IsLost(move.destination) {
+			a.logger.Warn("a move is lost and its former name has changed since, so its object is a retained version of that name", "name", move.Name,
+				"sha256", move.SHA256, "destination", move.destination.Bucket+"/"+move.destination.Key)
+		}
+	}
 	if a.IsDryRun || !usesBackup {
 		return nil
 	}
@@ -80,7 +87,8 @@ func (a *lossAcceptance) stageServerHistory(ctx context.Context, found history, 
 		return err
 	}
 	if found.GroupID != wire.RootGroup {
-		err = errors.Join(a.lastVersionIDs.AddShard(wire.GetGroupShard(found.GroupID), replayed.db), saved.findAbsentNames(found.GroupID, replayed.db, a.addAbsentName))
+		err = errors.Join(a.lastVersionIDs.AddShard(wire.GetGroupShard(found.GroupID), replayed.db), saved.findAbsentNames(found.GroupID, replayed.db, a.addAbsentName),
+			catalog.ScanSupersededMoves(replayed.db, len(a.lastVersionIDs), a.addSupersededMove))
 	}
 	if err == nil && !a.IsDryRun {
 		err = replayed.exportChunks(found.GroupID, func(chunk *wire.StateChunk) error { return a.stageChunk(ctx, chunk) })
@@ -109,6 +117,12 @@ func (a *lossAcceptance) addAbsentName(name AbsentName) {
 	} else {
 		a.movedNames = append(a.movedNames, name)
 	}
+}
+
+func (a *lossAcceptance) addSupersededMove(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName) {
+	a.reportMutex.Lock()
+	defer a.reportMutex.Unlock()
+	a.supersededMoves = append(a.supersededMoves, AbsentName{source.Bucket + "/" + source.Key, hex.EncodeToString(moved.Sha256), destination})
 }
 
 // reportAbsentName logs every name, because the report has only the first.

@@ -2,11 +2,12 @@ package catalog
 
 // An accepted loss can take the shards from different times. A move is lost if its source's shard has its delete, and its
 // destination's shard lacks its copy. The source then gets its object back, as if the whole move were in the lost time.
+// If its key has changed since, the object becomes a retained version.
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -69,38 +70,83 @@ func (t *shardTransaction) findUndoableMove(bucket, key string) (moved *wire.Obj
 			destination = nil
 		}
 	}
-	if destination == nil || t.readTakedown(moved.FileId).GetTakedown().IsBlocking() {
+	if destination == nil || t.wasTakenDown(moved) {
 		return nil, nil
 	}
 	return moved, destination
 }
 
-// UndoLostMoves precedes RestoreShard. Like other names of mixed histories, the new objects have references that only holdfast
-// recover adds to their files, which are pinned.
-func UndoLostMoves(batch *pebble.Batch, ids LastVersionIDs, restoreTime time.Time) error {
-	t := openRestoreTransaction(batch)
+// wasTakenDown reports whether a takedown, which may have been lifted, has ended a version for good.
+func (t *shardTransaction) wasTakenDown(version *wire.ObjectRecord) bool {
+	takedown := t.readTakedown(version.FileId).GetTakedown()
+	return takedown.IsBlocking() || takedown != nil && takedown.GetStart().GetTimeMs() >= version.GetStartMs()
+}
+
+// MoveVisitor takes the history record or the retained version that a move has left under source.
+type MoveVisitor func(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName)
+
+// scanMoves passes each move to visitUndoable if findUndoableMove returns it, and otherwise to visitSuperseded.
+// It omits content that was taken down, or that is its source's object again.
+func (t *shardTransaction) scanMoves(visitUndoable, visitSuperseded MoveVisitor) {
 	var previous *wire.FileName
-	undoMove := func(name *wire.FileName) error {
-		if name.Bucket == previous.GetBucket() && name.Key == previous.GetKey() {
-			return nil
+	var undoable, current *wire.ObjectRecord
+	visitMove := func(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName) error {
+		if destination == nil || t.wasTakenDown(moved) {
+			return t.err
 		}
-		previous = name
-		if moved, destination := t.findUndoableMove(name.Bucket, name.Key); ids.IsLost(destination) {
-			t.restoreMovedObject(name, moved, restoreTime)
+		if source.Bucket != previous.GetBucket() || source.Key != previous.GetKey() {
+			previous, current = source, t.readObject(wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, source.Bucket, source.Key))
+			undoable, _ = t.findUndoableMove(source.Bucket, source.Key)
+		}
+		if proto.Equal(undoable, moved) {
+			visitUndoable(source, moved, destination)
+		} else if current == nil || !slices.Equal(current.Sha256, moved.Sha256) {
+			visitSuperseded(source, moved, destination)
 		}
 		return t.err
 	}
-	t.fail(scanRecords(batch, byte(wire.NameTable_NAME_TABLE_HISTORY), func(key []byte, record *wire.ObjectRecord) error {
-		if !ids.IsLost(record.Retention.GetSuccessor()) {
-			return nil
-		}
-		return undoMove(wire.ParseRecordKey(key))
+	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_HISTORY), func(key []byte, record *wire.ObjectRecord) error {
+		return visitMove(wire.ParseRecordKey(key), record, record.Retention.GetSuccessor())
 	}))
-	t.fail(scanRecords(batch, byte(wire.NameTable_NAME_TABLE_PENDING_MOVES), func(_ []byte, move *wire.PendingMove) error {
+	previous = nil
+	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_PENDING_MOVES), func(_ []byte, move *wire.PendingMove) error {
 		source := &wire.VersionName{}
-		t.read(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, move.Consumption.GetFileId(), move.Consumption.GetReference()), source)
-		return undoMove(&wire.FileName{Kind: wire.FileName_KIND_OBJECT, Bucket: source.Bucket, Key: source.Key})
+		if !t.read(wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, move.Consumption.GetFileId(), move.Consumption.GetReference()), source) {
+			return t.err
+		}
+		moved := t.readObject(wire.MakeVersionKey(source.Bucket, source.Key, source.VersionId))
+		return visitMove(&wire.FileName{Kind: wire.FileName_KIND_OBJECT, Bucket: source.Bucket, Key: source.Key}, moved, move.Destination)
 	}))
+}
+
+func skipMove(*wire.FileName, *wire.ObjectRecord, *wire.VersionName) {}
+
+// ScanSupersededMoves visits the moves to other shards whose source would not get its object back if they were lost.
+func ScanSupersededMoves(state *pebble.DB, shardCount int, visit MoveVisitor) error {
+	t := openRestoreTransaction(state.NewIndexedBatch())
+	t.scanMoves(skipMove, func(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName) {
+		if wire.GetNameShard(destination.Bucket, destination.Key, uint32(shardCount)) != t.meta.Shard {
+			visit(source, moved, destination)
+		}
+	})
+	return cmp.Or(t.err, t.batch.Close())
+}
+
+// UndoLostMoves precedes RestoreShard. Like other names of mixed histories, the new objects and versions have references that only
+// holdfast recover adds to their files, which are pinned.
+func UndoLostMoves(batch *pebble.Batch, ids LastVersionIDs, restoreTime time.Time) error {
+	t := openRestoreTransaction(batch)
+	// The versions come first, because they need a delete marker while their key has no object.
+	t.scanMoves(skipMove, func(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName) {
+		if ids.IsLost(destination) && t.readObject(wire.MakeVersionKey(source.Bucket, source.Key, moved.VersionId)) == nil {
+			t.retainMovedObject(source, moved, restoreTime)
+		}
+	})
+	t.scanMoves(func(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName) {
+		if ids.IsLost(destination) {
+			t.restoreMovedObject(source, moved, restoreTime)
+		}
+	}, skipMove)
 	t.flush()
 	return t.err
 }
@@ -111,9 +157,41 @@ func (t *shardTransaction) restoreMovedObject(name *wire.FileName, moved *wire.O
 	object.Retention, object.RestorationId, object.UploadId, object.CompletionDigest = nil, 0, "", nil
 	object.VersionId, object.CurrentSinceMs = t.issueVersionID(now.UnixMilli()), now.UnixMilli()
 	object.EarlierModifiedMs, object.CommittedMs, object.ModifiedMs = 0, 0, now.UnixMilli()
-	// All replicas must derive the same reference.
-	digest := sha256.Sum256(wire.MakeVersionKey(name.Bucket, name.Key, object.VersionId))
-	object.Reference = wire.MakeReference(t.meta.Shard, now, digest[:])
+	version := &wire.VersionName{Bucket: name.Bucket, Key: name.Key, VersionId: object.VersionId}
+	object.Reference = wire.MakeUndoReference(t.meta.Shard, now, version)
 	t.remove(makeDeletedKey(name.Bucket, name.Key))
 	t.replaceObject(name, nil, object, now.UnixMilli())
+	// A later loss must not undo the move again.
+	if historyID := moved.Retention.HistoryId; historyID != 0 {
+		moved.Retention.Successor = version
+		t.write(wire.MakeHistoryKey(name.Bucket, name.Key, historyID), moved)
+	}
+}
+
+// retainMovedObject is the inverse of consumeVersion for a history record of name. The version's retention starts anew.
+func (t *shardTransaction) retainMovedObject(name *wire.FileName, record *wire.ObjectRecord, now time.Time) {
+	version, retention := proto.CloneOf(record), record.Retention
+	version.Reference = wire.MakeUndoReference(t.meta.Shard, now, &wire.VersionName{Bucket: name.Bucket, Key: name.Key, VersionId: version.VersionId})
+	markers := t.takeDeleteMarkers(name.Bucket, name.Key, version.VersionId)
+	if len(markers) == 0 && (retention.IsDeleted || t.readObject(name.MakeRecordKey()) == nil) {
+		markers = []*wire.DeleteMarker{{VersionId: version.VersionId + 1, CreatedMs: t.computeMarkerDate(version, retention.EndedMs), IsDeletion: retention.KeepsOrder}}
+	}
+	version.Retention = &wire.VersionRetention{EndedMs: retention.EndedMs, IsDeleted: retention.IsDeleted, RetentionMs: retention.RetentionMs, DeleteMarkers: markers}
+	t.addVersion(name.Bucket, name.Key, version)
+	t.write(makeIDKey(prefixNamed, version.Reference), &wire.Empty{})
+	t.remove(wire.MakeHistoryKey(name.Bucket, name.Key, retention.HistoryId))
+	t.unlistHistory(name.Bucket, name.Key, func(listed *wire.ObjectRecord) bool { return listed.Retention.HistoryId == retention.HistoryId })
+}
+
+// takeDeleteMarkers is the inverse of passDeleteMarkers for a version that is not retained.
+func (t *shardTransaction) takeDeleteMarkers(bucket, key string, versionID uint64) (taken []*wire.DeleteMarker) {
+	earlier := t.findVersion(bucket, key, versionID)
+	markers := earlier.GetRetention().GetDeleteMarkers()
+	for len(markers) > 0 && markers[0].VersionId > versionID {
+		taken, markers = append(taken, markers[0]), markers[1:]
+	}
+	if len(taken) > 0 {
+		t.setDeleteMarkers(bucket, key, earlier, markers)
+	}
+	return taken
 }

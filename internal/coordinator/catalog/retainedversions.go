@@ -123,20 +123,23 @@ func (t *shardTransaction) issueVersionID(timeMs int64) uint64 {
 }
 
 func (t *shardTransaction) retainVersion(change *wire.ChangeName, version *wire.ObjectRecord, markers []*wire.DeleteMarker, isRepeated bool) {
-	state, name := t.meta.Versions, &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
-	expiryMs := state.ClockMs + *change.RetentionMs
 	version.Retention = &wire.VersionRetention{
-		EndedMs: change.ProposedMs, IsDeleted: change.Object == nil, RetentionMs: *change.RetentionMs, ExpiryClockMs: expiryMs,
-		DeleteMarkers: markers, IsRepeated: isRepeated,
+		EndedMs: change.ProposedMs, IsDeleted: change.Object == nil, RetentionMs: *change.RetentionMs, DeleteMarkers: markers, IsRepeated: isRepeated,
 	}
+	if t.addVersion(change.Bucket, change.Key, version); version.Retention.IsDeleted {
+		t.write(makeDeletedKey(change.Bucket, change.Key), version)
+	}
+}
+
+// addVersion starts the retention of a version, and writes it with its index entries.
+func (t *shardTransaction) addVersion(bucket, key string, version *wire.ObjectRecord) {
+	state, name := t.meta.Versions, &wire.VersionName{Bucket: bucket, Key: key, VersionId: version.VersionId}
+	version.Retention.ExpiryClockMs = state.ClockMs + version.Retention.RetentionMs
 	t.write(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId), version)
 	t.write(makeExpiryKey(version), name)
 	t.write(makeFileVersionKey(version), name)
 	t.updateNameIndex(name.MakeFileName(), nil, version)
-	if version.Retention.IsDeleted {
-		t.write(makeDeletedKey(name.Bucket, name.Key), version)
-	}
-	t.scheduleExpiry(expiryMs)
+	t.scheduleExpiry(version.Retention.ExpiryClockMs)
 	state.Count++
 	state.Bytes += version.Size
 }

@@ -3,6 +3,8 @@
 package recovery
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -211,9 +213,9 @@ func TestRecoverFindsFilesOfUnacceptedLoss(t *testing.T) {
 	c.requireFiles(forgotten)
 }
 
-// The coordinator's copy of the destination's shard stands for a server that lagged behind the move.
-func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
-	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+// loseMove accepts a loss in which the shard of a move's destination is from before the move.
+func loseMove(t *testing.T, afterMove func(c testCluster, source, destination string)) (c testCluster, source string, content []byte) {
+	c = startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
 	source, destination, content := findKey(0).Key, findKey(1).Key, clustertest.MakeContent(1000)
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), content)
@@ -223,13 +225,42 @@ func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
 	c.Require(os.CopyFS(laggingDirectory, os.DirFS(groupDirectory)))
 	c.startPeers(c.coordinators...)
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil, "Idempotency-Key", "move")
+	afterMove(c, source, destination)
 	c.ApplyToNodes(c.KillNode, c.coordinators...)
 	c.Require(errors.Join(os.RemoveAll(groupDirectory), os.CopyFS(groupDirectory, os.DirFS(laggingDirectory))))
 	c.loseLogStores()
 
 	c.requireSources(c.AcceptLoss(), operator.SourceCoordinator)
 	c.startPeers()
+	return c, source, content
+}
+
+// The coordinator's copy of the destination's shard stands for a server that lagged behind the move.
+func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
+	c, source, content := loseMove(t, func(testCluster, string, string) {})
 	c.requireContent(getObjectPath(source), content)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--finish")
 	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
+}
+
+func TestLostMoveOfRewrittenSourceCanBeUndeleted(t *testing.T) {
+	c, source, content := loseMove(t, func(c testCluster, source, _ string) {
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), clustertest.MakeContent(2000))
+	})
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--forget-lost", "--finish")
+	c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/undelete/"+source, nil)
+	c.requireContent(getObjectPath(source), content)
+	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
+}
+
+func TestRecoveryRemovesSourceOfLostMoveWithPurgedContent(t *testing.T) {
+	c, source, _ := loseMove(t, func(c testCluster, _, destination string) {
+		hash := sha256.Sum256(c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(destination), nil).Body)
+		copies, err := c.API.ListCopies(t.Context(), hex.EncodeToString(hash[:]))
+		c.Require(err)
+		c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath(destination)+"?purge=true", nil)
+		c.WaitForDiskCopies(clustertest.File{FileID: copies.FileID}, 0)
+	})
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--forget-lost", "--finish")
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getObjectPath(source), nil)
 }

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"time"
 )
@@ -22,17 +24,28 @@ const (
 
 // NewReference returns a unique reference for a name in a shard.
 func NewReference(nameShard uint32, now time.Time) []byte {
-	reference := MakeReference(nameShard, now, nil)
+	reference := makeReference(nameShard, now)
 	_, _ = rand.Read(reference[10:]) // It never fails.
 	return reference
 }
 
-// MakeReference is NewReference with the first bytes of digest in place of the random ones.
-func MakeReference(nameShard uint32, now time.Time, digest []byte) []byte {
+// MakeUndoReference returns the reference of a version that an accepted loss creates for a lost move. All replicas derive the same.
+func MakeUndoReference(nameShard uint32, now time.Time, version *VersionName) []byte {
+	reference, digest := makeReference(nameShard, now), sha256.Sum256(MakeVersionKey(version.Bucket, version.Key, version.VersionId))
+	copy(reference[10:], digest[:])
+	return reference
+}
+
+// IsUndoReference reports whether reference is a result of MakeUndoReference for version.
+func IsUndoReference(reference []byte, version *VersionName) bool {
+	return len(reference) == ReferenceSize &&
+		bytes.Equal(reference, MakeUndoReference(GetReferenceShard(reference), time.UnixMilli(GetReferenceTime(reference)), version))
+}
+
+func makeReference(nameShard uint32, now time.Time) []byte {
 	reference := make([]byte, ReferenceSize)
 	binary.BigEndian.PutUint64(reference, uint64(now.UnixMilli()))
 	binary.BigEndian.PutUint16(reference[8:], uint16(nameShard))
-	copy(reference[10:], digest)
 	return reference
 }
 
