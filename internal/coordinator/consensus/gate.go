@@ -136,6 +136,10 @@ func (r *replica) handleStoreProgress() error {
 		if progress.Conflict != nil {
 			return r.halt(fmt.Sprintf("the log store %s has another history than %s: %v", address, r.address, progress.Conflict))
 		}
+		// A crash can have undone the apply of this entry, and the store accepts no earlier snapshot.
+		if moved := progress.Relocation; moved != nil && r.log.hasPosition(moved) {
+			r.durableIndex = max(r.durableIndex, moved.Index)
+		}
 	}
 	r.confirmReads()
 	return nil

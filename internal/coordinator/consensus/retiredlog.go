@@ -66,8 +66,12 @@ func (r *replica) checkRetiredLog(address string, last *logstorepb.Position) err
 	return nil
 }
 
-// hasAppliedPosition is stricter than containsPosition: it fails for a position that precedes an accepted loss or the recorded ballots.
 func (l *raftLog) hasAppliedPosition(position *logstorepb.Position) bool {
-	return position.Index <= l.applied.Index && position.Term >= l.membership.LossBallot && len(l.ballotStarts) > 0 && position.Index >= l.ballotStarts[0].Index &&
+	return position.Index <= l.applied.Index && l.hasPosition(position)
+}
+
+// hasPosition is stricter than containsPosition: it fails for a position that precedes an accepted loss or the recorded ballots.
+func (l *raftLog) hasPosition(position *logstorepb.Position) bool {
+	return position.Term >= l.membership.LossBallot && len(l.ballotStarts) > 0 && position.Index >= l.ballotStarts[0].Index &&
 		l.containsPosition(Position{position.Term, position.Index, position.Hash})
 }

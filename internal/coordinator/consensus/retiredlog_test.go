@@ -14,6 +14,7 @@ func TestRetiredLogs(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"DeletedLogsLeadOldDisksToSuccessors": testDeletedLogsLeadOldDisksToSuccessors,
 		"DeletedLogIsRefilled":                testDeletedLogIsRefilled,
+		"DeletedLogReplacesDestroyedStores":   testDeletedLogReplacesDestroyedStores,
 		"NeededLogsAreKept":                   testNeededLogsAreKept,
 	})
 }
@@ -55,6 +56,20 @@ func testDeletedLogIsRefilled(t *testing.T) {
 	c.deleteRetiredLogs(c.stores[:3]...)
 	c.changeStores(c.stores[:3]...)
 	restartOnDisks(c.nodes, copyDisks(c.nodes))
+	c.verifyReplicas(c.nodes...)
+}
+
+// The power failure loses the last applies, which are not synced, so every voter's state precedes the relocations.
+func testDeletedLogReplacesDestroyedStores(t *testing.T) {
+	c, _ := startMovedCluster(t)
+	c.deleteRetiredLogs(c.stores[:3]...)
+	cutPower(c.nodes...)
+	stopStores(c.stores[3:]...)
+	startNodes(c.nodes...)
+	for _, node := range c.nodes {
+		node.getGroup().ConfirmDestroyed(listStoreAddresses(c.stores[3:]))
+	}
+	c.changeStores(c.stores[:3]...)
 	c.verifyReplicas(c.nodes...)
 }
 

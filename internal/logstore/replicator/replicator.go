@@ -89,6 +89,8 @@ type Progress struct {
 	ConfirmedRound uint64
 	// HigherBallot is the store's ballot if that supersedes the leader's, and otherwise zero.
 	HigherBallot uint64
+	// Relocation is the position of the store's relocation in its latest answer, or nil. A leader has applied that entry.
+	Relocation *logstorepb.Position
 	// Conflict is set for good once the store's log contradicts the leader's.
 	Conflict error
 	// Err is why the latest attempt to replicate failed. It is nil again once the store has caught up, and while it is catching up.

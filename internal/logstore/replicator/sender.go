@@ -84,7 +84,7 @@ func (s *sender) updateProgress(update func(*Progress)) {
 // checkResult records what an answer shows about the store, and returns nil if the request was accepted. It then also calls recordAcceptance.
 func (s *sender) checkResult(result *logstorepb.Result, recordAcceptance func(*Progress)) (err error) {
 	s.updateProgress(func(progress *Progress) {
-		progress.HeardAt = time.Now()
+		progress.HeardAt, progress.Relocation = time.Now(), result.State.GetRelocation().GetPosition()
 		switch result.Outcome {
 		case logstore.Accepted:
 			recordAcceptance(progress)
