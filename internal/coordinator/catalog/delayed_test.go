@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -103,5 +104,64 @@ func TestDuplicateOfDirectoryUpdateRevivesNoCredential(t *testing.T) {
 		if exists != (step == 0) {
 			t.Fatalf("after step %d, the credential's existence is %v", step, exists)
 		}
+	}
+}
+
+func TestDelayedCommandAddsNoRemovedReference(t *testing.T) {
+	for _, commandName := range []string{"AddReference", "CommitUpload"} {
+		for _, isDuplicate := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s/duplicate=%v", commandName, isDuplicate), func(t *testing.T) {
+				shard, fileID := openVersion5Shard(t), makeFileID(1)
+				named, removed := wire.NewReference(0, shard.now), wire.NewReference(0, shard.now)
+				shard.upload(fileID, 1, string(named))
+				addReference := func() {
+					if commandName == "CommitUpload" {
+						shard.execute(&catalogpb.CommitUpload{FileId: fileID, VolumeId: 1, Generation: 1, SyncedPlacements: []uint32{1, 2, 3}, Reference: removed})
+					} else {
+						shard.execute(newAddReference(fileID, removed, true))
+					}
+				}
+				if isDuplicate {
+					addReference()
+					shard.requireReferenceCount(fileID, 2)
+				}
+				shard.execute(&catalogpb.RemoveReference{FileId: fileID, Reference: removed})
+				addReference()
+				shard.execute(&catalogpb.RemoveReference{FileId: fileID, Reference: named})
+				if live := shard.GetVolume(1).Live; !live.IsEmpty() {
+					t.Fatalf("the generations %v are live after the removal of the last name", live)
+				}
+			})
+		}
+	}
+}
+
+func newAddReference(fileID, reference []byte, isNew bool) *wire.NameCommand {
+	return &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: &wire.FileReference{FileId: fileID, Reference: reference}}, IsNewReference: isNew}
+}
+
+func (s *testShard) requireReferenceCount(fileID []byte, expected uint64) {
+	s.t.Helper()
+	file, err := ReadFile(s.db, fileID)
+	if requireSuccess(s.t, err); file.NameReferenceCount != expected {
+		s.t.Fatalf("the file has %d references; expected %d", file.NameReferenceCount, expected)
+	}
+}
+
+func TestReferenceTombstonePermitsRepairAndExpires(t *testing.T) {
+	shard, fileID := openVersion5Shard(t), makeFileID(1)
+	reference := wire.NewReference(0, shard.now)
+	shard.upload(fileID, 1, "")
+	shard.execute(&catalogpb.RemoveReference{FileId: fileID, Reference: reference})
+	if status := shard.execute(newAddReference(fileID, reference, true)).Name.Status; status != wire.NameResult_STATUS_EXPIRED {
+		t.Fatalf("adding a removed reference has status %v; expected %v", status, wire.NameResult_STATUS_EXPIRED)
+	}
+	// An accepted loss can restore the name in another shard.
+	shard.execute(newAddReference(fileID, reference, false))
+	shard.requireReferenceCount(fileID, 1)
+	shard.execute(&wire.NameCommand{Command: &wire.NameCommand_AbortReferences{AbortReferences: &wire.AbortReferences{BeforeMs: shard.now.UnixMilli() + 1}}})
+	shard.execute(&catalogpb.RemoveReference{FileId: fileID, Reference: reference})
+	if count := countRecords[wire.Empty](shard.testShard, prefixRemoved); count != 0 {
+		t.Fatalf("%d tombstones are older than the abort time; expected none", count)
 	}
 }

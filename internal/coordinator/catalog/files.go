@@ -219,7 +219,10 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	}
 	file.DeleteBegunMs = 0
 	t.markAcknowledged(file)
-	t.writeReference(command.FileId, file, command.Reference)
+	// A new file needs a reference, or nothing would ever delete it.
+	if created || !t.isReferenceRemoved(command.Reference) {
+		t.writeReference(command.FileId, file, command.Reference)
+	}
 	t.write(makeFileKey(command.FileId), file)
 	return Result{File: file, Changed: created && replaced == nil}
 }
@@ -264,6 +267,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 	if t.mayBeReplacedByRecovery(command, file) {
 		return reject(link.CodeAborted, "recovery may have replaced generation %d of the file", command.Expected.Generation)
 	}
+	t.recordRemovedReference(command.Reference)
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
 		t.recordAbsentDelete(command, file)
 		return Result{}

@@ -18,6 +18,7 @@ const (
 	prefixAbortTime = 'T' // -> the time in ms before which operation IDs are refused
 	prefixOutcome   = 'X' // operation ID -> wire.NameResult, for IDs that are not refused yet
 	prefixNamed     = 'N' // reference -> empty, while an object, retained version or part of this shard uses it
+	prefixRemoved   = 'b' // reference -> empty; the tombstone of a file's reference that is not older than the abort time
 )
 
 func makeIDKey(prefix byte, id []byte) []byte { return slices.Concat([]byte{prefix}, id) }
@@ -31,7 +32,7 @@ func makeReleasedKey(reference []byte) []byte {
 }
 
 func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
-	result := &wire.NameResult{}
+	result, isNewReference := &wire.NameResult{}, command.GetIsNewReference()
 	switch command := command.GetCommand().(type) {
 	case *wire.NameCommand_SetBucket:
 		result = t.setBucketOnce(command.SetBucket)
@@ -52,6 +53,8 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		switch file := t.readFile(fileID); {
 		case file.State != catalogpb.FileRecord_STATE_COMMITTED:
 			result.Status = wire.NameResult_STATUS_NO_FILE
+		case isNewReference && t.isReferenceRemoved(reference):
+			result.Status = wire.NameResult_STATUS_EXPIRED
 		case isDeferredByDelete(file, reference):
 			result.Status = wire.NameResult_STATUS_FILE_DELETING
 		default:
@@ -416,6 +419,9 @@ func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (abort
 	abortTime := t.readAbortTime()
 	if command.BeforeMs > abortTime {
 		t.fail(t.batch.DeleteRange(makeKey(prefixOutcome, uint64(abortTime)), makeKey(prefixOutcome, uint64(command.BeforeMs)), nil))
+		if t.hasCatalogVersion5() {
+			t.fail(t.batch.DeleteRange(makeKey(prefixRemoved, uint64(abortTime)), makeKey(prefixRemoved, uint64(command.BeforeMs)), nil))
+		}
 		abortTime = command.BeforeMs
 		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
 		if !t.hasCatalogVersion5() {
@@ -440,6 +446,18 @@ func (t *shardTransaction) trackReference(fileID, reference []byte) {
 	if len(reference) == wire.ReferenceSize {
 		t.write(makeUnconfirmedKey(reference), &wire.FileReference{FileId: fileID, Reference: reference})
 	}
+}
+
+// recordRemovedReference keeps a delayed command from adding reference to its file, whether or not the file has had it.
+// A reference from before the abort time needs no tombstone, because the next sweep checks it.
+func (t *shardTransaction) recordRemovedReference(reference []byte) {
+	if t.hasCatalogVersion5() && len(reference) == wire.ReferenceSize && wire.GetReferenceTime(reference) >= t.readAbortTime() {
+		t.write(makeIDKey(prefixRemoved, reference), &wire.Empty{})
+	}
+}
+
+func (t *shardTransaction) isReferenceRemoved(reference []byte) bool {
+	return len(reference) == wire.ReferenceSize && t.read(makeIDKey(prefixRemoved, reference), &wire.Empty{})
 }
 
 func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {

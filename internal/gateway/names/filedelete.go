@@ -196,7 +196,7 @@ func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, 
 // commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last status.
 func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference) (wire.NameResult_Status, error) {
 	for startedAt := time.Now(); ; {
-		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}})
+		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true})
 		if result.GetStatus() != wire.NameResult_STATUS_FILE_DELETING {
 			return result.GetStatus(), err
 		}

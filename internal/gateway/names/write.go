@@ -205,6 +205,8 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 		status, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
 		if err != nil {
 			s.cancelChange(nameShard, object.FileId, object.Reference)
+		} else if status == wire.NameResult_STATUS_EXPIRED {
+			err = fmt.Errorf("%w: the sweep has removed reference %x; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, object.Reference)
 		} else if status != wire.NameResult_STATUS_OK {
 			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
 		}

@@ -1164,9 +1164,12 @@ type NameCommand struct {
 	//	*NameCommand_RecordClock
 	//	*NameCommand_FinishMove
 	//	*NameCommand_GrantCredit
-	Command       isNameCommand_Command `protobuf_oneof:"command"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Command isNameCommand_Command `protobuf_oneof:"command"`
+	// With catalog version 5, add_reference then fails with STATUS_EXPIRED if the shard has recently removed the reference.
+	// The repair of an existing name's reference leaves it unset.
+	IsNewReference bool `protobuf:"varint,540,opt,name=is_new_reference,json=isNewReference,proto3" json:"is_new_reference,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NameCommand) Reset() {
@@ -1348,6 +1351,13 @@ func (x *NameCommand) GetGrantCredit() *GrantCredit {
 		}
 	}
 	return nil
+}
+
+func (x *NameCommand) GetIsNewReference() bool {
+	if x != nil {
+		return x.IsNewReference
+	}
+	return false
 }
 
 type isNameCommand_Command interface {
@@ -3303,7 +3313,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\x91\t\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xbc\t\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3323,7 +3333,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClock\x12=\n" +
 	"\vfinish_move\x18\xf8\x03 \x01(\v2\x19.holdfast.wire.FinishMoveH\x00R\n" +
 	"finishMove\x12@\n" +
-	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCreditB\t\n" +
+	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCredit\x12)\n" +
+	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReferenceB\t\n" +
 	"\acommand\"\x8f\x02\n" +
 	"\x0fBeginFileDelete\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
