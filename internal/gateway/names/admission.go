@@ -19,6 +19,6 @@ func (s *Store) CheckAdmission(ctx context.Context, name Name, sha256 [32]byte, 
 	}
 	// A name that has the content keeps its object.
 	growthBytes, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})})
-	remainingBytes, usageErr := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
+	remainingBytes, usageErr := s.readFreeBytes(ctx, name.Bucket, growthBytes, *quotaBytes)
 	return growthBytes, &remainingBytes, cmp.Or(err, usageErr)
 }

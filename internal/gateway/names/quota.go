@@ -57,9 +57,9 @@ func (t *reservationTable) addReservation(bucket string, byteCount int64) (earli
 	}
 }
 
-// readFreeBytes returns what is left of a quota, which is negative for a bucket above it.
-func (s *Store) readFreeBytes(ctx context.Context, bucket string, quotaBytes int64) (int64, error) {
-	reading, err := s.readQuota(ctx, bucket)
+// readFreeBytes returns what is left of a quota, which is negative for a bucket above it. neededBytes is that of readQuotaForWrite.
+func (s *Store) readFreeBytes(ctx context.Context, bucket string, neededBytes, quotaBytes int64) (int64, error) {
+	reading, err := s.readQuotaForWrite(ctx, bucket, neededBytes, quotaBytes)
 	if err != nil {
 		return 0, err
 	}
@@ -82,7 +82,7 @@ func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, part
 	if quotaBytes == nil || size <= 0 || s.findCreditRound(name.Bucket, shard, size) != nil {
 		return nil
 	}
-	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
+	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, size, *quotaBytes)
 	if err != nil || size <= freeBytes {
 		return err
 	}
@@ -141,7 +141,7 @@ func (s *Store) describeExcess(change *wire.ChangeName, growthBytes int64) error
 
 // findQuota returns nil if no quota applies to write.
 func (s *Store) findQuota(write objectWrite) *int64 {
-	if write.change.Object.Size == 0 || write.isHandover {
+	if write.change.Object.Size == 0 {
 		return nil
 	}
 	return s.getDirectory().GetQuota(write.change.Bucket)
@@ -150,10 +150,10 @@ func (s *Store) findQuota(write objectWrite) *int64 {
 // checkFit fails if write does not fit its bucket's quota now. It changes nothing, and reserves nothing.
 func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) error {
 	quotaBytes := s.findQuota(write)
-	if quotaBytes == nil || endsEqualBytes(write.change) {
+	if quotaBytes == nil || write.isHandover || endsEqualBytes(write.change) {
 		return nil
 	}
-	freeBytes, err := s.readFreeBytes(ctx, write.change.Bucket, *quotaBytes)
+	freeBytes, err := s.readFreeBytes(ctx, write.change.Bucket, write.change.Object.Size, *quotaBytes)
 	if err != nil || write.change.Object.Size <= freeBytes {
 		return err
 	}
@@ -193,41 +193,14 @@ func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrit
 	if round := s.findCreditRound(bucket, shard, size); round != nil && !isRepeated {
 		return quotaTerms{&size, round, true}, func() {}, nil
 	}
+	if write.isHandover {
+		// An earlier reservation may be waiting for this handover.
+		terms, err = s.checkReservation(ctx, shard, write, *quotaBytes, nil)
+		return terms, func() {}, err
+	}
 	earlier, release := s.reservations.addReservation(bucket, size)
 	terms, err = s.checkReservation(ctx, shard, write, *quotaBytes, earlier)
 	return terms, release, err
-}
-
-// beginHandover precedes a write that may be exempt from the quota of bucket, because it then ends the version that subject identifies. It
-// waits for the other such writes of subject. The two steps are in different shards, so a handover that fails between them leaves
-// both names charged. isExempt is then false for as long as the bucket is above its quota. The caller always calls release.
-func (s *Store) beginHandover(ctx context.Context, bucket, subject string) (isExempt bool, release func(), err error) {
-	quotaBytes := s.getDirectory().GetQuota(bucket)
-	if quotaBytes == nil {
-		return true, func() {}, nil
-	}
-	earlier, release := s.handovers.addReservation(bucket+"/"+subject, 1)
-	if _, _, err := waitForReservations(ctx, earlier, 0); err != nil {
-		return false, release, err
-	}
-	if _, hasFailed := s.failedHandovers.Load(bucket); hasFailed {
-		if err := s.finishMovesInAllShards(ctx, Name{Bucket: bucket}); err != nil {
-			return false, release, err
-		}
-		if freeBytes, err := s.readFreeBytes(ctx, bucket, *quotaBytes); err != nil || freeBytes < 0 {
-			return false, release, err
-		}
-		s.failedHandovers.Delete(bucket)
-	}
-	return true, release, nil
-}
-
-// recordFailedHandover follows an exempt write that may have taken effect without the end of its version.
-func (s *Store) recordFailedHandover(bucket string) {
-	if s.getDirectory().GetQuota(bucket) != nil {
-		s.failedHandovers.Store(bucket, struct{}{})
-		s.quotaReadings.Delete(bucket)
-	}
 }
 
 // waitForReservations waits for the first of earlier until the rest has at most maxBytes, and returns the rest and its bytes.
@@ -252,7 +225,12 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, write object
 	earlier, earlierBytes, err := waitForReservations(ctx, earlier, getOverlapLimit(quotaBytes, len(s.getDirectory().GatewayAddresses))-size)
 	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		var reading *quotaReading
-		if reading, err = s.readQuota(ctx, bucket); err != nil {
+		if write.isHandover {
+			reading, err = s.readQuota(ctx, bucket)
+		} else {
+			reading, err = s.readQuotaForWrite(ctx, bucket, size, quotaBytes)
+		}
+		if err != nil {
 			break
 		}
 		freeBytes, grantedBytes := quotaBytes-reading.usedBytes, reading.computeGrant(shard, size, quotaBytes)
@@ -262,10 +240,13 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, write object
 		case grantedBytes > 0 && attempt == 0:
 			err = s.grantCredits(ctx, bucket, reading.round+1, grantedBytes)
 		case reading.creditBytes > 0:
-			if err = s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes); err == nil {
+			if !write.isHandover {
+				err = s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes)
+			}
+			if err == nil {
 				err = s.grantCredits(ctx, bucket, reading.round+1, 0)
 			}
-		case earlierBytes+size <= freeBytes:
+		case write.isHandover || earlierBytes+size <= freeBytes:
 			return quotaTerms{maxGrowthBytes: &size, creditRound: &reading.round}, nil
 		case len(earlier) > 0:
 			// An earlier write may be counted twice, or may fail, so only its end decides.

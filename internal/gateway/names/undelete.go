@@ -252,7 +252,9 @@ func (s *Store) commitUndeleteHandover(ctx context.Context, write objectWrite, s
 	if err != nil {
 		return nil, err
 	}
-	write.isHandover = holder != nil
+	if write.isHandover = holder != nil; isExempt && !write.isHandover {
+		release()
+	}
 	object, result, err := s.writeObject(ctx, write)
 	isConsumed := false
 	if write.isHandover && err == nil && !result.IsRepeated {
