@@ -85,21 +85,49 @@ func (r *takedownRun) listCandidateUploads(ctx context.Context, size int64) (can
 	}
 	var mutex sync.Mutex
 	err = visitShards(ctx, r.shards, func(ctx context.Context, shard *shard) error {
-		return scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
-			candidate, remainingBytes := candidateUpload{shard: shard, abort: newIdleUploadAbort(key, upload.ModifiedMs+1)}, size
-			err := scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS, candidate.abort.UploadId), func(_ []byte, part *Object) error {
-				candidate.parts, remainingBytes = append(candidate.parts, part), remainingBytes-part.Size
-				return nil
-			})
-			if len(candidate.parts) > 1 && (size == 0 || remainingBytes == 0) {
+		return shard.scanUploadsWithParts(ctx, func(upload candidateUpload) {
+			remainingBytes := size
+			for _, part := range upload.parts {
+				remainingBytes -= part.Size
+			}
+			if len(upload.parts) > 1 && (size == 0 || remainingBytes == 0) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				candidates = append(candidates, candidate)
+				candidates = append(candidates, upload)
 			}
-			return err
 		})
 	})
 	return candidates, err
+}
+
+// scanUploadsWithParts visits the unfinished uploads that have a part. It scans both tables once, so it makes one call for each page.
+func (s *shard) scanUploadsWithParts(ctx context.Context, visit func(candidateUpload)) error {
+	aborts := map[string]*wire.ChangeName{}
+	err := scanRecords(ctx, s, wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS), func(key []byte, upload *Upload) error {
+		abort := newIdleUploadAbort(key, upload.ModifiedMs+1)
+		aborts[abort.UploadId] = abort
+		return nil
+	})
+	if err != nil || len(aborts) == 0 {
+		return err
+	}
+	var current candidateUpload
+	err = scanRecords(ctx, s, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PARTS), func(key []byte, part *Object) error {
+		// A key is the table, the upload ID and the part number, so an upload's parts are adjacent.
+		// abort is nil for an upload that began after the first scan.
+		if abort := aborts[string(key[1:len(key)-2])]; abort != current.abort {
+			if current.abort != nil {
+				visit(current)
+			}
+			current = candidateUpload{shard: s, abort: abort}
+		}
+		current.parts = append(current.parts, part)
+		return nil
+	})
+	if err == nil && current.abort != nil {
+		visit(current)
+	}
+	return err
 }
 
 // abortUploadsAndComplete outlasts the request that has started it.
