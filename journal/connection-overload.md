@@ -66,3 +66,23 @@ A `tbf` queue of 8,300 packets a second and 1.2 s in each direction reproduces t
 
 This is open. The queue is outside the gateway, which refused at most 7% of the reads: few were running, and connections whose requests were on their way looked idle. Once a round trip exceeds the dial timeout, the SYNs alone fill the link, and no answer of the gateway reduces them.
 A client with bounded connections had about 70% of its reads in time afterwards, so it had not recovered within 20 s either. The next attempt is to refuse uncached reads while the clients' sockets show a rising round trip, early enough that no queue forms.
+
+### Three gateways
+
+Each had 6,200 packets a second in each direction, with a queue of 1.2 s, and they shared 24 peers. One generator sent 4,000 reads a second for 30 s, and another 2,000 from second 5 to 20. These are single runs of 19a0361d on a quiet machine. None of the changes was kept.
+
+| Change while the network is congested | Misses of the first generator, in each 5 s |
+| --- | --- |
+| None | 0, 21, 67, 92, 99, 100% |
+| (1) Refuse as soon as 64 small reads wait, without the allowance for a pause | 0, 43, 68, 94, 89, 92% |
+| (2) Ask no owner, and decline other gateways' uncached reads | 0, 16, 69, 97, 100, 100% |
+| 1 and 2 | 0, 13, 20, 54, 93, 82% |
+| (3) Also ignore at most 200 ms as foreign delay | 0, 37, 84, 92, 99, 99% |
+| (4) Also aim at 50 ms, and lower the limit four times as fast | 0, 29, 37, 47, 46, 34% |
+| 2, 3 and 4, and let no read wait for the network | 0, 22, 42, 39, 31, 28% |
+
+The last two kept the inbound queue short and had no failed connection, but a third of the reads still missed 5 to 10 s after the surge. They also act on smaller delays, where jitter had already caused refusals.
+With 3,200 further reads a second, every variant collapsed within 10 s. With one link half as fast as the others, no variant was clearly better than none.
+
+Wrong guess: that the reads which wait for their owners are the cause. Change 2 alone did nothing. The probable cause is that each rise of the delay makes clients open connections, whose packets raise it further before the gateway has measured it.
+`TestSurgeOnPacketLimitedLinkKeepsGoodput` models that on one gateway.

@@ -1,0 +1,61 @@
+package admission
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+)
+
+// delayedNetwork has no limit on its rate. Each hundredth read has 5 MB and takes largeReadTime, and the others have 100 kB.
+type delayedNetwork struct {
+	*Controller
+	readTime, largeReadTime time.Duration
+	measureDelay            func() time.Duration
+	readCount               atomic.Int64
+}
+
+// offerReads returns the number of refusals, once all reads have ended.
+func (n *delayedNetwork) offerReads(t *testing.T, rate float64, duration time.Duration) int64 {
+	var requests sync.WaitGroup
+	var results outcomes
+	requests.Go(func() {
+		for range duration / (100 * time.Millisecond) {
+			time.Sleep(100 * time.Millisecond)
+			n.RecordNetworkDelay(n.measureDelay())
+		}
+	})
+	offerRequests(&requests, rate, duration, func() {
+		length, readTime := int64(100_000), n.readTime
+		if n.readCount.Add(1)%100 == 0 {
+			length, readTime = 5_000_000, n.largeReadTime
+		}
+		results.runRequest(t.Context(), n.Controller, ClassRead, length, func() { time.Sleep(readTime) })
+	})
+	requests.Wait()
+	time.Sleep(time.Second)
+	return results.countRefusals()
+}
+
+func TestLongerRouteGetsNoReadRefusedBesideLargeReads(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		n := &delayedNetwork{Controller: newTestController(func() {}), readTime: 30 * time.Millisecond, largeReadTime: 100 * time.Millisecond}
+		n.measureDelay = func() time.Duration { return 0 }
+		if refusalCount := n.offerReads(t, 150, 8*time.Second); refusalCount > 0 {
+			t.Fatalf("%d reads were refused before the route changed; expected 0", refusalCount)
+		}
+		n.readTime, n.largeReadTime = 370*time.Millisecond, 8*time.Second
+		// The next read is a large one.
+		n.readCount.Store(99)
+		n.measureDelay = func() time.Duration { return 300 * time.Millisecond }
+		if refusalCount := n.offerReads(t, 150, 20*time.Second); refusalCount > 0 {
+			symptom = fmt.Errorf("%d reads were refused; expected 0", refusalCount)
+		}
+	})
+	testutil.ExpectFailure(t, "a longer route to the peers is taken for a congested network", symptom)
+}
