@@ -4,7 +4,7 @@
 
 **Cause.** The budget went to whoever came first, until a write timed out.
 
-**Fix.** A request that does not fit resets the newest stalled read of a connection that holds over twice as much. A read is stalled if it waits for its client, and either its header is unsent or its connection is below the minimum rate. A response that has begun on a timely connection is never reset.
+**Fix.** A request that does not fit resets the newest stalled read of a connection that holds over twice as much. A read is stalled if it waits for its client, and either its header is unsent or its connection is [behind the minimum rate by the stall timeout](paused-http2-reader-is-reset.md). A response that has begun on a timely connection is never reset.
 
 A share for each connection fails when connections arrive one after another, because the first ones take a large share of an empty budget. A share for each address fails behind a proxy.
 

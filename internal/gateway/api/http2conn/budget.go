@@ -1,12 +1,15 @@
 package http2conn
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
 const (
@@ -90,17 +93,32 @@ func getRequestCost(frame *http2.MetaHeadersFrame) int64 {
 	return int64(cost)
 }
 
-// findStalledStream returns the newest read that waits for the client, and whose reset cuts short no response that arrives at
-// the minimum rate. It requires the mutex, as do the remaining methods of this file.
-func (c *conn) findStalledStream() (newest *stream) {
+// findStalledStream returns a read that waits for the client: the newest whose header is unsent, or else the newest whose client
+// is behind the minimum rate by more than the stall timeout. It requires the mutex, as do the remaining methods of this file.
+func (c *conn) findStalledStream() *stream {
 	_, writeDeadline := c.transport.GetDeadlines()
-	isTooSlow := time.Now().After(writeDeadline)
+	stallTime := time.Now().Add(-httpbody.DefaultStallTimeout)
+	isWriteStalled := !c.writeStartTime.IsZero() && c.writeStartTime.Before(stallTime)
+	var unstarted, started *stream
 	for _, s := range c.streams {
-		if s.isRead && s.isSending && s != c.writingStream && (isTooSlow || !s.hasResponse) && (newest == nil || s.id > newest.id) {
-			newest = s
+		switch {
+		case !s.isRead || !s.isSending || s == c.writingStream:
+		case !s.hasResponse:
+			unstarted = selectNewerStream(unstarted, s)
+		// writeDeadline also passes while the handlers have nothing to send, so the client must be what blocks the stream.
+		case writeDeadline.Before(stallTime) && (isWriteStalled || min(s.sendWindow, c.sendWindow) <= 0):
+			started = selectNewerStream(started, s)
 		}
 	}
-	return newest
+	return cmp.Or(unstarted, started)
+}
+
+// selectNewerStream takes nil for first.
+func selectNewerStream(first, second *stream) *stream {
+	if first != nil && first.id > second.id {
+		return first
+	}
+	return second
 }
 
 // chargeRequest reports whether the request may run. It releases the mutex while it reclaims memory from other connections.

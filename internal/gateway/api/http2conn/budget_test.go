@@ -1,6 +1,7 @@
 package http2conn
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -9,6 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
 var zeroWindow = http2.Setting{ID: http2.SettingInitialWindowSize}
@@ -113,20 +117,65 @@ func TestClientThatNeverReadsGetsNoOtherRequestsRefused(t *testing.T) {
 	}
 }
 
-// timelyTransport keeps the minimum rate.
-type timelyTransport struct{ Transport }
-
-func (timelyTransport) GetDeadlines() (read, write time.Time) {
-	return time.Time{}, time.Now().Add(time.Second)
+// meteredTransport has the deadlines of a real connection.
+type meteredTransport struct {
+	pipeTransport
+	progress *httpbody.SharedConnection
 }
 
+func (t meteredTransport) GetDeadlines() (read, write time.Time) { return t.progress.GetDeadlines() }
+
 func TestOnlyStalledReadsAreReplaced(t *testing.T) {
-	unstarted, started := &stream{id: 1, isRead: true, isSending: true}, &stream{id: 3, isRead: true, isSending: true, hasResponse: true}
-	writing, change, loading := &stream{id: 5, isRead: true, isSending: true}, &stream{id: 7, isSending: true}, &stream{id: 9, isRead: true}
-	c := &conn{streams: map[uint32]*stream{1: unstarted, 3: started, 5: writing, 7: change, 9: loading}, sender: sender{writingStream: writing}}
-	for transport, expected := range map[Transport]*stream{pipeTransport{}: started, timelyTransport{}: unstarted} {
-		if c.transport = transport; c.findStalledStream() != expected {
-			t.Errorf("with a %T, the stream to replace is %+v; expected stream %d", transport, c.findStalledStream(), expected.id)
+	synctest.Test(t, func(t *testing.T) {
+		unstarted, started := &stream{id: 1, isRead: true, isSending: true}, &stream{id: 3, isRead: true, isSending: true, hasResponse: true}
+		writing, change, loading := &stream{id: 5, isRead: true, isSending: true}, &stream{id: 7, isSending: true}, &stream{id: 9, isRead: true}
+		progress := new(httpbody.SharedConnection)
+		c := &conn{
+			streams: map[uint32]*stream{3: started, 5: writing, 7: change, 9: loading},
+			sender:  sender{writingStream: writing}, transport: meteredTransport{progress: progress},
 		}
-	}
+		expectStream := func(state string, expected *stream) {
+			t.Helper()
+			if actual := c.findStalledStream(); actual != expected {
+				t.Errorf("%s, the stream to replace is %+v; expected %+v", state, actual, expected)
+			}
+		}
+		progress.AddSentBytes(httpbody.MinProgressBytes / 4)
+		time.Sleep(httpbody.DefaultStallTimeout*5/4 - time.Second)
+		expectStream("within the stall timeout", nil)
+		c.streams[1] = unstarted
+		expectStream("with an unsent header", unstarted)
+		time.Sleep(2 * time.Second)
+		expectStream("with an unsent header, after the stall timeout", unstarted)
+		delete(c.streams, 1)
+		expectStream("after the stall timeout", started)
+		started.sendWindow, c.sendWindow, c.writeStartTime = 1, 1, time.Now()
+		expectStream("after a pause of the handlers", nil)
+		time.Sleep(httpbody.DefaultStallTimeout + time.Second)
+		expectStream("behind a stalled write", started)
+	})
+}
+
+func TestClientWithinStallTimeoutGetsNoOtherRequestsRefused(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		progress := new(httpbody.SharedConnection)
+		paused := &conn{Config: Config{Budget: NewBudget(1<<20, 0)}, streams: map[uint32]*stream{}, transport: meteredTransport{progress: progress}}
+		paused.controlFramer, paused.isFlushing = http2.NewFramer(io.Discard, nil), true
+		for id := uint32(1); paused.tryCharge(handlerBytes); id += 2 {
+			paused.streams[id] = &stream{conn: paused, id: id, cancel: func() {}, cost: handlerBytes, isRead: true, isSending: true, hasResponse: true}
+		}
+		progress.AddSentBytes(1)
+		other := &conn{Config: paused.Config, requestBytes: reservedRequestBytes}
+		other.runLocked(func() {
+			if !other.chargeRequest(handlerBytes) {
+				symptom = errors.New("a request beyond its connection's reserve was refused")
+			}
+			time.Sleep(httpbody.DefaultStallTimeout + time.Second)
+			if !other.chargeRequest(handlerBytes) {
+				t.Fatal("a request was refused after the stall timeout of the budget's holder")
+			}
+		})
+	})
+	testutil.ExpectFailure(t, "paused HTTP/2 clients keep the budget of requests for the stall timeout", symptom)
 }

@@ -40,6 +40,8 @@ type sender struct {
 	isFlushing    bool
 	// writingStream is the one whose batch is being written.
 	writingStream *stream
+	// writeStartTime is zero unless a write to the transport is running.
+	writeStartTime time.Time
 }
 
 // queueControl requires the mutex, and takes the result of a write to controlFramer.
@@ -179,13 +181,14 @@ func (c *conn) writeBatch(b batch) error {
 	defer func() { <-c.writeLock }()
 	control, tableBytes := slices.Clone(c.control.Bytes()), c.tableBytes
 	c.control.Reset()
+	c.writeStartTime = time.Now()
 	if c.writingStream = b.stream; b.endsStream {
 		if c.closeStream(b.stream, errStreamEnded); !b.stream.body.hasEnded {
 			c.resetStream(b.stream.id, http2.ErrCodeNo, nil)
 		}
 	}
 	c.mutex.Unlock()
-	defer c.runLocked(func() { c.writingStream = nil })
+	defer c.runLocked(func() { c.writingStream, c.writeStartTime = nil, time.Time{} })
 	err := c.transport.WriteBatch(func(transport io.Writer) error {
 		output := recordWriters.Get().(*bufio.Writer)
 		defer recordWriters.Put(output)
