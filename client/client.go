@@ -142,7 +142,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 	var silentSince time.Time
 	mayBeStored := false
 	stuckTimeout, maxAttempts := stuckIntervals*c.options.ProbeInterval, c.options.MaxAttempts
-	for attemptIndex := 0; attemptIndex < maxAttempts; attemptIndex++ {
+	for attemptIndex := 0; attemptIndex < maxAttempts || getOverloadRetry(ctx, lastResponse) != nil; attemptIndex++ {
 		if attemptIndex > 0 && attemptIndex%len(gateways) == 0 {
 			if lastResponse != nil {
 				delay = max(delay, lastResponse.RetryAfter)
@@ -154,6 +154,12 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 				return ctx.Err()
 			}
 			delay *= 2
+		}
+		if attemptIndex == maxAttempts {
+			if shouldRetry := getOverloadRetry(ctx, lastResponse); !shouldRetry() {
+				break
+			}
+			delay, maxAttempts = c.options.RetryDelay, maxAttempts+len(gateways)
 		}
 		current := &attempt{client: c, gateway: gateways[attemptIndex%len(gateways)], kind: kind, silentSince: silentSince}
 		for index := attemptIndex + 1; index < min(attemptIndex+len(gateways), maxAttempts); index++ {

@@ -38,8 +38,6 @@ const (
 	minConcurrentFiles = 8
 	// A batch stops after maxConsecutiveOutages failures that say nothing about their file.
 	maxConsecutiveOutages = 32
-	// A download that is refused for overload runs again with overloadWeightFactor times the slots, until it runs alone.
-	overloadWeightFactor = 4
 	// maxListedProblems bounds Summary.Failed and Summary.Ignored. The log has every problem.
 	maxListedProblems = 10_000
 )
@@ -119,6 +117,8 @@ type Batch struct {
 	summary     Summary
 	failureCode cliutil.ExitCode
 	outageCount int
+	// overloadStartTime is that of the first refusal of a task that ran alone, since the last success. It is zero without one.
+	overloadStartTime time.Time
 	// remainingCount counts the listed tasks without a result, and isListing means that there may be more.
 	remainingCount int
 	isListing      bool
@@ -193,10 +193,10 @@ func (b *Batch) recordResult(task Task, isUnchanged bool, err error) bool {
 		b.outageCount++
 	case err != nil:
 	case isUnchanged:
-		b.outageCount = 0
+		b.outageCount, b.overloadStartTime = 0, time.Time{}
 		b.summary.UnchangedCount++
 	default:
-		b.outageCount = 0
+		b.outageCount, b.overloadStartTime = 0, time.Time{}
 		b.summary.DoneCount++
 		b.summary.DoneBytes += task.Size
 		if b.options.IsDryRun && b.OnPlanned != nil {
@@ -264,19 +264,14 @@ func (b *Batch) runTasks(parent context.Context, display *progress, tasks iter.S
 		previousDone = done
 		running.Go(func() {
 			defer close(done)
-			defer func() { slots.Release(weight) }()
-			onProgress, finish := display.trackTask(task)
-			isUnchanged, err := task.Run(ctx, onProgress)
-			// The batch's own transfers may be the overload.
-			for b.isRepeatable && isOverloaded(err) && weight < slotCount {
-				slots.Release(weight)
-				weight = min(overloadWeightFactor*weight, slotCount)
-				if err = slots.Acquire(ctx, weight); err != nil {
-					weight = 0
-					break
-				}
-				isUnchanged, err = task.Run(ctx, onProgress)
+			held := &heldSlots{slots: slots, maxWeight: slotCount, weight: weight}
+			if b.options.IsDryRun {
+				// Its successors keep their slots until it ends, so a greater weight could deadlock.
+				held.maxWeight = weight
 			}
+			defer func() { slots.Release(held.weight) }()
+			onProgress, finish := display.trackTask(task)
+			isUnchanged, err := b.runWithBackoff(ctx, task, held, onProgress)
 			// A dry run prints its paths in the order of the tasks.
 			if b.options.IsDryRun && b.OnPlanned != nil && predecessor != nil {
 				<-predecessor
@@ -316,6 +311,7 @@ func (b *Batch) summarize(interruption error) (Summary, error) {
 
 // RunOne runs a single task with progress, and returns its own error.
 func (b *Batch) RunOne(ctx context.Context, task Task) (isUnchanged bool, err error) {
+	ctx = client.WithOverloadRetry(ctx, b.recordOverload)
 	if task.Size < minBarBytes {
 		return task.Run(ctx, func(int64) {})
 	}
