@@ -39,5 +39,7 @@ func (s *shares) addDemand(now time.Time, addressHash uint64, amount int64) (isL
 	if demand == amount {
 		s.count.Add(1)
 	}
-	return 2*demand*s.count.Load() < s.total.Add(amount)
+	// Concurrent calls can add to total first, which must not make the only client lighter than itself.
+	clientCount, total := s.count.Load(), s.total.Add(amount)
+	return clientCount > 1 && 2*demand*clientCount < total
 }
