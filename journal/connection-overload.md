@@ -81,7 +81,7 @@ Each had 6,200 packets a second in each direction, with a queue of 1.2 s, and th
 | (4) Also aim at 50 ms, and lower the limit four times as fast | 0, 29, 37, 47, 46, 34% |
 | 2, 3 and 4, and let no read wait for the network | 0, 22, 42, 39, 31, 28% |
 
-The last two kept the inbound queue short and had no failed connection, but a third of the reads still missed 5 to 10 s after the surge. They also act on smaller delays, where jitter had already caused refusals.
+The last two kept the inbound queue short and had no failed connection, but a third of the reads still missed 5 to 10 s after the surge. They also act on smaller delays, where [jitter](bugs/jitter-refuses-reads.md) had already caused refusals.
 With 3,200 further reads a second, every variant collapsed within 10 s. With one link half as fast as the others, no variant was clearly better than none.
 
 Wrong guess: that the reads which wait for their owners are the cause. Change 2 alone did nothing. The probable cause is that each rise of the delay makes clients open connections, whose packets raise it further before the gateway has measured it.

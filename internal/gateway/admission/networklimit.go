@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	// The network is congested for congestionTime after each measured delay of minNetworkDelay.
+	// A congestion begins with a delay of onsetDelay, which an overload's queue soon reaches and jitter does not. It lasts for
+	// congestionTime after each measured delay of minNetworkDelay.
+	onsetDelay      = 200 * time.Millisecond
 	minNetworkDelay = 60 * time.Millisecond
 	congestionTime  = 2 * time.Second
 	// The limit differs from the bytes in flight by the delay's distance from targetNetworkDelay, divided by responseTime.
@@ -64,7 +66,7 @@ func (c *Controller) RecordNetworkDelay(delay time.Duration) {
 		next.foreignDelay = delay
 	}
 	next.foreignDelay = min(next.foreignDelay, delay)
-	if delay -= next.foreignDelay; delay >= minNetworkDelay {
+	if delay -= next.foreignDelay; delay >= onsetDelay || delay >= minNetworkDelay && now.Before(next.endsAt) {
 		next.endsAt = now.Add(congestionTime)
 	}
 	factor := max(1+(targetNetworkDelay-delay).Seconds()/responseTime.Seconds(), 1-maxDecrease)

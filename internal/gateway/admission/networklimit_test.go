@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,6 +40,17 @@ func (n *delayedNetwork) offerReads(t *testing.T, rate float64, duration time.Du
 	requests.Wait()
 	time.Sleep(time.Second)
 	return results.countRefusals()
+}
+
+func TestJitterGetsNoReadRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		n := &delayedNetwork{Controller: newTestController(func() {}), readTime: 250 * time.Millisecond, largeReadTime: 600 * time.Millisecond}
+		n.measureDelay = func() time.Duration { return time.Duration(65+random.IntN(70)) * time.Millisecond }
+		if refusalCount := n.offerReads(t, 300, 15*time.Second); refusalCount > 0 {
+			t.Errorf("%d reads were refused; expected 0", refusalCount)
+		}
+	})
 }
 
 func TestLongerRouteGetsNoReadRefusedBesideLargeReads(t *testing.T) {
