@@ -14,7 +14,7 @@ over a minute of a 10 Mbit/s link.
 | A window that follows the calls' latency | Not built in that form: a slow sync would shrink it, although that queues nothing in the network. |
 | The same, with a ping behind each call that takes over 50 ms | **Chosen.** The earlier of the two answers counts. |
 
-A first window of 128 KiB queued 300 to 350 ms in the model of `flowcontrol`'s tests, with two hosts on 10 Mbit/s and five on 25. With 64 KiB it is 180 to 250 ms, and up to about 400 ms with a slow disk.
+A first window of 128 KiB queued 300 to 350 ms in the model of `flowcontrol`'s tests, with two hosts on 10 Mbit/s and five on 25. With 64 KiB it is 180 to 250 ms there, and up to 435 ms with a slow disk. With two hosts on 100 Mbit/s it is usually 250 ms, but the order of simultaneous events made it up to 334 ms in 2,000 runs with the race detector, so that scenario is bounded by 400 ms. One bound of 700 ms for all scenarios was a mistake, which a model tester found: most mutants of the window passed it. No scenario needed the window to shrink, which `TestWindowShrinksWhenTheLinkRateFalls` now checks.
 Tying the overlap of a store's appends to the window was a mistake, because the window stays small on a fast link with little traffic.
 
 ## Results

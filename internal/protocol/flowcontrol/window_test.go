@@ -83,18 +83,19 @@ func (l *testLink) sendSnapshot(t *testing.T, window *Window, snapshotBytes int,
 var zeroBytes = make([]byte, MaxTurnBytes)
 
 func TestSnapshotsFillTheLinkAndDelayNoHeartbeat(t *testing.T) {
-	// The order of simultaneous events varies, and the longest queue with it. A follower tolerates any below its election timeout.
-	const snapshotBytes, electionTimeout = 3 << 20, 700 * time.Millisecond
+	// The order of simultaneous events varies, and the longest queue with it.
+	const snapshotBytes = 3 << 20
 	for name, scenario := range map[string]struct {
-		link      *testLink
-		hostCount int
+		link          *testLink
+		hostCount     int
+		maxQueueDelay time.Duration
 	}{
-		"1Mbit":       {&testLink{megabitsPerSecond: 1, roundTrip: time.Millisecond}, 1},
-		"10Mbit":      {&testLink{megabitsPerSecond: 10, roundTrip: time.Millisecond}, 2},
-		"25Mbit":      {&testLink{megabitsPerSecond: 25, roundTrip: time.Millisecond}, 5},
-		"100Mbit":     {&testLink{megabitsPerSecond: 100, roundTrip: time.Millisecond}, 2},
-		"DistantHost": {&testLink{megabitsPerSecond: 100, roundTrip: 200 * time.Millisecond}, 1},
-		"SlowDisk":    {&testLink{megabitsPerSecond: 25, roundTrip: time.Millisecond, diskTime: 150 * time.Millisecond}, 1},
+		"1Mbit":       {&testLink{megabitsPerSecond: 1, roundTrip: time.Millisecond}, 1, 600 * time.Millisecond},
+		"10Mbit":      {&testLink{megabitsPerSecond: 10, roundTrip: time.Millisecond}, 2, 300 * time.Millisecond},
+		"25Mbit":      {&testLink{megabitsPerSecond: 25, roundTrip: time.Millisecond}, 5, 300 * time.Millisecond},
+		"100Mbit":     {&testLink{megabitsPerSecond: 100, roundTrip: time.Millisecond}, 2, 400 * time.Millisecond},
+		"DistantHost": {&testLink{megabitsPerSecond: 100, roundTrip: 200 * time.Millisecond}, 1, 300 * time.Millisecond},
+		"SlowDisk":    {&testLink{megabitsPerSecond: 25, roundTrip: time.Millisecond, diskTime: 150 * time.Millisecond}, 1, 500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -111,12 +112,38 @@ func TestSnapshotsFillTheLinkAndDelayNoHeartbeat(t *testing.T) {
 				}
 				senders.Wait()
 				ratio := float64(time.Since(startTime)) / float64(l.computeTransferTime(groupCount*snapshotBytes))
-				if t.Logf("%.2f times the least time, and a queue of %v", ratio, l.maxQueueDelay); ratio > 1.5 || l.maxQueueDelay > electionTimeout {
-					t.Errorf("expected at most 1.5 times the least time, and a queue of %v", electionTimeout)
+				if t.Logf("%.2f times the least time, and a queue of %v", ratio, l.maxQueueDelay); ratio > 1.5 || l.maxQueueDelay > scenario.maxQueueDelay {
+					t.Errorf("expected at most 1.5 times the least time, and a queue of %v", scenario.maxQueueDelay)
 				}
 			})
 		})
 	}
+}
+
+func TestWindowShrinksWhenTheLinkRateFalls(t *testing.T) {
+	// The bytes that are in flight at the fall still queue, so the bound applies after recoveryTime.
+	const snapshotBytes, recoveryTime, maxQueueDelay = 40 << 20, 5 * time.Second, 300 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		l := &testLink{megabitsPerSecond: 100, roundTrip: time.Millisecond}
+		window := l.newWindow(t)
+		var openCount atomic.Int64
+		var senders sync.WaitGroup
+		for range MaxStreamCount {
+			senders.Go(func() { l.sendSnapshot(t, window, snapshotBytes, &openCount) })
+		}
+		time.Sleep(5 * time.Second)
+		l.mutex.Lock()
+		l.megabitsPerSecond = 10
+		l.mutex.Unlock()
+		time.Sleep(recoveryTime)
+		l.mutex.Lock()
+		l.maxQueueDelay = 0
+		l.mutex.Unlock()
+		senders.Wait()
+		if t.Logf("a queue of %v", l.maxQueueDelay); l.maxQueueDelay == 0 || l.maxQueueDelay > maxQueueDelay {
+			t.Errorf("expected traffic with a queue of at most %v, from %v after the fall", maxQueueDelay, recoveryTime)
+		}
+	})
 }
 
 func TestTimeoutAllowsForALargeEntryButEndsAStalledCall(t *testing.T) {
