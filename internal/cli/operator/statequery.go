@@ -141,6 +141,10 @@ func (v *stateQuery) listStores(groupID uint32) []string {
 func (v *stateQuery) checkReadQuorum(groupID uint32) error {
 	address, state := v.findLongestLog(groupID)
 	if state == nil {
+		if silent := slices.DeleteFunc(slices.Clone(v.addresses), func(address string) bool { _, hasReport := v.stores[address]; return hasReport }); len(silent) > 0 {
+			return fmt.Errorf("no log of group %d was found, but %v of the servers %v did not report their logs within %v, and may have one",
+				groupID, silent, v.addresses, statusTimeout)
+		}
 		return fmt.Errorf("none of the servers %v has a log of group %d", v.addresses, groupID)
 	}
 	members := logstore.GetNewestConfiguration(state)
