@@ -6,4 +6,10 @@
 
 **Fix.** The error names the servers that did not answer. `TestSilentStoreIsNotReportedAsEmpty` shows it.
 
-**Open.** The first failure remains, and no fix was tried. By reading, `restoreGroup` gives each group 30 seconds although all share the link, and the transfers that continue after the command delay the rerun's calls.
+**Cause of the first failure.** The stores confirm a new leader over the link that the other groups' logs fill. That wait had the timeout of one call, counted from before the group's own transfer.
+
+**Second fix.** `--wait` bounds it, like the other waits for the coordinators. A coordinator that keeps refusing the restore still ends the command after the shorter timeout. The tester's case then succeeded in one run of under 140 s.
+
+**Test.** `TestRestoreWaitsForLeaderBeyondCallTimeout`.
+
+**Cost.** A group that is restored but never gets a confirmed leader fails after `--wait`, by default 30 minutes.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -206,9 +207,17 @@ func (s *Session) restoreGroup(ctx context.Context, found *stateQuery, directory
 		return nil
 	}
 	address, request := directory.Groups[groupID].Voters[0], &wire.RestoreGroupRequest{GroupId: groupID, StoreAddresses: found.listStores(groupID)}
-	err := s.waitUntil(ctx, s.timeout, func() error {
-		if _, err := wire.RestoreGroup.Call(ctx, timeoutCaller{s.pool.Get(address), waitTimeout}, request); err != nil {
-			return fmt.Errorf("restore group %d on %s: %w", groupID, address, err)
+	var refusal error
+	// The stores confirm a leader over the link that the other groups' logs share, so only refusals are bounded by s.timeout.
+	err := s.waitUntil(ctx, waitTimeout, func() error {
+		refusal = s.waitUntil(ctx, s.timeout, func() error {
+			if _, err := wire.RestoreGroup.Call(ctx, timeoutCaller{s.pool.Get(address), waitTimeout}, request); err != nil {
+				return fmt.Errorf("restore group %d on %s: %w", groupID, address, err)
+			}
+			return nil
+		})
+		if refusal != nil {
+			return nil
 		}
 		for _, coordinator := range directory.CoordinatorAddresses {
 			status, err := wire.GetConfirmedStatus.Call(ctx, timeoutCaller{s.pool.Get(coordinator), statusTimeout}, &wire.Empty{})
@@ -218,7 +227,7 @@ func (s *Session) restoreGroup(ctx context.Context, found *stateQuery, directory
 		}
 		return fmt.Errorf("group %d has no leader", groupID)
 	})
-	if err == nil {
+	if err = cmp.Or(refusal, err); err == nil {
 		s.logger.Info("group restored", "group", groupID, "groups", len(directory.Groups))
 	}
 	return err

@@ -3,6 +3,8 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,5 +58,31 @@ func TestEpochTimeExceedsThatOfLaterClockByAnHour(t *testing.T) {
 		if expected := replaced.EpochTimeMs + time.Hour.Milliseconds(); directory.EpochTimeMs != expected {
 			t.Errorf("with the replaced epoch in %s, epoch_time_ms is %d; expected %d", source, directory.EpochTimeMs, expected)
 		}
+	}
+}
+
+func TestRestoreWaitsForLeaderBeyondCallTimeout(t *testing.T) {
+	key, mux, coordinator := crypt.Key{1}, link.NewMux(), livenesstest.NewProxy(t)
+	var statusCount atomic.Int64
+	wire.RestoreGroup.Handle(mux, func(_ context.Context, request *wire.RestoreGroupRequest) (*wire.Empty, error) {
+		if request.GroupId != wire.RootGroup {
+			return nil, link.Errorf(link.CodeUnavailable, "no read quorum")
+		}
+		return &wire.Empty{}, nil
+	})
+	wire.GetConfirmedStatus.Handle(mux, func(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
+		return &wire.CoordinatorStatus{Replicas: []*wire.ReplicaStatus{{IsLeader: statusCount.Add(1) > 2}}}, nil
+	})
+	coordinator.ServeHandler(t, identity.NewAuthority(key), mux)
+
+	settings, addresses := wire.NewDefaultSettings(), []string{coordinator.GetAddress()}
+	settings.ReplicaCount = 1
+	directory, err := wire.NewDirectory(addresses, settings, nil)
+	testutil.RequireNoError(t, err)
+	session := NewSession(&identity.ClusterFile{Key: key, CoordinatorAddresses: addresses}, time.Nanosecond, slog.New(slog.DiscardHandler))
+	defer session.Close()
+	testutil.RequireNoError(t, session.restoreGroup(t.Context(), &stateQuery{}, directory, wire.RootGroup, time.Minute))
+	if err := session.restoreGroup(t.Context(), &stateQuery{}, directory, 1, time.Minute); err == nil || !strings.HasPrefix(err.Error(), "after 1ns") {
+		t.Errorf("the refused restore returned %v; expected an error after the session's timeout", err)
 	}
 }
