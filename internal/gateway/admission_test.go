@@ -142,16 +142,25 @@ func TestHitsAreServedWhileUplinksAreOverloaded(t *testing.T) {
 		defer readers.Wait()
 		readers.Go(func() { l.offerReads(t.Context(), 5, 10*time.Second, &readers) })
 		time.Sleep(8 * time.Second)
+		// The series exists if a read was dropped since the last call.
+		hasDroppedRead := func() bool { return g.metrics.admissionWaits.DeleteLabelValues("read", admission.ResultDropped) }
+		saturatedCount := 0
 		for _, file := range cachedFiles {
+			hasDroppedRead()
+			isSaturated := false
+			for end := time.Now().Add(time.Second); !isSaturated && time.Now().Before(end); isSaturated = hasDroppedRead() {
+				time.Sleep(time.Millisecond)
+			}
 			startedAt := time.Now()
 			if expectRead(t, g, file, nil); time.Since(startedAt) > 10*time.Millisecond {
 				t.Errorf("a hit at the owner took %v; expected at most 10ms", time.Since(startedAt))
+			} else if isSaturated {
+				saturatedCount++
 			}
 			time.Sleep(50 * time.Millisecond)
 		}
-		// A series exists once it has been counted.
-		if !g.metrics.admissionWaits.DeleteLabelValues("read", admission.ResultDropped) {
-			t.Error("no read was dropped; expected the uplinks to be overloaded")
+		if t.Log(saturatedCount, "hits were served during saturation"); saturatedCount == 0 {
+			t.Error("no hit was served within 1ms of a dropped read; expected at least one")
 		}
 	})
 }

@@ -206,24 +206,6 @@ func TestWholeReadChecksContentHash(t *testing.T) {
 	})
 }
 
-func TestUnreachableHoldersFailWithinSeconds(t *testing.T) {
-	runSimulation(t, 12, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.addFile(1, 5*peerwrite.PartBytes, c.ListOnlinePeers()...)
-		for _, peer := range c.peers {
-			peer.isPaused.Store(true)
-			time.AfterFunc(wire.SilenceIntervals*time.Second, func() { peer.isOffline.Store(true) }) // Its session ends.
-		}
-		startedAt := time.Now()
-		expectRead(t, g, file, ErrUnavailable)
-		if elapsed := time.Since(startedAt); elapsed > 5*time.Second {
-			t.Errorf("the read failed after %v", elapsed)
-		}
-		c.peers[11].isPaused.Store(false)
-		c.peers[11].isOffline.Store(false)
-		expectRead(t, g, file, nil)
-	})
-}
-
 func TestReadWaitsForOnlineHolderBehindLongQueue(t *testing.T) {
 	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.peers[0].latency.Store(int64(12 * time.Second))

@@ -46,6 +46,21 @@ func (s *fifoServer) awaitMarker() {
 	s.consumeTime(0)
 }
 
+// startDelayReports reports the lower of link's last two delays to c, as package health does, until the test ends.
+func startDelayReports(t *testing.T, c *Controller, link *fifoServer) {
+	var reports sync.WaitGroup
+	t.Cleanup(reports.Wait)
+	reports.Go(func() {
+		for lastDelay := time.Duration(0); t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			link.mutex.Lock()
+			delay := max(time.Until(link.freeAt), 0)
+			link.mutex.Unlock()
+			c.RecordNetworkDelay(min(delay, lastDelay))
+			lastDelay = delay
+		}
+	})
+}
+
 // outcomes counts the requests of one phase.
 type outcomes struct{ offered, timely, late, refusedLate atomic.Int64 }
 
@@ -95,6 +110,7 @@ func TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly(t *testing.T) {
 		{"hits on a saturated CPU", ClassHit, photoBytes, 200, true},
 		{"small reads on a saturated CPU", ClassRead, 10_000, 500, true},
 		{"uploads on a saturated CPU", ClassUpload, photoBytes, 50, true},
+		{"reads on a saturated link", ClassRead, photoBytes, 50, false},
 		{"uploads on a saturated link", ClassUpload, photoBytes, 50, false},
 		{"small uploads on a saturated catalog", ClassUpload, 10_000, 500, false},
 	} {
@@ -108,6 +124,9 @@ func TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly(t *testing.T) {
 						resource.consumeTime(0)
 					}
 				})
+				if test.class == ClassRead && !test.isBoundByCPU {
+					startDelayReports(t, c, &resource)
+				}
 				var requests sync.WaitGroup
 				// The second and the fourth phase are the transitions.
 				var phases [5]outcomes
@@ -138,23 +157,34 @@ func TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly(t *testing.T) {
 }
 
 func TestParallelTransfersOfOneClientAreNeverRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var link fifoServer
-		var results outcomes
-		var workers sync.WaitGroup
-		c := newTestController(func() {})
-		for range minOverloadCount {
-			workers.Go(func() {
-				for range 5 {
-					results.runRequest(t.Context(), c, ClassUpload, maxCostBytes, func() { link.consumeTime(time.Second) })
-				}
-			})
-		}
-		workers.Wait()
-		if count := results.timely.Load() + results.late.Load(); count != results.offered.Load() {
-			t.Errorf("%d of %d uploads ran; expected all", count, results.offered.Load())
-		}
-	})
+	// The same link refuses uploads of twice as many workers, so its limit is active.
+	for workerCount, expectsRefusals := range map[int]bool{minOverloadCount: false, 2 * minOverloadCount: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var link fifoServer
+			var results outcomes
+			var workers sync.WaitGroup
+			var limitedCount atomic.Int64
+			c := newTestController(func() {})
+			for range workerCount {
+				workers.Go(func() {
+					for range 5 {
+						results.runRequest(t.Context(), c, ClassUpload, maxCostBytes, func() {
+							c.mutex.Lock()
+							if !c.storeLimit.hasRoom(time.Now()) {
+								limitedCount.Add(1)
+							}
+							c.mutex.Unlock()
+							link.consumeTime(time.Second)
+						})
+					}
+				})
+			}
+			if workers.Wait(); (results.countRefusals() > 0) != expectsRefusals || limitedCount.Load() == 0 {
+				t.Errorf("with %d workers, %d uploads were refused and %d reached the limit; expected refusals: %t, and at least 1 at the limit",
+					workerCount, results.countRefusals(), limitedCount.Load(), expectsRefusals)
+			}
+		})
+	}
 }
 
 func TestBatchOfSmallUploadsWaitsInsteadOfBeingRefused(t *testing.T) {
@@ -181,22 +211,35 @@ func connectClient(ctx context.Context, index byte) context.Context {
 }
 
 func TestPagesAreAdmittedOrRefusedWhole(t *testing.T) {
+	t.Run("saturated CPU", func(t *testing.T) {
+		checkPagesInOverload(t, func(_ *testing.T, processor *fifoServer) *Controller { return newTestController(processor.awaitMarker) })
+	})
+	t.Run("saturated link", func(t *testing.T) {
+		checkPagesInOverload(t, func(t *testing.T, link *fifoServer) *Controller {
+			c := newTestController(func() {})
+			startDelayReports(t, c, link)
+			return c
+		})
+	})
+}
+
+func checkPagesInOverload(t *testing.T, newController func(*testing.T, *fifoServer) *Controller) {
 	synctest.Test(t, func(t *testing.T) {
 		const photoCount = 50
-		var processor fifoServer
+		var resource fifoServer
 		var pages sync.WaitGroup
 		var loadedCount, refusedCount, lateCount atomic.Int64
-		c := newTestController(processor.awaitMarker)
+		c := newController(t, &resource)
 		// The last marker must return.
 		defer time.Sleep(time.Second)
-		// The processor serves a page in 2.5 s, and three times as many arrive.
+		// The resource serves a page in 2.5 s, and three times as many arrive.
 		offerRequests(&pages, 1.2, 2*time.Minute, func() {
 			var page outcomes
 			var photos sync.WaitGroup
 			ctx := connectClient(t.Context(), 1)
 			for range photoCount {
 				photos.Go(func() {
-					page.runRequest(ctx, c, ClassRead, photoBytes, func() { processor.consumeTime(50 * time.Millisecond) })
+					page.runRequest(ctx, c, ClassRead, photoBytes, func() { resource.consumeTime(50 * time.Millisecond) })
 				})
 			}
 			switch photos.Wait(); page.timely.Load() + page.late.Load() {

@@ -55,17 +55,6 @@ const (
 	dialPacketCount = 3
 )
 
-// measureDelay reports the lower of the link's last two delays, as package health does.
-func (g *packetLimitedGateway) measureDelay(ctx context.Context) {
-	for lastDelay := time.Duration(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		g.link.mutex.Lock()
-		delay := max(time.Until(g.link.freeAt), 0)
-		g.link.mutex.Unlock()
-		g.RecordNetworkDelay(min(delay, lastDelay))
-		lastDelay = delay
-	}
-}
-
 func (g *packetLimitedGateway) serveRead(ctx context.Context, results *outcomes) {
 	results.offered.Add(1)
 	deadline := time.Now().Add(computeTimeout(8 << 10))
@@ -95,14 +84,13 @@ func TestSurgeOnPacketLimitedLinkKeepsGoodput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &packetLimitedGateway{Controller: newTestController(func() {})}
 		g.idleConnectionCount.Store(100)
-		ctx, cancel := context.WithCancel(t.Context())
-		go g.measureDelay(ctx)
+		ctx := t.Context()
+		startDelayReports(t, g.Controller, &g.link)
 		var requests sync.WaitGroup
 		offerRequests(&requests, normalRate, 5*time.Second, func() { g.serveRead(ctx, new(outcomes)) })
 		offerRequests(&requests, normalRate, time.Second, func() { g.serveRead(ctx, &before) })
 		offerRequests(&requests, 1.5*normalRate, seconds*time.Second, func() { g.serveRead(ctx, &surge) })
 		requests.Wait()
-		cancel()
 		time.Sleep(time.Second)
 	})
 	if before.timely.Load() != before.offered.Load() {
