@@ -6,6 +6,9 @@
 
 **Why no gateway can decide.** Uploads of one content share its pending generation. Take two histories in which gateway A writes to peers 1 and 2, and refuses the upload. In the second, the client retries at gateway B, which adds peer 3, commits and acknowledges. Then the coordinators, B and peer 3 fail, before A's index has the file. A and the reachable peers have the same state in both, but only in the second must A serve the file.
 
-A list of A's own refused generations was considered, and not built. It would refuse that acknowledged file, also for a whole partition between A and the catalog, and other gateways would still answer 200. A fix needs a synced commit mark on every holder before the acknowledgement: a change of the peers' protocol and format, and one more round of syncs for each upload.
+**The attempt.** A gateway listed each generation whose upload had failed before it sent a commit, and its searches ignored claims of those. That ended the test's wrong answer, but refused the acknowledged file of the second history, so it was undone.
+`TestRetryAtAnotherGatewayIsReadableInCatalogOutage` fails with it. Other gateways would also still answer 200.
+
+**Left to try.** A fix needs a synced commit mark on every holder before the acknowledgement: a change of the peers' protocol and format, and one more round of syncs for each upload.
 
 **Test.** `TestRefusedUploadIsNotServedDuringCatalogOutage`, which is expected to fail.
