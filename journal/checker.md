@@ -585,3 +585,16 @@ Wrong guesses:
 - `availability` never applied during a fault in seeds 1 to 4, because each power cut followed a replaced disk so closely that a cold start could still need every server. Those
   sequences now wait 12 s first. In seeds 9 to 17, the rule then applied to 2,862 requests during a server's fault.
 - `ApplyPrecedesStores` and `ColdStartIgnoresStores` were expected to break `name-order`. The catalog stops answering instead, which breaks `convergence`. `OneStoreIsReadQuorum` does lose names.
+
+## Short seeds after the fixes of references and takedowns
+
+Commit 7b897f43, three clusters on five cores of an overloaded machine, with `--duration 50s --read-rate 1500 --write-rate 80` and clock skew. That is a quarter of the requests of `make check`.
+
+| Seeds | Requests | Violations |
+| --- | --- | --- |
+| 1 to 21 | 2,565,000 | One file broke `repair-storm` in seed 19. It is not fixed. |
+
+That file was acknowledged 35 ms before a quorum of coordinators was paused and wiped. Its eight copies arrived, and one holder lost its disk 3 s later. That holder got the file again 9 s after that,
+although seven copies were reachable and the floor was six. Probably its copy was still recorded as undelivered, so the leader finished the upload. This was not confirmed. The file never had more than `target` copies.
+
+An earlier run of seeds 1 to 3 with the flags of `make check` was stopped after 15 minutes, because [its takedowns never completed](bugs/takedown-never-completed-beside-many-uploads.md). No rule limits a takedown's time.
