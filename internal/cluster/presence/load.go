@@ -35,6 +35,9 @@ const (
 	lateThreshold = 40 * time.Millisecond
 	// A second round confirms a late one after confirmationDelay, in which the others notice a delay that they share.
 	confirmationDelay = 250 * time.Millisecond
+	// A gateway tells the others of a late round for delayMemory. Gateways that are near a common limit are late in turns,
+	// and the share of one that left would push the next over it.
+	delayMemory = time.Minute
 	// unknownRoundTrip lets the first exchange with a distant gateway finish.
 	unknownRoundTrip = 200 * time.Millisecond
 	// A gateway is busy, and not slow, if saturatedCPUShare of its processors was in use during a late round. The kernel,
@@ -60,6 +63,7 @@ type loadMonitor struct {
 	// wake is signalled when hasActivity becomes true.
 	wake         chan struct{}
 	wasRoundLate atomic.Bool
+	lateAt       atomic.Pointer[time.Time]
 	exclusion    exclusion
 	// The remaining fields belong to MonitorLoad. minRoundTime is 0 before the first round.
 	arePeersLate    func(context.Context, time.Duration) bool
@@ -85,7 +89,7 @@ func (v *View) IsSlow() bool { return v.load.exclusion.isActive() }
 
 // GetLoad returns the local gateway's answer to wire.GetLoad.
 func (v *View) GetLoad(activeCallCount int64) *wire.GatewayLoad {
-	return &wire.GatewayLoad{Delayed: v.load.isDelayed(), SlowMs: v.load.exclusion.getRemainingTime().Milliseconds(), ActiveCallCount: activeCallCount}
+	return &wire.GatewayLoad{Delayed: v.load.isDelayed() || v.load.wasRecentlyLate(), SlowMs: v.load.exclusion.getRemainingTime().Milliseconds(), ActiveCallCount: activeCallCount}
 }
 
 // MonitorLoad updates IsSlow until ctx ends. arePeersLate reports whether most of the gateway's peers answer threshold later than at best.
@@ -104,6 +108,11 @@ func (v *View) MonitorLoad(ctx context.Context, arePeersLate func(ctx context.Co
 }
 
 func (m *loadMonitor) isDelayed() bool { return m.wasRoundLate.Load() || m.exclusion.isActive() }
+
+func (m *loadMonitor) wasRecentlyLate() bool {
+	lateAt := m.lateAt.Load()
+	return lateAt != nil && time.Since(*lateAt) < delayMemory
+}
 
 // selectNeighbours orders the other gateways differently on each gateway, which spreads the samples.
 func (v *View) selectNeighbours(gateways []*gateway) {
@@ -190,6 +199,9 @@ func (m *loadMonitor) endExclusion() {
 // runRounds starts or extends an exclusion while only this gateway is delayed, and ends one when the others are too.
 func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	isLate, isBusy := m.runRound(ctx, neighbours)
+	if isLate {
+		m.lateAt.Store(new(time.Now()))
+	}
 	if isLate && !m.isDelayed() {
 		m.wasRoundLate.Store(true)
 		if !syncutil.Sleep(ctx, confirmationDelay) {
@@ -226,9 +238,15 @@ func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout) // The next round must precede the exclusion's end.
 	defer cancel()
-	if isReported(ctx, len(neighbours)/3+1, true) {
+	if isReported(ctx, len(neighbours)/3+1, true) || !isLate && reachQuorum(ctx, neighbours, 1, lacksCapacity) {
 		m.endExclusion()
 	}
+}
+
+// lacksCapacity reports whether a neighbour that is not itself excluded refuses reads, or is unhealthy.
+func lacksCapacity(ctx context.Context, neighbour *gateway) bool {
+	load, err := neighbour.getLoad(ctx, 0)
+	return err == nil && load.Delayed && !load.HasCapacity && load.SlowMs == 0
 }
 
 // runRound also asks the peers if there is one neighbour, because that neighbour's link could cause the delay.

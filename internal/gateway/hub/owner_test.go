@@ -3,6 +3,7 @@ package hub
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -221,17 +222,7 @@ func TestSaturatedGatewayThatRefusesReadsIsSlowUnlessOthersRefuseToo(t *testing.
 func TestGatewayThatRefusesReadsIsSlowBesideDelayedOnesUntilTheyRefuse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateways := startClusterOn(t, new(livenesstest.PipeNetwork), 6, 5*time.Second).gateways
-		countSlowAfter := func(duration time.Duration) (slowCount int) {
-			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-				slowCount = 0
-				for _, gateway := range gateways {
-					if gateway.IsSlow() {
-						slowCount++
-					}
-				}
-			}
-			return slowCount
-		}
+		countSlowAfter := func(duration time.Duration) int { return len(awaitSlowGateways(gateways, duration)) }
 		countSlowAfter(5 * time.Second)
 		for _, gateway := range gateways {
 			gateway.network.delay.Store(int64(50 * time.Millisecond))
@@ -248,6 +239,56 @@ func TestGatewayThatRefusesReadsIsSlowBesideDelayedOnesUntilTheyRefuse(t *testin
 		}
 		if slowCount := countSlowAfter(5 * time.Second); slowCount != 0 {
 			t.Errorf("%d gateways are slow while all refuse reads; expected 0", slowCount)
+		}
+	})
+}
+
+// awaitSlowGateways keeps all gateways in use for duration, and returns the indexes of those that are then slow.
+func awaitSlowGateways(gateways []*testGateway, duration time.Duration) (indexes []int) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		indexes = nil
+		for index, gateway := range gateways {
+			if gateway.IsSlow() {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	return indexes
+}
+
+func TestGatewaysThatAreLateInTurnsStayInThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := startClusterOn(t, new(livenesstest.PipeNetwork), 4, 5*time.Second).gateways
+		awaitSlowGateways(gateways, 5*time.Second)
+		for turn, gateway := range gateways {
+			gateway.network.delay.Store(int64(50 * time.Millisecond))
+			// The first two have too few neighbours that were late.
+			if slow := awaitSlowGateways(gateways, 3*time.Second); slices.Contains(slow, turn) != (turn < 2) {
+				t.Errorf("gateways %v are slow in the turn of gateway %d; expected that of only the first two", slow, turn)
+			}
+			gateway.network.delay.Store(0)
+		}
+	})
+}
+
+func TestPromptExcludedGatewayReturnsWhenAnotherRefusesReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := startClusterOn(t, new(livenesstest.PipeNetwork), 4, 5*time.Second).gateways
+		awaitSlowGateways(gateways, 5*time.Second)
+		var slow []int
+		// The third exclusion lasts 32 s.
+		for _, promptTime := range []time.Duration{6 * time.Second, 10 * time.Second, 6 * time.Second} {
+			gateways[0].network.delay.Store(int64(50 * time.Millisecond))
+			awaitSlowGateways(gateways, 3*time.Second)
+			gateways[0].network.delay.Store(0)
+			slow = awaitSlowGateways(gateways, promptTime)
+		}
+		if !slices.Equal(slow, []int{0}) {
+			t.Fatalf("gateways %v are slow after three delays of gateway 0; expected only that one", slow)
+		}
+		gateways[1].isRefusingReads.Store(true)
+		if slow = awaitSlowGateways(gateways, 3*time.Second); len(slow) > 0 {
+			t.Errorf("gateways %v are slow while gateway 1 refuses reads; expected none", slow)
 		}
 	})
 }

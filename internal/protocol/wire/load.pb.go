@@ -26,7 +26,7 @@ const (
 // GatewayLoad is the response to GetLoad, whose payload repeats that of the request.
 type GatewayLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// True while the gateway is slow, or most of its own exchanges with other gateways are late, or its /healthz is 503.
+	// True while the gateway is slow, or for a minute after most of its exchanges with other gateways were late, or while its /healthz is 503.
 	Delayed bool `protobuf:"varint,1,opt,name=delayed,proto3" json:"delayed,omitempty"`
 	// Positive while the gateway is much slower than the others: the time for which it should own no block.
 	SlowMs int64 `protobuf:"varint,2,opt,name=slow_ms,json=slowMs,proto3" json:"slow_ms,omitempty"`
