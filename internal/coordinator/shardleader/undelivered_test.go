@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -70,6 +71,33 @@ func TestInitialCopiesOfReadOnlyHoldersGoToSpareSlots(t *testing.T) {
 				})
 				time.Sleep(30 * time.Minute)
 				s.requireTargetCopies(file)
+			})
+		})
+	}
+}
+
+// All eight holders store the file, and one loses its disk while there is no leader. The other seven copies exceed the floor.
+func TestWipedHolderGetsOnlyUnreportedInitialCopyAgain(t *testing.T) {
+	for name, test := range map[string]struct{ reportedCount, expectedCount int }{"reported": {8, 7}, "unreported": {7, 8}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, layout{18, 6, 8, 4}, func(s *simulation) {
+				file, err := s.storeFile(nil, smallFileSize, 8)
+				s.require(err)
+				lastPlacement := file.placements[7]
+				file.placements = file.placements[:test.reportedCount]
+				s.require(s.commitFile(file))
+				s.stopLeader()
+				holders := s.group.shard.GetVolume(file.volumeID).Holders
+				wipedID := holders[slices.IndexFunc(holders, func(holder catalog.Holder) bool { return holder.Placement == lastPlacement })].PeerID
+				s.setOnline(false, wipedID)
+				s.loseCopies(true, wipedID)
+				s.startLeader()
+				time.Sleep(6 * time.Second)
+				s.setOnline(true, wipedID)
+				time.Sleep(time.Minute)
+				if copies := s.listDiskCopies(file); len(copies) != test.expectedCount || slices.Contains(copies, wipedID) != (test.expectedCount == 8) {
+					t.Errorf("the file is on peers %v after peer %d was wiped; expected %d copies, and no new holder", copies, wipedID, test.expectedCount)
+				}
 			})
 		})
 	}

@@ -1,0 +1,33 @@
+# The checker reports the completion of an upload as a repair storm
+
+**Found by** the promise checker, once, on seed 19 of [21 short seeds](../checker.md#short-seeds-after-the-fixes-of-references-and-takedowns). It is open.
+
+**How it showed.** A wiped peer got its copy back while seven copies were reachable. The floor was six, and the target eight.
+
+| Seconds | Event |
+| --- | --- |
+| 17.44 to 17.75 | The peer's copy appears, as one of the last two of eight. |
+| 17.738 | The upload is acknowledged. |
+| 17.773 | Two of three coordinators are paused, and then wiped. All three are killed at 19.9. |
+| 21.1 | The peer loses its disk. |
+| 21.6 | The shards have leaders again. |
+| 27.2 | The peer returns. |
+| 29.83 to 30.13 | It has the file again. |
+
+**Cause.** An upload commits once its copies span three churn groups, and the catalog records the others as undelivered. The gateway reports those later, in batches 200 ms apart, and drops a batch after three attempts.
+A lost report leaves the correction to an inventory, but this disk was empty before the next one. So the new leader knew of seven copies and an undelivered one, and delivered that after `completionDelay`.
+
+No log names a copy's state, so the lost report is inferred. Two observations support it:
+
+- The peer lost 258 files, and got four back in the 12 s after its return. Two returned during repeated uploads. The other two returned together at 30.1, and their first copies are both from the last sample before the pause. A repair above the floor would not select those.
+- `TestWipedHolderGetsOnlyUnreportedInitialCopyAgain` replays the order on a shard's leader. The holder gets an unreported copy again, and not a reported one.
+
+**The checker is wrong.** [Promise 4](../../docs/design.md#promises) permits a file's first `target` copies at or above the floor. The leader cannot tell this copy from one that never arrived, and the file never had more than eight.
+`checkFloor` counts every copy that a disk has shown, so it took this one for the ninth. It permits late initial copies only if a fault overlaps the request, and this fault began 35 ms after it.
+
+**Proposed fix.** `checkFloor` does not count a copy that a disk fault destroyed if a fault of the catalog or of the upload's gateway began before its report was due, and lasted until the disk fault.
+That permits one further copy for each such copy, and never more than `target` at a time. It is a new exemption, so it needs a review, a case in `TestRules` whose servers fail long after the upload, and a run of the planted bugs `GatewayLossIsDeparture` and `PartitionIsDeparture`.
+
+Cancelling a wiped holder's undelivered copies in the product is no fix: it would leave uploads below `target` whose copies never arrived.
+
+**Test.** `TestCompletionAfterLostCopyReportIsNoRepairStorm` is an expected failure.
