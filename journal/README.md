@@ -125,6 +125,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 - [Measuring browsers, busy gateways and failures](browser-workload.md)
 - [Runs of the main job with browsers](browser-runs.md)
+- [The main job after the new admission](main-job-after-admission.md)
 - [Measuring with full-size files over home links](reference-workload.md)
 - [Making the main job fit on one machine](main-job.md)
 - [The main job with plain HTTP clients](plain-http-runs.md)
