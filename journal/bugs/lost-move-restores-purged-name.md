@@ -5,8 +5,10 @@
 **Cause.** The undo checked only for a takedown in force.
 
 **Fix.** It now skips every version that began before a takedown, as an undelete does. A purge may be known to no chosen history, so a check of the file's shard would miss it whenever that shard is the older one.
-Instead, the undo's references can be recognized, and `recover --forget-lost --finish` removes and logs those objects and versions that then have no file. Clients' names stay, as before.
 
-**Tests.** `TestLostMoveIsNotUndoneAfterLiftedTakedown` and `TestRecoveryRemovesSourceOfLostMoveWithPurgedContent`.
+**A failed attempt.** `recover --forget-lost --finish` removed the undone names that had no file. A model tester showed that this lost 5 of 10 moved objects whose holders were only offline, because a file from the lost time has no record either. The removal is undone.
+A later fix needs positive evidence of the purge, such as a peer's tombstone.
 
-**Cost.** None. Until that run, the name is listed, like any name whose purge is in the lost time.
+**Tests.** `TestLostMoveIsNotUndoneAfterLiftedTakedown`, `TestRecoveryKeepsSourceOfLostMoveWhileItsHoldersAreOffline`, and the expected failure `TestLostMoveOfPurgedContentRestoresNoName`.
+
+**Cost.** None. The name of purged content stays listed, like any name whose purge is in the lost time.

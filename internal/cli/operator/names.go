@@ -28,19 +28,11 @@ const (
 	maxFindingNames = 100
 )
 
-// NameCheckOptions configures CheckNames.
-type NameCheckOptions struct {
-	// AddsReferences adds the missing references of the names that have a file.
-	AddsReferences bool
-	// RemovesUndoneMoves removes the objects and versions without a file that an accepted loss has created for lost moves.
-	RemovesUndoneMoves bool
-}
-
 // nameCheck is one run of CheckNames.
 type nameCheck struct {
 	*Session
-	NameCheckOptions
-	directory *wire.Directory
+	directory    *wire.Directory
+	shouldRepair bool
 	// scannedCount counts the names of the current scan.
 	scannedCount atomic.Int64
 
@@ -48,13 +40,14 @@ type nameCheck struct {
 	report NameReport
 }
 
-// CheckNames finds the objects, retained versions and uploaded parts whose reference is missing. It sets the Names of findings.
-func (s *Session) CheckNames(ctx context.Context, options NameCheckOptions, findings []Finding) (NameReport, error) {
+// CheckNames finds the objects, retained versions and uploaded parts whose reference is missing. With shouldRepair, it adds
+// those references. It sets the Names of findings.
+func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []Finding) (NameReport, error) {
 	directory, err := s.GetDirectory(ctx)
 	if err != nil {
 		return NameReport{}, err
 	}
-	c := &nameCheck{Session: s, directory: directory, NameCheckOptions: options}
+	c := &nameCheck{Session: s, directory: directory, shouldRepair: shouldRepair}
 	classes, err := c.findDifferingClasses(ctx, findings)
 	if err == nil && !classes.IsEmpty() {
 		err = c.scanReferences(ctx, "looking up references", &wire.ScanReferencesRequest{SelectedClasses: []byte(classes)}, c.checkPage)
@@ -125,18 +118,12 @@ func (c *nameCheck) scanReferences(ctx context.Context, message string, template
 
 // hasNameChanged reports whether a client has replaced or deleted a name since it was listed with reference.
 func (s *Session) hasNameChanged(ctx context.Context, shard uint32, key, reference []byte) (bool, error) {
-	current := &wire.ObjectRecord{}
-	err := s.readNameRecord(ctx, shard, key, current)
-	return err == nil && !bytes.Equal(current.Reference, reference), err
-}
-
-// readNameRecord leaves record empty if key is absent.
-func (s *Session) readNameRecord(ctx context.Context, shard uint32, key []byte, record proto.Message) error {
 	response, err := wire.GetNames.Call(ctx, s.getShardLeader(shard), &wire.GetNamesRequest{Shard: shard, Keys: [][]byte{key}})
-	if err != nil {
-		return err
+	current := &wire.ObjectRecord{}
+	if err == nil {
+		err = proto.Unmarshal(response.Values[0], current)
 	}
-	return proto.Unmarshal(response.Values[0], record)
+	return err == nil && !bytes.Equal(current.Reference, reference), err
 }
 
 // checkPage looks up the references of a page's names.
@@ -156,15 +143,12 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 		}
 		for _, missing := range response.Missing {
 			key, entry := page.Keys[nameIndexes[shard][missing.Index]], request.References[missing.Index]
-			current := &wire.ObjectRecord{}
-			err := c.readNameRecord(ctx, nameShard, key, current)
+			hasChanged, err := c.hasNameChanged(ctx, nameShard, key, entry.Reference)
 			switch {
-			case err != nil || !bytes.Equal(current.Reference, entry.Reference):
+			case err != nil || hasChanged:
 			case !missing.HasFile && key[0] == byte(wire.NameTable_NAME_TABLE_PARTS):
 				// A completion after the backup deleted it. No object lacks it, and the sweep aborts its upload.
 				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(key))
-			case !missing.HasFile && c.RemovesUndoneMoves && isUndoneMove(key, current):
-				err = c.removeUndoneMove(ctx, nameShard, key, current)
 			case !missing.HasFile:
 				c.mutex.Lock()
 				addDanglingName(&c.report, key)
@@ -203,7 +187,7 @@ func (c *nameCheck) addUnreferencedName(ctx context.Context, fileShard uint32, r
 	c.mutex.Lock()
 	c.report.UnreferencedNames++
 	c.mutex.Unlock()
-	if !c.AddsReferences {
+	if !c.shouldRepair {
 		return nil
 	}
 	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: reference}}

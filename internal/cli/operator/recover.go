@@ -127,8 +127,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		err = r.recoverFiles(ctx, peerIDs)
 	}
 	if err == nil {
-		isFinal := options.ForgetsLostFiles && options.Finishes && (options.IsForced || r.report.IsComplete())
-		r.report.NameReport, err = s.CheckNames(ctx, NameCheckOptions{AddsReferences: true, RemovesUndoneMoves: isFinal}, nil)
+		r.report.NameReport, err = s.CheckNames(ctx, true, nil)
 	}
 	if err == nil {
 		err = r.recordProgress(ctx, statuses, peerIDs)

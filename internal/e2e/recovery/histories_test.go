@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -215,7 +216,10 @@ func TestRecoverFindsFilesOfUnacceptedLoss(t *testing.T) {
 
 // loseMove accepts a loss in which the shard of a move's destination is from before the move.
 func loseMove(t *testing.T, afterMove func(c testCluster, source, destination string)) (c testCluster, source string, content []byte) {
-	c = startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	c = startCluster(t, func(options *localcluster.Options) {
+		useTwelvePeers(options)
+		options.Settings.ShardCount = 2
+	})
 	source, destination, content := findKey(0).Key, findKey(1).Key, clustertest.MakeContent(1000)
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), content)
@@ -253,7 +257,7 @@ func TestLostMoveOfRewrittenSourceCanBeUndeleted(t *testing.T) {
 	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
 }
 
-func TestRecoveryRemovesSourceOfLostMoveWithPurgedContent(t *testing.T) {
+func TestLostMoveOfPurgedContentRestoresNoName(t *testing.T) {
 	c, source, _ := loseMove(t, func(c testCluster, _, destination string) {
 		hash := sha256.Sum256(c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(destination), nil).Body)
 		copies, err := c.API.ListCopies(t.Context(), hex.EncodeToString(hash[:]))
@@ -261,6 +265,29 @@ func TestRecoveryRemovesSourceOfLostMoveWithPurgedContent(t *testing.T) {
 		c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath(destination)+"?purge=true", nil)
 		c.WaitForDiskCopies(clustertest.File{FileID: copies.FileID}, 0)
 	})
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--forget-lost", "--finish")
-	c.RequireStatus(http.StatusNotFound, http.MethodGet, getObjectPath(source), nil)
+	response, err := c.SendRequest(0, http.MethodHead, getObjectPath(source), nil)
+	c.Require(err)
+	if response.StatusCode != http.StatusNotFound {
+		err = fmt.Errorf("HEAD of the former name has status %d; expected 404", response.StatusCode)
+	}
+	testutil.ExpectFailure(t, "an accepted loss restores the former name of purged content", err)
+}
+
+func TestRecoveryKeepsSourceOfLostMoveWhileItsHoldersAreOffline(t *testing.T) {
+	var file clustertest.File
+	var holders []string
+	c, source, _ := loseMove(t, func(c testCluster, source, destination string) {
+		// The file's record must be lost with the destination's shard.
+		for file.Content == nil || wire.GetVolumeShard(c.locateFile(file).VolumeId) != 1 {
+			file, holders = c.uploadNewFile()
+		}
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), file.Content)
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil, "Idempotency-Key", "second move")
+	})
+	c.ApplyToNodes(c.KillNode, holders...)
+	c.WaitForPeersOnline(len(c.peers) - len(holders))
+	c.RequireOperatorCommand(cliutil.ExitDegraded, nil, "recover", "--forget-lost", "--finish")
+	c.startPeers(holders...)
+	c.waitForExitCode(cliutil.ExitSuccess, "recover")
+	c.requireContent(getObjectPath(source), file.Content)
 }

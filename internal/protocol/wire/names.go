@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -34,12 +33,6 @@ func MakeUndoReference(nameShard uint32, now time.Time, version *VersionName) []
 	reference, digest := makeReference(nameShard, now), sha256.Sum256(MakeVersionKey(version.Bucket, version.Key, version.VersionId))
 	copy(reference[10:], digest[:])
 	return reference
-}
-
-// IsUndoReference reports whether reference is a result of MakeUndoReference for version.
-func IsUndoReference(reference []byte, version *VersionName) bool {
-	return len(reference) == ReferenceSize &&
-		bytes.Equal(reference, MakeUndoReference(GetReferenceShard(reference), time.UnixMilli(GetReferenceTime(reference)), version))
 }
 
 func makeReference(nameShard uint32, now time.Time) []byte {
