@@ -58,3 +58,7 @@ One run. Triples are the median, the 90th percentile and the last of the machine
 - There were 1.1 catalog lookups for each read, without lapses. But a coordinator still used 1.0 of its 1.6 cores in the flash crowd, which needs almost none.
 - Four gateways reported themselves slow in 20 of the evening's 120 samples, so the others served 6,000 reads a second each. No read missed for that.
 - Wrong guess: that the earlier run's steady misses were steady. They come in bursts, when a host stalls, and refusals turn those delays into misses.
+
+## With twice the gateways
+
+Eight gateways use 85% of their networks at the archive's rate, so any withheld CPU time costs reads. Are the targets met with sixteen, which leaves the margin that the manual asks for?
