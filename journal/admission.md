@@ -173,7 +173,7 @@ The five loads ran at once on separate cores, and the peaks of equal runs differ
 
 ## What is still missed
 
-[Performance](../docs/performance.md#overload) has the figures.
+At three times the peak, it served 723 to 972 photos, 72 to 76 large uploads, 1,616 to 2,246 small ones, or 4,224 to 4,985 small reads a second in time. The third release served 348 to 400, 4 to 14, 953 to 1,422, and 4,961 to 7,097.
 
 - Small reads cannot both keep their goodput and be refused within 1 s at three times the capacity, because a refusal costs half of a read. Only a balancer can refuse them for less. They keep 67 to 87% of their peak, which is 0 to 40% less than `b2fc85d` serves. That release refuses fewer, and so holds more connections idle.
 - Uploads kept 79 to 158% of their peak, under 90% in the three runs with the highest peaks. Those served 72 and 1,616 to 1,716 a second. Refusals took under a tenth of a profile of large uploads; the cause is not known.

@@ -59,6 +59,74 @@ One run. Triples are the median, the 90th percentile and the last of the machine
 - Four gateways reported themselves slow in 20 of the evening's 120 samples, so the others served 6,000 reads a second each. No read missed for that.
 - Wrong guess: that the earlier run's steady misses were steady. They come in bursts, when a host stalls, and refusals turn those delays into misses.
 
+## The limit is a packet rate
+
+Each machine's tunnel is one thread. It was 93% busy at a gateway that served 6,000 reads a second with 45,000 packets each way, so **eight gateways can serve about 50,000 reads a second**, whatever their CPUs do.
+Links to peers had 55% of those packets, clients 17%, gateways 12% and coordinators 6%. A real network card has no such limit, but a full link behaves alike.
+
+Three runs on noisier machines guided the fixes. All used eight gateways.
+
+| Build | Misses in the evening | What it showed |
+| --- | --- | --- |
+| `7584cdb5` | 176 in 10,000 | The same build had missed nothing on other machines. So single runs cannot rank builds. |
+| `efc94100`, on those machines | 124 in 10,000 | No miss until half of one gateway's CPU time was withheld. It then [refused reads in the pool](bugs/starved-gateway-refuses-reads-in-the-pool.md). |
+| `61f19289` | 601 in 10,000 | One gateway had 65% withheld throughout, and the first fix did not take it out. |
+
+## After the changes
+
+The changes are the [admission](admission-by-queue.md), [connections](connection-overload.md), [lookups](lookups-at-full-size.md), [repeated requests](congested-gateway.md) and [markers](markers-on-slow-links.md). Their gains at this size were not separated.
+Three builds ran once each, in this order, on one set of machines with eight gateways and the same generator. No answer was wrong, and the audit of the last read all 433,873 files.
+
+| | `f7709667` | `141d770b` | `67334556` | Target |
+| --- | --- | --- | --- | --- |
+| Most CPU time withheld from a gateway in the evening, on average | 10% | 4% | 33% | |
+| Preload | 69 s | 61 s | 74 s | |
+| Misses in 10,000, with cold caches | 18 | 29 | 106 | |
+| The same in the evening, 60 s | **2.6** | **33** | **107** | 1: missed |
+| Why | Late reads in its first 10 s | [Gateways left the pool in turns](bugs/gateways-leave-the-pool-in-turns.md). | One gateway had up to 48% withheld. The others refused none. | |
+| A read, median and slowest 1% | 106, 767 ms | 87, 1,254 ms | 103, 1,610 ms | |
+| Misses in the first 10 s without a gateway and a coordinator | 22,473 | 8,019 | 9,658 | |
+| In the next 15 s, of 600,000 | 8,649 | 7 | 10,295 | 60: met once |
+| In time, of 50,000 a second | 47,100 | 49,000 | 47,300 | |
+| In time at the end of 20 s at 100,000, with at most 52,800 connections | 26,800 | 30,200 | 31,300 | 90% of the row above: missed |
+| Share of those misses that were a 503 | 5% | 16% | 15% | 99%: missed |
+| Misses from 10 to 25 s after that surge | 5,560 | 42,762 | 0 | 0: met |
+| The same surge with any number of connections | Not run | Not run | 6,000 a second in time; 80% still missed 25 s later | Missed |
+| Gateways' CPU time for each read | 580 µs | 531 µs | 554 µs | 290: missed |
+| Coordinators' | 265 µs | 203 µs | 204 µs | 133: missed |
+
+**So with eight gateways, these runs do not show fewer misses in the evening than `f7709667` had, and may show more.** A gateway that loses a third of its CPU time is past its network's limit. It then refuses a large share for the 5 to 15 s until it leaves the pool.
+
 ## With twice the gateways
 
 Eight gateways use 85% of their networks at the archive's rate, so any withheld CPU time costs reads. Are the targets met with sixteen, which leaves the margin that the manual asks for?
+
+One run of `7bf04561`, on other machines. The caches then hold 16% of the bytes. `f7709667` was not run so, and may also meet the targets there.
+
+| Phase | It took | The limit | Generators finished after | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload | 87 s | 19 s, counted as above | 87.9, 88.4, 88.8 s | No tail. The coordinators were 10% idle, and 18% waited for their disks. |
+| Cold caches, 25 s | **0 misses** in 1.0 million | 0 | 26.1, 26.3, 26.3 s | Large files |
+| Evening, 60 s | **0 misses** in 2.4 million. A read took 32 and 479 ms, and an upload 119 and 372. | 0 misses; 80 to 240 ms for the third that needs a holder | 61.2, 62.0, 62.8 s | Large files. A gateway with 58% withheld left the pool, and returned. |
+| A gateway and a coordinator are lost silently for 25 s | 1,982 misses, all within 5 s of the loss. **None afterwards.** | About 200 running reads, plus 2,500 a second until the health check fails | 56.4, 57.1, 57.1 s | Reads that were sent to the lost gateway |
+| 100,000 reads a second, 20 s, any number of connections | 93,800, 92,600, 76,400 and 47,000 a second in time, in periods of 5 s. 32% of the misses were a 503. 50 missed from 10 s after its end. | About 100,000: sixteen networks | 56.7, 57.3, 58.0 s | New connections took the networks' packets. |
+| Audit of 431,276 files | 25 s, none unreadable | 3 s | 25.4, 26.0, 26.1 s | Its 4,096 requests at a time wait for holders. |
+
+| In the evening, median machine | Computing | Kernel | Disk | Withheld | Idle | Sent | The program's CPU time for each read |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gateways | 16% | 24% | 0 | 5% | 55% | 37 MB/s | 686 µs |
+| Coordinators | 14% | 19% | 4% | 9% | 54% | 2.5 MB/s | 244 µs |
+| Peers | 14% | 27% | 0 | 3% | 51% | 8 MB/s | |
+
+Of a read's time, 42% was for holders, 43% for its owner gateway and that one's holders, 10% for the file's lookup and 5% for the name's.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+| --- | --- | --- |
+| A graceful overload | A client without an idle connection opens one, and those packets fill a saturated network before the gateway can refuse anything. | In the collapse, gateways received under 1,900 reads a second each, and refused none. [Seven attempts](connection-overload.md) failed. |
+| Half of the gateways' CPU time | A read costs about 7 packets each way, on thousands of links that each carry one message at a time. Fewer reads for each gateway make that worse. | System calls are 19% of a flat profile. Twice the gateways took 686 µs for each read instead of 554. |
+| Half of the coordinators' | Uploads and idle groups, not reads, take most of it. | A coordinator used 1.0 core with almost no lookups, and 1.4 in the evening. |
+| A faster preload | An upload is about four Raft entries. | The coordinators were 10 to 15% idle at 4,600 to 6,500 uploads a second. |
+
+Not run: 64 gateways, a third of the peers returning at once, and a flash crowd or a catalog outage after the changes.

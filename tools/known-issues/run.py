@@ -23,8 +23,6 @@ MAX_SETUP_ATTEMPTS = 3
 SETUP_FAILURE_EXIT_CODE = 2
 
 # Each prerequisite is a shell command that succeeds if the machine has it. It runs in an empty directory.
-TRAFFIC_CONTROL = "unshare --net sh -c 'ip link set lo up && tc qdisc add dev lo root htb && tc qdisc replace dev lo root tbf rate 1mbit burst 4k latency 1s'"
-
 # The symptom is a regular expression for the script's output. The slowest scripts come first.
 SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
     "restarted_gateways_serve_nothing": (r"served: False", "true"),
