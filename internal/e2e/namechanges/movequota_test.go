@@ -3,14 +3,20 @@
 package namechanges
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -87,4 +93,62 @@ func TestWriteFitsDuringMoveAtOtherGateway(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 	testutil.ExpectFailure(t, "a move at another gateway counts twice against the quota", err)
+}
+
+// delayedUsageCluster calls between once, after the first reading of the bucket's usage in firstShard and before that in secondShard.
+type delayedUsageCluster struct {
+	gateway.Cluster
+	firstShard, secondShard uint32
+	firstShardRead          context.Context
+	finishFirstRead         func()
+	between                 func()
+}
+
+func (d *delayedUsageCluster) GetLeader(groupID uint32) link.Caller {
+	leader, usageKey := d.Cluster.GetLeader(groupID), wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, bucket)
+	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		decoded := &wire.GetNamesRequest{}
+		isUsage := request.Method == wire.GetNames.ID && proto.Unmarshal(request.Header, decoded) == nil &&
+			slices.ContainsFunc(decoded.Keys, func(key []byte) bool { return bytes.Equal(key, usageKey) })
+		if isUsage && decoded.Shard == d.secondShard {
+			<-d.firstShardRead.Done()
+			d.between()
+		}
+		response, err := leader.Call(ctx, request)
+		if isUsage && decoded.Shard == d.firstShard {
+			d.finishFirstRead()
+		}
+		return response, err
+	})
+}
+
+func TestMoveAtOtherGatewayHidesNoBytesFromQuota(t *testing.T) {
+	c := startCluster(t)
+	source := names.Name(c.putObject("source", clustertest.MakeContent(900)).Name)
+	c.setQuotaOfOneObject()
+	getShard := func(name names.Name) uint32 {
+		return wire.GetNameShard(name.Bucket, name.Key, c.Client().GetDirectory().Settings.ShardCount)
+	}
+	destination := movedName
+	for getShard(destination) == getShard(source) {
+		destination.Key += "+"
+	}
+	mover := c.openStore(c.Client())
+	firstShardRead, finishFirstRead := context.WithTimeout(t.Context(), time.Minute)
+	defer finishFirstRead()
+	move := sync.OnceValue(func() error {
+		_, err := mover.Transfer(t.Context(), source, destination, moveOptions)
+		return err
+	})
+	writer := c.openStore(&delayedUsageCluster{c.Client(), getShard(destination), getShard(source), firstShardRead, finishFirstRead, func() { _ = move() }})
+	err := writer.CheckQuota(t.Context(), names.Name{Bucket: bucket, Key: "large"}, "", 0, 800)
+	c.Require(move())
+	var symptom error
+	if err == nil {
+		symptom = errors.New("800 bytes were admitted beside 900, with a quota of 1,000")
+	} else if !errors.Is(err, names.ErrQuotaExceeded) {
+		t.Fatalf("CheckQuota returned %v; expected names.ErrQuotaExceeded", err)
+	}
+	// A reading that is repeated after a timeout sees the move.
+	testutil.ExpectIntermittentFailure(t, "a reading of the usage can miss an object that another gateway moves", symptom)
 }
