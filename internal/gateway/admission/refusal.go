@@ -13,8 +13,8 @@ const (
 	errSlowNetwork Refusal = "gateway overloaded: its network to the peers is congested"
 	errSlowStores  Refusal = "gateway overloaded: the peers and the catalog cannot store further uploads in time"
 	errTooMany     Refusal = "gateway overloaded: too many requests of this kind are in progress"
-	// ErrDropped ends an admitted read.
-	ErrDropped Refusal = "gateway overloaded: the uplinks of the file's holders are too busy for the read to be in time"
+	// ErrDropped ends an admitted read. A holder's queue forms behind its uplink, or because this gateway reads too slowly.
+	ErrDropped Refusal = "gateway overloaded: the file's holders have queued too many responses for the read to be in time"
 )
 
 func (r Refusal) Error() string { return string(r) }
