@@ -277,6 +277,8 @@ func TestRecoveryKeepsSourceOfLostMoveWhileItsHoldersAreOffline(t *testing.T) {
 	var file clustertest.File
 	var holders []string
 	c, source, _ := loseMove(t, func(c testCluster, source, destination string) {
+		// The second move would otherwise delete the first object's content.
+		c.Upload(c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(destination), nil).Body)
 		// The file's record must be lost with the destination's shard.
 		for file.Content == nil || wire.GetVolumeShard(c.locateFile(file).VolumeId) != 1 {
 			file, holders = c.uploadNewFile()
