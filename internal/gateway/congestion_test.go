@@ -41,8 +41,14 @@ func TestCongestedGatewayRepeatsFewRequests(t *testing.T) {
 		}
 		countRequests(20 * time.Millisecond)
 		countRequests(800 * time.Millisecond)
-		if count := countRequests(800 * time.Millisecond); count > readCount*106/100 {
-			t.Errorf("%d reads sent %d requests, although all holders were late", readCount, count)
+		// The choice of holders is random, so the share of one round varies by about a percent.
+		const roundCount = 5
+		var count int64
+		for range roundCount {
+			count += countRequests(800 * time.Millisecond)
+		}
+		if count > roundCount*readCount*106/100 {
+			t.Errorf("%d reads sent %d requests, although all holders were late", roundCount*readCount, count)
 		}
 	})
 }
