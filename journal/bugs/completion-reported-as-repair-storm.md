@@ -1,6 +1,6 @@
 # The checker reports the completion of an upload as a repair storm
 
-**Found by** the promise checker, once, on seed 19 of [21 short seeds](../checker.md#short-seeds-after-the-fixes-of-references-and-takedowns). It is open.
+**Found by** the promise checker, once, on seed 19 of [21 short seeds](../checker.md#short-seeds-after-the-fixes-of-references-and-takedowns).
 
 **How it showed.** A wiped peer got its copy back while seven copies were reachable. The floor was six, and the target eight.
 
@@ -25,9 +25,11 @@ No log names a copy's state, so the lost report is inferred. Two observations su
 **The checker is wrong.** [Promise 4](../../docs/design.md#promises) permits a file's first `target` copies at or above the floor. The leader cannot tell this copy from one that never arrived, and the file never had more than eight.
 `checkFloor` counts every copy that a disk has shown, so it took this one for the ninth. It permits late initial copies only if a fault overlaps the request, and this fault began 35 ms after it.
 
-**Proposed fix.** `checkFloor` does not count a copy that a disk fault destroyed if a fault of the catalog or of the upload's gateway began before its report was due, and lasted until the disk fault.
-That permits one further copy for each such copy, and never more than `target` at a time. It is a new exemption, so it needs a review, a case in `TestRules` whose servers fail long after the upload, and a run of the planted bugs `GatewayLossIsDeparture` and `PartitionIsDeparture`.
+**Fix.** `checkFloor` does not count a copy that repeats the same peer's initial copy, if a server failed before that one's report was due, and a disk fault destroyed it before the server's recovery.
 
-Cancelling a wiped holder's undelivered copies in the product is no fix: it would leave uploads below `target` whose copies never arrived.
+Two changes of the product were considered and not made. Cancelling a wiped holder's undelivered copies needs proof of the wipe, which a volume with no other recorded copy does not give.
+Repeating a report until it succeeds lets it arrive after an inventory of the empty disk, and record a copy that does not exist.
 
-**Test.** `TestCompletionAfterLostCopyReportIsNoRepairStorm` is an expected failure.
+**Cost.** It is a new exemption of the checker: in that order of faults, a needless copy to the wiped peer would pass.
+
+**Test.** `TestRules/UnreportedCopyIsDeliveredAgain` fails without it. Its three neighbours show that another recipient, a later outage and a later wipe are still violations.
