@@ -130,3 +130,7 @@ Of a read's time, 42% was for holders, 43% for its owner gateway and that one's 
 | A faster preload | An upload is about four Raft entries. | The coordinators were 10 to 15% idle at 4,600 to 6,500 uploads a second. |
 
 Not run: 64 gateways, a third of the peers returning at once, and a flash crowd or a catalog outage after the changes.
+
+## Alternating runs, and the faults that were not run
+
+**Questions.** With eight gateways, does `b7445b89` miss more reads than `f7709667`, in the evening and with one gateway's link below its load? Does it keep its promises at this size through a flash crowd, a catalog outage, the return of a third of the peers, and with 64 gateways?
