@@ -1,12 +1,19 @@
-# An interrupted write keeps purged content readable by its hash
+# An interrupted write kept purged content readable by its hash
 
-**Found by** a model tester. It is open.
+**Found by** a model tester.
 
 **How it showed.** After kills of gateways, 7 of 1,700 purged files were still readable by hash 15 s after their purge. The manual says that content stays only if another name has it, or if it was stored without a name.
 
-**Cause.** A write adds a reference in the file's shard, and then commits its name in the name's shard. A gateway that is killed in between leaves a reference without a name. A purge releases only its own names' references,
-so the file stays until the sweep aborts the write, `wire.ReferenceTimeout` (an hour) after its start. The test confirms that mechanism; the seven files themselves were not traced.
+**Cause.** A write adds a reference in the file's shard, and then commits its name in the name's shard. A gateway that is killed in between leaves a reference without a name. A purge released only its own names' references,
+so the file stayed until the sweep aborted the write, an hour after its start.
 
-**Proposed fix.** When a purge releases a reference, abort the file's other references that have no name, as the sweep does. A write of the same content that is still running would then have to add its reference again, or upload again. No fix was attempted.
+**Fix.** The removal of a reference returns the file's oldest remaining one. The gateway asks that reference's name shard to abort it, removes it if the shard did, and goes on until one has a name or the file is gone.
+That is the sweep's command without its age. The name's shard orders the abort and the write, so a reference is either named and kept, or aborted and never named. No timeout decides.
+A write that is still running gets `STATUS_REFERENCE_ABORTED`, and starts again with a new reference: an upload from its body, and a copy from its source, which may be gone by then.
 
-**Test.** `TestPurgeDeletesContentOfInterruptedCopy` is an expected failure. It also shows that the sweep deletes the file, and that a purge without the interrupted copy does.
+The abort keeps a final result of the reference's change. Otherwise a duplicate of a put that had succeeded, and whose name was purged, would make its gateway write again.
+
+**Tests.** `TestPurgeDeletesContentOfInterruptedCopy` fails without the fix. `TestSlowCopyBesidePurgeNamesNoDeletedFile` and `TestUploadsBesidePurgesOfTheirContentStayReadable` have the running writes.
+
+**Cost.** A purge, or a delete without retention, of content that has other names takes one more Raft entry. A concurrent upload of the same content may write its copies twice, and gets 503 at a gateway of the fourth release.
+The abort needs catalog version 5. If the gateway of the purge fails before it, or the last name ends by an overwrite without retention, the sweep still takes its hour.

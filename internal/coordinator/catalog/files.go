@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -26,6 +27,19 @@ func ReadFile(reader pebble.Reader, fileID []byte) (*catalogpb.FileRecord, error
 	file := &catalogpb.FileRecord{}
 	_, err := readRecord(reader, makeFileKey(fileID), file)
 	return file, err
+}
+
+// ReadOldestReference returns the oldest of a file's references of names, or nil.
+func ReadOldestReference(reader pebble.Reader, fileID []byte) (reference []byte, err error) {
+	prefix := makeReferenceKey(fileID, nil)
+	iterator, err := pebbleutil.NewIterator(reader, makePrefixBounds(prefix))
+	if err != nil {
+		return nil, err
+	}
+	if iterator.First() {
+		reference = slices.Clone(iterator.Key()[len(prefix):])
+	}
+	return reference, iterator.Close()
 }
 
 // HasGeneration reports whether a file record is pending or committed.

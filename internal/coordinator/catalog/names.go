@@ -430,11 +430,21 @@ func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (abort
 		}
 	}
 	for _, entry := range command.References {
-		if len(entry.Reference) == wire.ReferenceSize && wire.GetReferenceTime(entry.Reference) < abortTime &&
-			!t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
+		if len(entry.Reference) != wire.ReferenceSize || t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
+			continue
+		}
+		outcome, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, entry.Reference)
+		switch {
+		case wire.GetReferenceTime(entry.Reference) < abortTime:
 			if aborted = append(aborted, entry); t.hasCatalogVersion5() {
 				// The reference stays refused if recordClock lowers the abort time.
-				t.write(makeIDKey(prefixOutcome, entry.Reference), &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED})
+				t.write(outcomeKey, &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED})
+			}
+		case command.IncludesRecent && t.hasCatalogVersion5():
+			// A change that has had its name keeps its result, or a duplicate of it would make its gateway write again.
+			if aborted = append(aborted, entry); !t.read(outcomeKey, outcome) || !isFinal(outcome) {
+				t.write(outcomeKey, &wire.NameResult{Status: wire.NameResult_STATUS_REFERENCE_ABORTED})
+				t.write(makeReleasedKey(entry.Reference), entry)
 			}
 		}
 	}

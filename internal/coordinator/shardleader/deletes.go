@@ -1,7 +1,10 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -62,5 +65,20 @@ func (d *deleteService) DeleteFile(ctx context.Context, request *wire.DeleteFile
 	if err := d.waitForGateways(ctx); err != nil {
 		return nil, err
 	}
-	return response, d.describeUnrecordedCopies(ctx, request, response)
+	return response, cmp.Or(d.describeRemainingReferences(request, response), d.describeUnrecordedCopies(ctx, request, response))
+}
+
+// describeRemainingReferences sets response.ReferenceCount and response.OldestReference.
+func (d *deleteService) describeRemainingReferences(request *wire.DeleteFileRequest, response *wire.DeleteFileResponse) error {
+	if len(request.Reference) == 0 {
+		return nil
+	}
+	return d.Group.View(func(reader pebble.Reader) error {
+		file, err := catalog.ReadFile(reader, request.FileId)
+		if err == nil && file.NameReferenceCount > 0 && !file.HasHashReference {
+			response.ReferenceCount = file.NameReferenceCount
+			response.OldestReference, err = catalog.ReadOldestReference(reader, request.FileId)
+		}
+		return err
+	})
 }

@@ -3,43 +3,105 @@
 package namechanges
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
-	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// The store stands for a gateway that is killed after it has added a copy's reference, and before it commits the name.
-func TestPurgeDeletesContentOfInterruptedCopy(t *testing.T) {
-	c, content, controlContent := startCluster(t), makeContent(), makeContent()
-	source, control := c.putObject("source", content).Name, c.putObject("control", controlContent).Name
-	ctx, cancel := context.WithCancel(t.Context())
+// interruptCopy stands for a gateway that is killed after it has added a copy's reference, and before it commits the name.
+func (c testCluster) interruptCopy(source client.Name, key string) {
+	ctx, cancel := context.WithCancel(c.T.Context())
 	defer cancel()
 	cluster := &interceptingCluster{Cluster: c.Client(), matches: isNameChange, isPartitioned: true, intercept: func(func() (link.Response, error)) (link.Response, error) {
 		cancel()
 		return link.Response{}, errPartitioned
 	}}
-	if _, err := c.openStore(cluster).Copy(ctx, names.Name(source), names.Name{Bucket: bucket, Key: "copy"}, names.CopyOptions{}); err == nil || !cluster.hasIntercepted.Load() {
-		t.Fatalf("the copy returned %v; expected a failure at the commit of its name", err)
+	if _, err := c.openStore(cluster).Copy(ctx, names.Name(source), names.Name{Bucket: bucket, Key: key}, names.CopyOptions{}); err == nil || !cluster.hasIntercepted.Load() {
+		c.T.Fatalf("the copy returned %v; expected a failure at the commit of its name", err)
 	}
-	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath("copy"), nil)
-	c.Require(c.API.PurgeObject(t.Context(), source))
-	c.Require(c.API.PurgeObject(t.Context(), control))
-	// With cutoffs before the test's start, the sweep removes only the references that the purges have released.
-	store, uploadCutoff := c.openStore(c.Client()), time.Now().Add(-time.Hour)
-	c.Require(store.Sweep(t.Context(), uploadCutoff, uploadCutoff))
-	c.waitForDeletion(controlContent)
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(key), nil)
+}
 
-	var symptom error
-	if status := c.WaitForAnswer(0, http.MethodGet, makeFilePath(content), nil).StatusCode; status == http.StatusOK {
-		symptom = fmt.Errorf("the purged content's hash has status %d; expected 404", status)
+func TestPurgeDeletesContentOfInterruptedCopy(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	source := c.putObject("source", content).Name
+	c.interruptCopy(source, "first-copy")
+	other := c.putObject("other", content).Name
+	c.putObject("other", content)
+	c.interruptCopy(source, "second-copy")
+	c.interruptCopy(source, "third-copy")
+	c.Require(c.API.PurgeObject(t.Context(), source))
+	c.requireContent(makeFilePath(content), content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, makeObjectPath("other"), nil)
+	c.requireContent(makeFilePath(content), content)
+	c.Require(c.API.PurgeObject(t.Context(), other))
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeFilePath(content), nil)
+}
+
+func TestSlowCopyBesidePurgeNamesNoDeletedFile(t *testing.T) {
+	c := startCluster(t)
+	for _, hasOtherName := range []bool{false, true} {
+		key, content := fmt.Sprint("copy-", hasOtherName), makeContent()
+		source := c.putObject("source", content).Name
+		cluster := &interceptingCluster{Cluster: c.Client(), matches: isNameChange, intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+			if hasOtherName {
+				c.putObject("other", content)
+			}
+			c.Require(c.API.PurgeObject(t.Context(), source))
+			return deliver()
+		}}
+		_, err := c.openStore(cluster).Copy(t.Context(), names.Name(source), names.Name{Bucket: bucket, Key: key}, names.CopyOptions{})
+		if hasOtherName {
+			c.Require(err)
+			c.Require(c.API.PurgeObject(t.Context(), client.Name{Bucket: bucket, Key: "other"}))
+			c.requireContent(makeObjectPath(key), content)
+			continue
+		}
+		if !errors.Is(err, names.ErrNoObject) {
+			t.Fatalf("the copy of a purged source returned %v; expected %v", err, names.ErrNoObject)
+		}
+		c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(key), nil)
+		c.waitForDeletion(content)
 	}
-	c.Require(store.Sweep(t.Context(), time.Now(), uploadCutoff))
+}
+
+// Each purge aborts the other writers' references. A writer may be refused, but an acknowledged name has its content.
+func TestUploadsBesidePurgesOfTheirContentStayReadable(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	var writers errgroup.Group
+	for writer := range 3 {
+		writers.Go(func() error {
+			name := client.Name{Bucket: bucket, Key: fmt.Sprint("photo-", writer)}
+			for successCount, attempt := 0, 0; successCount < 20; attempt++ {
+				if err := c.sendPut(writer%2, makeObjectPath(name.Key), content); err != nil && attempt < 100 {
+					continue
+				} else if err != nil {
+					return err
+				}
+				successCount++
+				response, err := c.SendRequest(writer%2, http.MethodGet, makeFilePath(content), nil)
+				if err != nil {
+					return err
+				}
+				if response.StatusCode != http.StatusServiceUnavailable && !bytes.Equal(response.Body, content) {
+					return fmt.Errorf("the content of %v has status %d; expected 200", name, response.StatusCode)
+				}
+				if err := c.API.PurgeObject(t.Context(), name); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	c.Require(writers.Wait())
 	c.waitForDeletion(content)
-	testutil.ExpectFailure(t, "the reference of an interrupted write keeps purged content readable by hash", symptom)
 }

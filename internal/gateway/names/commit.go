@@ -84,6 +84,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		return nil, newNoUploadError(name, change.UploadId)
 	case wire.NameResult_STATUS_QUOTA_EXCEEDED:
 		return nil, s.describeExcess(change, result.GrowthBytes)
+	case wire.NameResult_STATUS_REFERENCE_ABORTED:
+		return nil, errReferenceAborted
 	case wire.NameResult_STATUS_CREDIT_CHANGED:
 		return nil, errCreditChanged
 	case wire.NameResult_STATUS_CONDITION_FAILED:

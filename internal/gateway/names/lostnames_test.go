@@ -42,7 +42,9 @@ func TestSweepPinsFileOfLostNameBeforeItRemovesReference(t *testing.T) {
 		return &wire.NameResult{References: request.Command.GetAbortReferences().GetReferences()}, nil
 	})
 	only := &shard{leader: mux}
-	err := new(Store).removeLeakedReferences(t.Context(), []*shard{only}, only, time.Now())
+	store := &Store{}
+	store.shards.Store(&[]*shard{only})
+	err := store.removeLeakedReferences(t.Context(), only, time.Now())
 	if expected := []string{"pin [lost]", "remove 2"}; err != nil || !slices.Equal(calls, expected) {
 		t.Errorf("the sweep made the calls %q, with error %v; expected %q", calls, err, expected)
 	}

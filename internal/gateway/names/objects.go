@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -128,20 +126,4 @@ func (s *Store) deleteName(ctx context.Context, change *wire.ChangeName, precond
 	result, err := s.changeName(ctx, shard, change, precondition)
 	_ = s.removeReferences(ctx, result.GetReferences()) // After a failure, they are released in the background.
 	return result, err
-}
-
-// removeReferences removes released references from their files. Once it has succeeded, a file that has lost its last
-// reference is gone by its hash too.
-func (s *Store) removeReferences(ctx context.Context, entries []*wire.FileReference) error {
-	const maxConcurrentCalls = 32
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxConcurrentCalls)
-	for _, entry := range entries {
-		calls.Go(func() error {
-			fileShard := s.getFileShard(entry)
-			_, err := callShard(ctx, fileShard, wire.DeleteFile, &wire.DeleteFileRequest{Shard: fileShard.index, FileId: entry.FileId, Reference: entry.Reference})
-			return err
-		})
-	}
-	return calls.Wait()
 }

@@ -3,7 +3,6 @@ package names
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -125,9 +124,9 @@ func (s *Store) recordClock(ctx context.Context, shard *shard) (*wire.SweepCutof
 }
 
 func (s *Store) sweepShard(ctx context.Context, shard *shard, referenceCutoff, uploadCutoff time.Time) error {
-	_, err := shard.abortReferences(ctx, referenceCutoff, nil)
+	_, err := s.abortReferences(ctx, shard, shard.index, &wire.AbortReferences{BeforeMs: referenceCutoff.UnixMilli()})
 	if err == nil {
-		err = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, *s.shards.Load(), shard, referenceCutoff))
+		err = errors.Join(s.expireUploads(ctx, shard, uploadCutoff), s.removeLeakedReferences(ctx, shard, referenceCutoff))
 	}
 	return errors.Join(err, s.releaseReferences(ctx, shard))
 }
@@ -169,13 +168,6 @@ func (s *shard) settleReferences(ctx context.Context, command *wire.SettleRefere
 	return err
 }
 
-func (s *shard) abortReferences(ctx context.Context, cutoff time.Time, entries []*wire.FileReference) ([]*wire.FileReference, error) {
-	result, err := s.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AbortReferences{
-		AbortReferences: &wire.AbortReferences{BeforeMs: cutoff.UnixMilli(), References: entries},
-	}})
-	return result.GetReferences(), err
-}
-
 // releaseReferences removes from their files the references that nameShard has released.
 func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
 	for {
@@ -209,7 +201,7 @@ func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
 }
 
 // removeLeakedReferences checks each of fileShard's references once, when it is older than cutoff.
-func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fileShard *shard, cutoff time.Time) error {
+func (s *Store) removeLeakedReferences(ctx context.Context, fileShard *shard, cutoff time.Time) error {
 	for {
 		entries, _, err := fileShard.readReferences(ctx, wire.NameTable_NAME_TABLE_UNCONFIRMED)
 		entries = slices.DeleteFunc(entries, func(entry *wire.FileReference) bool {
@@ -221,17 +213,11 @@ func (s *Store) removeLeakedReferences(ctx context.Context, shards []*shard, fil
 		groups := map[uint32][]*wire.FileReference{}
 		for _, entry := range entries {
 			index := wire.GetReferenceShard(entry.Reference)
-			if int(index) >= len(shards) {
-				return fmt.Errorf("reference %x names shard %d of %d", entry.Reference, index, len(shards))
-			}
 			groups[index] = append(groups[index], entry)
 		}
 		command := &wire.SettleReferences{Confirmed: entries}
 		for index, group := range groups {
-			aborted, err := shards[index].abortReferences(ctx, cutoff, group)
-			if err == nil && len(aborted) > 0 {
-				err = pinFilesOfLostNames(ctx, shards[index], fileShard, aborted)
-			}
+			aborted, err := s.abortReferences(ctx, fileShard, index, &wire.AbortReferences{BeforeMs: cutoff.UnixMilli(), References: group})
 			if err != nil {
 				return err
 			}

@@ -120,7 +120,7 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 			result.Object = cmp.Or(result.Object, change.Object)
 			return result, nil
 		}
-		if write.checkExisting == nil || !errors.Is(err, ErrConditionFailed) {
+		if !errors.Is(err, errReferenceAborted) && (write.checkExisting == nil || !errors.Is(err, ErrConditionFailed)) {
 			return nil, err
 		}
 	}
@@ -171,10 +171,10 @@ func (s *Store) removeReplacedReferences(ctx context.Context, entries []*wire.Fi
 
 // planChange returns the change that executes write on the key's current state.
 func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite) (*wire.ChangeName, error) {
-	if write.checkExisting == nil {
-		return write.change, nil
-	}
 	change, existing := proto.CloneOf(write.change), &Object{}
+	if write.checkExisting == nil {
+		return change, nil
+	}
 	key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
 	if !change.IsObjectChange() {
 		key = wire.MakePartKey(change.UploadId, change.PartNumber)

@@ -271,6 +271,8 @@ const (
 	NameResult_STATUS_QUOTA_EXCEEDED NameResult_Status = 501
 	// The gateway may check the quota again, and send the next attempt.
 	NameResult_STATUS_CREDIT_CHANGED NameResult_Status = 520
+	// The delete of the file's last name has aborted the object's reference. The gateway may repeat the write with a new one.
+	NameResult_STATUS_REFERENCE_ABORTED NameResult_Status = 700
 )
 
 // Enum value maps for NameResult_Status.
@@ -292,6 +294,7 @@ var (
 		500: "STATUS_FILE_DELETING",
 		501: "STATUS_QUOTA_EXCEEDED",
 		520: "STATUS_CREDIT_CHANGED",
+		700: "STATUS_REFERENCE_ABORTED",
 	}
 	NameResult_Status_value = map[string]int32{
 		"STATUS_OK":                 0,
@@ -310,6 +313,7 @@ var (
 		"STATUS_FILE_DELETING":      500,
 		"STATUS_QUOTA_EXCEEDED":     501,
 		"STATUS_CREDIT_CHANGED":     520,
+		"STATUS_REFERENCE_ABORTED":  700,
 	}
 )
 
@@ -2386,11 +2390,13 @@ func (x *NameCondition) GetIsEqual() bool {
 // AbortReferences makes the shard refuse every later change whose operation ID is older than before_ms, and returns
 // those of references that are that old and have no name.
 type AbortReferences struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BeforeMs      int64                  `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
-	References    []*FileReference       `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	BeforeMs   int64                  `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	References []*FileReference       `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	// Also returns the newer references without a name, whose changes then get STATUS_REFERENCE_ABORTED. It needs catalog version 5.
+	IncludesRecent bool `protobuf:"varint,700,opt,name=includes_recent,json=includesRecent,proto3" json:"includes_recent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AbortReferences) Reset() {
@@ -2435,6 +2441,13 @@ func (x *AbortReferences) GetReferences() []*FileReference {
 		return x.References
 	}
 	return nil
+}
+
+func (x *AbortReferences) GetIncludesRecent() bool {
+	if x != nil {
+		return x.IncludesRecent
+	}
+	return false
 }
 
 type SettleReferences struct {
@@ -3438,16 +3451,18 @@ const file_wire_names_proto_rawDesc = "" +
 	"\n" +
 	"entity_tag\x18\x02 \x01(\tR\tentityTag\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\fR\treference\x12\x19\n" +
-	"\bis_equal\x18\x04 \x01(\bR\aisEqual\"l\n" +
+	"\bis_equal\x18\x04 \x01(\bR\aisEqual\"\x96\x01\n" +
 	"\x0fAbortReferences\x12\x1b\n" +
 	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\x12<\n" +
 	"\n" +
 	"references\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
-	"references\"\xc2\x01\n" +
+	"references\x12(\n" +
+	"\x0fincludes_recent\x18\xbc\x05 \x01(\bR\x0eincludesRecent\"\xc2\x01\n" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xf2\t\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x91\n" +
+	"\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3474,7 +3489,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
 	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\x12$\n" +
 	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
-	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\"\x95\x03\n" +
+	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\"\xb4\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3492,7 +3507,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x16STATUS_TAKEDOWN_LIFTED\x10\xf1\x01\x12\x19\n" +
 	"\x14STATUS_FILE_DELETING\x10\xf4\x03\x12\x1a\n" +
 	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03\x12\x1a\n" +
-	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04B\x16\n" +
+	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04\x12\x1d\n" +
+	"\x18STATUS_REFERENCE_ABORTED\x10\xbc\x05B\x16\n" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"K\n" +
 	"\x12FindRequestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +

@@ -1209,8 +1209,12 @@ type DeleteFileResponse struct {
 	DeleteBound *FileVersion `protobuf:"bytes,60,opt,name=delete_bound,json=deleteBound,proto3" json:"delete_bound,omitempty"`
 	// True if the request's pending generation will never be committed.
 	IsPendingDead bool `protobuf:"varint,61,opt,name=is_pending_dead,json=isPendingDead,proto3" json:"is_pending_dead,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After the removal of a name's reference from a file without a hash reference: the number of references that
+	// the file still has, and the oldest of them.
+	ReferenceCount  uint64 `protobuf:"varint,700,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
+	OldestReference []byte `protobuf:"bytes,701,opt,name=oldest_reference,json=oldestReference,proto3" json:"oldest_reference,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteFileResponse) Reset() {
@@ -1269,6 +1273,20 @@ func (x *DeleteFileResponse) GetIsPendingDead() bool {
 		return x.IsPendingDead
 	}
 	return false
+}
+
+func (x *DeleteFileResponse) GetReferenceCount() uint64 {
+	if x != nil {
+		return x.ReferenceCount
+	}
+	return 0
+}
+
+func (x *DeleteFileResponse) GetOldestReference() []byte {
+	if x != nil {
+		return x.OldestReference
+	}
+	return nil
 }
 
 type ListCopiesResponse struct {
@@ -1831,13 +1849,15 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\bdeadline\x18\x15 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x124\n" +
 	"\apending\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\x12!\n" +
 	"\foperation_ms\x18\x16 \x01(\x03R\voperationMs\x12\x1a\n" +
-	"\bis_begun\x18\xf4\x03 \x01(\bR\aisBegunJ\x04\b=\x10>\"\xb2\x01\n" +
+	"\bis_begun\x18\xf4\x03 \x01(\bR\aisBegunJ\x04\b=\x10>\"\x88\x02\n" +
 	"\x12DeleteFileResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1f\n" +
 	"\vis_repeated\x18\x14 \x01(\bR\n" +
 	"isRepeated\x12=\n" +
 	"\fdelete_bound\x18< \x01(\v2\x1a.holdfast.wire.FileVersionR\vdeleteBound\x12&\n" +
-	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\"v\n" +
+	"\x0fis_pending_dead\x18= \x01(\bR\risPendingDead\x12(\n" +
+	"\x0freference_count\x18\xbc\x05 \x01(\x04R\x0ereferenceCount\x12*\n" +
+	"\x10oldest_reference\x18\xbd\x05 \x01(\fR\x0foldestReference\"v\n" +
 	"\x12ListCopiesResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
 	"\x06copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\x06copies\x12\x1d\n" +
