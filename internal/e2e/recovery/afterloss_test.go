@@ -76,7 +76,8 @@ func TestPutToDanglingNameKeepsItsFile(t *testing.T) {
 	copies, err := c.API.ListCopies(t.Context(), fmt.Sprintf("%x", sha256.Sum256([]byte("interrupted"))))
 	c.Require(err)
 	c.addReference(clustertest.File{FileID: copies.FileID})
-	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("other-interrupted"), nil)
+	// Unlike a delete, an overwrite leaves the interrupted write's reference as the file's only one.
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("other-interrupted"), []byte("replacement"))
 	for _, key := range keys[1:] {
 		c.runPut(key, []byte(key))
 	}
