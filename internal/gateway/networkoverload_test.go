@@ -132,3 +132,24 @@ func TestLongerRouteIsNoCongestedNetwork(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestLongerRouteGetsNoReadRefusedBesideLongReads(t *testing.T) {
+	runSimulation(t, networkPeerCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		// Each read of the first peer's files stays in flight for 8 s.
+		l := newNetworkLoad(c, g, func(peerIndex int) {
+			if peerIndex == 0 {
+				time.Sleep(8 * time.Second)
+			}
+		})
+		l.offerReads(t, networkCapacity, 9*time.Second)
+		for _, peer := range c.peers {
+			peer.latency.Store(int64(340 * time.Millisecond))
+		}
+		counts := l.offerReads(t, networkCapacity, 8*time.Second)
+		if l.readers.Wait(); counts.refused.Load()+counts.refusedLate.Load() > 0 {
+			t.Errorf("%d of %d reads were refused; expected 0", counts.refused.Load()+counts.refusedLate.Load(), counts.offered.Load())
+		}
+		t.Logf("%d of %d reads were in time", counts.timely.Load(), counts.offered.Load())
+		time.Sleep(time.Minute)
+	})
+}

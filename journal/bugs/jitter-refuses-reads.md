@@ -18,5 +18,4 @@ Our first attempt made the foreign delay outlast one low measurement, which chan
 
 Three gateways behind [packet limits](../connection-overload.md#three-gateways) collapsed alike with either version, in four pairs of runs.
 
-**Still open.** Jitter or a longer route that raises the shared delay by 200 ms. That delay is recognized as foreign only with about 4 MiB in flight, which one read of 5 MB prevents; see `TestLongerRouteGetsNoReadRefusedBesideLargeReads`.
-Recognizing it whenever few reads are in flight would also ignore the queue of a few photos on a slow link, so we did not build that.
+A rise of 200 ms or more was [a separate bug](longer-route-refuses-reads.md).

@@ -40,6 +40,12 @@ func (s *fifoServer) consumeTime(duration time.Duration) {
 	time.Sleep(delay)
 }
 
+func (s *fifoServer) getDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(time.Until(s.freeAt), 0)
+}
+
 // awaitMarker comes after the goroutines that are already runnable, as the poller does.
 func (s *fifoServer) awaitMarker() {
 	time.Sleep(time.Nanosecond)
@@ -52,9 +58,7 @@ func startDelayReports(t *testing.T, c *Controller, link *fifoServer) {
 	t.Cleanup(reports.Wait)
 	reports.Go(func() {
 		for lastDelay := time.Duration(0); t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-			link.mutex.Lock()
-			delay := max(time.Until(link.freeAt), 0)
-			link.mutex.Unlock()
+			delay := link.getDelay()
 			c.RecordNetworkDelay(min(delay, lastDelay))
 			lastDelay = delay
 		}

@@ -16,15 +16,16 @@ const (
 	responseTime       = 2 * time.Second
 	// One measurement lowers it by at most maxDecrease of those bytes.
 	maxDecrease = 0.2
-	// The limit is at least minNetworkBytes. A delay that remains after drainTime with no more in flight is not the reads' queue.
+	// The limit is at least minNetworkBytes.
 	minNetworkBytes = 4 << 20
-	drainTime       = time.Second
 )
 
 // networkLimit bounds the reads in flight while the gateway's network has a queue. Each measurement replaces the limit, and
 // between two a read starts when another ends, so the reads follow the network's rate although the measurement lags.
 type networkLimit struct {
 	inFlightBytes atomic.Int64
+	// finishedBytes is the cost of the reads that have ended since the last measurement.
+	finishedBytes atomic.Int64
 	// current is nil before the first measurement.
 	current atomic.Pointer[congestion]
 }
@@ -32,9 +33,7 @@ type networkLimit struct {
 type congestion struct {
 	maxBytes int64
 	endsAt   time.Time
-	// drainingSince is zero unless the reads in flight are near minNetworkBytes. foreignDelay is what remained despite that.
-	drainingSince time.Time
-	foreignDelay  time.Duration
+	foreign  foreignDelay
 }
 
 // getCongestion returns nil if there is none.
@@ -57,16 +56,11 @@ func (c *Controller) RecordNetworkDelay(delay time.Duration) {
 		next = *last
 	}
 	inFlightBytes := float64(l.inFlightBytes.Load())
-	switch {
-	case !now.Before(next.endsAt) || (1-maxDecrease)*inFlightBytes > minNetworkBytes:
-		next.drainingSince = time.Time{}
-	case next.drainingSince.IsZero():
-		next.drainingSince = now
-	case now.Sub(next.drainingSince) >= drainTime:
-		next.foreignDelay = delay
-	}
-	next.foreignDelay = min(next.foreignDelay, delay)
-	if delay -= next.foreignDelay; delay >= onsetDelay || delay >= minNetworkDelay && now.Before(next.endsAt) {
+	next.foreign.sampleThroughput(now, l.finishedBytes.Swap(0))
+	isCongested := now.Before(next.endsAt)
+	if next.foreign.addSample(now, delay, isCongested && (1-maxDecrease)*inFlightBytes <= minNetworkBytes) {
+		next.endsAt = now
+	} else if delay -= next.foreign.delay; delay >= onsetDelay || delay >= minNetworkDelay && isCongested {
 		next.endsAt = now.Add(congestionTime)
 	}
 	factor := max(1+(targetNetworkDelay-delay).Seconds()/responseTime.Seconds(), 1-maxDecrease)
@@ -77,6 +71,7 @@ func (c *Controller) RecordNetworkDelay(delay time.Duration) {
 // finishRead lets a read that waits for the network replace p.
 func (p *Permit) finishRead() {
 	c, now := p.controller, time.Now()
+	c.networkLimit.finishedBytes.Add(p.costBytes)
 	if c.networkLimit.inFlightBytes.Add(-p.costBytes); c.networkLimit.getCongestion(now) != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -1,15 +1,12 @@
 package admission
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 )
 
 // delayedNetwork has no limit on its rate. Each hundredth read has 5 MB and takes largeReadTime, and the others have 100 kB.
@@ -54,7 +51,6 @@ func TestJitterGetsNoReadRefused(t *testing.T) {
 }
 
 func TestLongerRouteGetsNoReadRefusedBesideLargeReads(t *testing.T) {
-	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		n := &delayedNetwork{Controller: newTestController(func() {}), readTime: 30 * time.Millisecond, largeReadTime: 100 * time.Millisecond}
 		n.measureDelay = func() time.Duration { return 0 }
@@ -66,8 +62,47 @@ func TestLongerRouteGetsNoReadRefusedBesideLargeReads(t *testing.T) {
 		n.readCount.Store(99)
 		n.measureDelay = func() time.Duration { return 300 * time.Millisecond }
 		if refusalCount := n.offerReads(t, 150, 20*time.Second); refusalCount > 0 {
-			symptom = fmt.Errorf("%d reads were refused; expected 0", refusalCount)
+			t.Errorf("%d reads were refused; expected 0", refusalCount)
 		}
 	})
-	testutil.ExpectFailure(t, "a longer route to the peers is taken for a congested network", symptom)
+}
+
+// The delay is constant behind a queue that drops packets, and the throughput falls when the link's rate does.
+func TestSaturatedLinkHasNoForeignDelay(t *testing.T) {
+	const capacity = 2000
+	for name, test := range map[string]struct {
+		maxDelay            time.Duration
+		loadFactor, divisor float64
+	}{
+		"QueueDropsPackets": {250 * time.Millisecond, 3, 1},
+		"RateHalves":        {time.Hour, 0.8, 2},
+		"RateFallsToAFifth": {time.Hour, 0.8, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestController(func() {})
+				var link fifoServer
+				var requests sync.WaitGroup
+				requests.Go(func() {
+					for range 200 {
+						time.Sleep(100 * time.Millisecond)
+						c.RecordNetworkDelay(min(link.getDelay(), test.maxDelay))
+						if delay := c.networkLimit.current.Load().foreign.delay; delay >= minPlateauDelay {
+							t.Errorf("the foreign delay is %v; expected less than %v", delay, minPlateauDelay)
+							return
+						}
+					}
+				})
+				offerReads := func(rate, linkRate float64, duration time.Duration) {
+					offerRequests(&requests, rate, duration, func() {
+						new(outcomes).runRequest(t.Context(), c, ClassRead, 60_000, func() { link.consumeTime(time.Duration(float64(time.Second) / linkRate)) })
+					})
+				}
+				offerReads(0.8*capacity, capacity, 5*time.Second)
+				offerReads(test.loadFactor*capacity, capacity/test.divisor, 15*time.Second)
+				requests.Wait()
+				time.Sleep(time.Second)
+			})
+		})
+	}
 }

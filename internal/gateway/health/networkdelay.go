@@ -25,7 +25,8 @@ type networkMeter struct {
 	mutex     sync.Mutex
 	startedAt time.Time
 	delays    map[uint64]time.Duration
-	// lastDelay is the previous measurement's. One alone may have the responses that waited for a pause of the host.
+	// lastDelay is the previous measurement's. One alone may have the responses that waited for a pause of the host, so
+	// it gives no result. It is negative if there is none.
 	lastDelay time.Duration
 	result    atomic.Pointer[networkDelay]
 }
@@ -48,14 +49,16 @@ func (m *networkMeter) addSample(now time.Time, peerID uint64, delay time.Durati
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if now.Sub(m.startedAt) > maxMeasurementTime {
-		m.startedAt, m.delays, m.lastDelay = now, map[uint64]time.Duration{}, 0
+		m.startedAt, m.delays, m.lastDelay = now, map[uint64]time.Duration{}, -1
 	}
 	if m.delays[peerID] = delay; len(m.delays) < minPeerCount || now.Sub(m.startedAt) < minMeasurementTime {
 		return 0, false
 	}
 	quartile := slices.Sorted(maps.Values(m.delays))[len(m.delays)/4]
 	sharedDelay, m.lastDelay, m.startedAt = min(quartile, m.lastDelay), quartile, now
-	clear(m.delays)
+	if clear(m.delays); sharedDelay < 0 {
+		return 0, false
+	}
 	m.result.Store(&networkDelay{sharedDelay, now})
 	return sharedDelay, true
 }
