@@ -12,7 +12,8 @@ type Usage struct {
 	// PartCount and PartBytes cover the parts of unfinished multipart uploads.
 	PartCount int64 `json:"part_count"`
 	PartBytes int64 `json:"part_bytes"`
-	// TotalBytes is the sum of the three sizes, which a quota limits.
+	// TotalBytes is what a quota limits: the sum of the three sizes, in which the names that moves and undeletes
+	// have derived from one version under a quota count once.
 	TotalBytes int64 `json:"total_bytes"`
 }
 

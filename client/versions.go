@@ -19,8 +19,6 @@ type Version struct {
 	IsDeleted bool `json:"deleted"`
 	// ExpiresAt is EndedAt plus the retention. Time during which the catalog is down postpones the expiry.
 	ExpiresAt time.Time `json:"expires_at"`
-	// HasSuccessorInBucket is true in a history record whose content a version in the same bucket took over.
-	HasSuccessorInBucket bool `json:"successor_in_bucket,omitempty"`
 }
 
 // WasCurrentAt reports whether the version was its key's object at a time.

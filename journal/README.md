@@ -50,6 +50,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [A catalog of 200 million named files](large-catalog.md)
 - [One flow control for all groups](flow-control.md)
 - [Credits for quotas](quota-credits.md)
+- [One charge for the names of a moved object](shared-charges.md)
 
 ## Reads
 

@@ -11,3 +11,5 @@
 **Test.** `TestInterruptedMoveEndsCreditsOfOtherGateway`.
 
 **Cost.** Under a quota, a move whose object exceeds its shard's credit reads every shard, and needs all of them to be available, like a write of that size.
+
+**Replaced** by [shared charges](../shared-charges.md), with which such a write adds no bytes. The test is now `TestCreditsStayExactAfterInterruptedMove`.

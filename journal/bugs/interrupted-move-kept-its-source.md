@@ -15,3 +15,5 @@ The command repeats the moves that the quota refused, once its first four reques
 
 **Second fix.** A purge that could not reach the source's shard within 1 s proceeded. It then counted as [concurrent with the move](move-outlived-its-destination.md), and the source stayed retained.
 Such a purge now gets 503 and changes nothing (`TestPurgeWaitsForShardThatMayHavePendingMove`). A shard can be away for over 10 minutes, so the purge of an older name needs one pass over all shards too, which then serves all names of that age at that gateway.
+
+**Since [shared charges](../shared-charges.md)** the quota refuses no move within a bucket, so the repetition of refused moves and its test are removed.

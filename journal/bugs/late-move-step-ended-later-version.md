@@ -12,3 +12,5 @@ The time from which the version is current would have needed no field, but two r
 **Tests.** `TestLateMoveStepKeepsVersionOfLaterDelete`, `TestLateStepOfMoveWithChangedSourceKeepsVersionOfLaterDelete`, `TestLateStepOfUndeleteKeepsVersionOfLaterDelete` and `TestLateFinishMoveLeavesSecondMoveOfRestoredSource`.
 
 **Cost.** 10 bytes in the record of a restored version, and 9 in each command. A repeated attempt does not know which restoration its first one copied. If that move's source was once restored and is also written concurrently, its version stays retained.
+
+Since [shared charges](../shared-charges.md), neither an undelete nor a move with a changed source has such a step. `TestMoveWithChangedSourceEndsNoVersion` and `TestUndeleteEndsNoVersionOfOtherKey` replace their tests.

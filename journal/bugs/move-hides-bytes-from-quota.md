@@ -1,9 +1,9 @@
-# A move hides its bytes from another gateway's quota check
+# A move hid its bytes from another gateway's quota check
 
-**Open.** A model tester filled a quota of 100,000 bytes to 170,000, with renames at one gateway and copies at another whose link to one coordinator had 64 kbit/s.
+**Found by** a model tester, who filled a quota of 100,000 bytes to 170,000, with renames at one gateway and copies at another whose link to one coordinator had 64 kbit/s.
 
-**Cause.** A reading takes each shard's usage at another time. If it reads the destination's shard before the move and the source's after it, neither has the object.
+**Cause.** A reading takes each shard's usage at another time. If it read the destination's shard before the move and the source's after it, neither had the object.
 
-**Not yet tried.** Each shard could count the moves that have left it. A reading would then be valid only if those counts are the same in a second pass.
+**Fix and cost.** The bytes [stay counted in one shard](../shared-charges.md).
 
-**Test.** The expected failure `TestMoveAtOtherGatewayHidesNoBytesFromQuota`.
+**Tests.** `TestMoveAtOtherGatewayHidesNoBytesFromQuota` and `TestRandomMovesAndUndeletesKeepUsageOfEveryShard`.

@@ -6,11 +6,8 @@
 
 **Cause.** Between a move's first and last step, two shards count its bytes. The write was refused on such a reading.
 
-**Fix.** If a write does not fit a reading, its gateway waits for its own moves in that bucket, holds back new ones, finishes the pending moves, and reads again.
+**First fix.** If a write did not fit a reading, its gateway waited for its own moves, finished the pending ones, and read again. Another gateway still could not tell a move from a copy.
 
-**Test.** `TestWriteFitsDuringMove`.
+**Fix and cost.** Both names [share one charge](../shared-charges.md), which replaced the first fix.
 
-**Cost.** Each quota check that finds too little space makes three calls to each shard instead of one, and delays that gateway's moves in the bucket meanwhile.
-
-**Still open.** Another gateway cannot tell a move before its delete from a copy, or from an interrupted move, whose bytes must count. That needs a record of the move in the destination's shard.
-`TestWriteFitsDuringMoveAtOtherGateway` is an expected failure.
+**Tests.** `TestWriteFitsDuringMove` and `TestWriteFitsDuringMoveAtOtherGateway`.

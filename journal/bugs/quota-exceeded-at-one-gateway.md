@@ -13,5 +13,5 @@ a move ends the version that a concurrent write of its source has retained. Afte
 
 **Cost.** One field in a command. A completion under a quota reads its parts twice in the shard.
 
-**What remains.** The moves that one interruption catches between their steps exceed the quota, once for each gateway and each start of it. The two names are in different shards. Removing the copy instead could remove the last name
-when the outcome of the source's delete is unknown, and charging every move would forbid renames in a full bucket.
+**Second fix.** The moves that one interruption caught between their steps still exceeded the quota, once for each gateway and each start of it. Both names now [share one charge](../shared-charges.md), which replaced the rules for moves above.
+`TestInterruptedMoveStaysWithinQuota` had expected the copy to disappear. It now checks the usage after three interruptions and after each purge, and replaces `TestInterruptedMovesExceedQuotaOnlyOnce`.

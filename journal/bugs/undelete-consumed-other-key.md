@@ -9,3 +9,6 @@
 **Tests.** `TestUndeleteThatFitsConsumesNoVersionOfOtherKey`, `TestKeyStaysRestorableAfterUndeleteConsumedItsVersion` and `TestPurgeUnlistsKeyWhoseVersionWasConsumed`.
 
 **Cost.** A plain undelete also reads its key's history records. In a full bucket, the undelete of a moved key follows a refused attempt, and both keys then share one reference: a purge of the restored key ends the other's content too, and its undelete says so.
+
+**Second fix.** Both keys now [share one charge](../shared-charges.md), and no undelete ends another key's version. `TestPurgeOfUndoneMoveKeepsVersionOfItsDestination`, `TestDestinationOfUndoneMoveIsRestoredInFullBucket`,
+`TestPurgeUnlistsDestinationOfUndoneMove` and `TestUndeleteEndsNoVersionOfOtherKey` replace the tests above.

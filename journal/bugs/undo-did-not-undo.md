@@ -20,4 +20,4 @@ bucket's present one is not consumed, because an undelete and a delete would the
 
 **Cost.** A move takes a third commit and one more read, and leaves two rows for the retention. `mv -r` of 5,000 keys took 1.5 to 2.3 s instead of 1.0 to 1.4 s, in six alternating runs each on a busy machine. `undelete -r --as-of` reads the bucket's whole change feed after its work.
 
-**What remains.** In a full bucket, a move is undone only once its destination is deleted or replaced, so keys that have swapped their contents need free space. A shard with over a million changes since `--as-of` hides the keys whose versions are gone.
+**What remains.** A shard with over a million changes since `--as-of` hides the keys whose versions are gone.

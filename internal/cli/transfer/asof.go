@@ -14,32 +14,26 @@ import (
 // that name, and the keys under prefix. versions and history list both. An undelete fails if its version is gone.
 func (b *Batch) PlanUndeletesAsOf(ctx context.Context, name, prefix client.Name, asOf time.Time, versions, history iter.Seq2[client.Version, error]) iter.Seq2[Task, error] {
 	return b.PlanChanges(name.Bucket, func(yield func(Change, error) bool) {
-		plannedKeys, isBarrier := b.newTable(), false
+		plannedKeys := b.newTable()
 		planKey := func(key string) bool {
 			if len(plannedKeys.Get(key)) > 0 {
 				return true
 			}
 			plannedKeys.Set(key, []byte{1})
-			change := Change{Path: client.Name{Bucket: name.Bucket, Key: key}.String(), IsBarrier: isBarrier}
-			change.BulkChange, isBarrier = client.BulkChange{Action: client.ActionUndelete, Key: key, AsOf: asOf, Overwrite: true, IsDryRun: b.options.IsDryRun}, false
+			change := Change{Path: client.Name{Bucket: name.Bucket, Key: key}.String()}
+			change.BulkChange = client.BulkChange{Action: client.ActionUndelete, Key: key, AsOf: asOf, Overwrite: true, IsDryRun: b.options.IsDryRun}
 			return yield(change, nil)
 		}
-		// Under a quota, a moved key fits only once the key that it was moved onto is restored. And a key that was moved within the
-		// bucket may need no space, but uses any that is free, so it follows those that were moved out.
-		for _, phase := range []struct {
-			records              iter.Seq2[client.Version, error]
-			hasSuccessorInBucket bool
-		}{{versions, false}, {history, false}, {history, true}} {
-			for record, err := range phase.records {
+		for _, records := range []iter.Seq2[client.Version, error]{versions, history} {
+			for record, err := range records {
 				if err != nil {
 					yield(Change{}, err)
 					return
 				}
-				if record.HasSuccessorInBucket == phase.hasSuccessorInBucket && record.WasCurrentAt(asOf) && !planKey(record.Key) {
+				if record.WasCurrentAt(asOf) && !planKey(record.Key) {
 					return
 				}
 			}
-			isBarrier = true
 		}
 		changedKeys, err := b.listChangedKeys(ctx, name, prefix, asOf)
 		if err == nil {

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"sync"
 
@@ -25,8 +24,6 @@ type Change struct {
 	Size int64
 	// Err, if not nil, is reported in place of the change.
 	Err error
-	// IsBarrier makes this change and the later ones wait for all earlier ones.
-	IsBarrier bool
 }
 
 // PlanChanges returns the tasks that make changes in a bucket with bulk requests, for RunSequence. An error ends the sequence.
@@ -34,9 +31,7 @@ func (b *Batch) PlanChanges(bucket string, changes iter.Seq2[Change, error]) ite
 	groupSize := min(changesPerSlot*b.options.Parallelism, client.MaxBulkChanges)
 	b.options.Parallelism = bulkRequestCount * groupSize
 	return func(yield func(Task, error) bool) {
-		leading := &leadingRequests{complete: make(chan struct{})}
-		defer leading.endSequence()
-		group := &changeGroup{archive: b.archive, bucket: bucket, leading: leading, phase: &sync.WaitGroup{}, previousPhase: &sync.WaitGroup{}}
+		group := &changeGroup{archive: b.archive, bucket: bucket}
 		for change, err := range changes {
 			if err != nil {
 				_ = group.yieldTasks(yield) && yield(Task{}, err)
@@ -48,18 +43,11 @@ func (b *Batch) PlanChanges(bucket string, changes iter.Seq2[Change, error]) ite
 				}
 				continue
 			}
-			if change.IsBarrier {
-				if !group.yieldTasks(yield) {
-					return
-				}
-				leading.endSequence() // The later requests wait for the retries of the earlier ones.
-				group = &changeGroup{archive: b.archive, bucket: bucket, leading: leading, phase: &sync.WaitGroup{}, previousPhase: group.phase}
-			}
 			if group.paths, group.changes = append(group.paths, change.Path), append(group.changes, change.BulkChange); len(group.paths) == groupSize {
 				if !group.yieldTasks(yield) {
 					return
 				}
-				group = &changeGroup{archive: b.archive, bucket: bucket, leading: leading, phase: group.phase, previousPhase: group.previousPhase}
+				group = &changeGroup{archive: b.archive, bucket: bucket}
 			}
 		}
 		group.yieldTasks(yield)
@@ -72,58 +60,15 @@ type changeGroup struct {
 	bucket  string
 	paths   []string
 	changes []client.BulkChange
-	leading *leadingRequests
-	// phase counts the unfinished requests since the last barrier, and previousPhase those before it.
-	phase, previousPhase *sync.WaitGroup
 
 	once     sync.Once
 	outcomes []client.ChangeOutcome
 }
 
-// applyChanges repeats the undeletes that did not fit the quota while others succeed, because those may have freed their bytes.
-func (g *changeGroup) applyChanges(ctx context.Context, changes []client.BulkChange) []client.ChangeOutcome {
-	outcomes := g.archive.ApplyChanges(ctx, g.bucket, changes)
-	if refused, indexes := listQuotaRefusals(client.ActionUndelete, changes, outcomes); len(refused) > 0 && len(refused) < len(changes) {
-		for position, outcome := range g.applyChanges(ctx, refused) {
-			outcomes[indexes[position]] = outcome
-		}
-	}
-	return outcomes
-}
-
-// retryRefusedMoves repeats the moves that did not fit the quota once, after the leading requests.
-func (g *changeGroup) retryRefusedMoves(ctx context.Context) {
-	if refused, indexes := listQuotaRefusals(client.ActionMove, g.changes, g.outcomes); len(refused) > 0 && g.leading.waitForResponses(ctx) {
-		for position, outcome := range g.applyChanges(ctx, refused) {
-			g.outcomes[indexes[position]] = outcome
-		}
-	}
-}
-
-func listQuotaRefusals(action string, changes []client.BulkChange, outcomes []client.ChangeOutcome) (refused []client.BulkChange, indexes []int) {
-	for index, outcome := range outcomes {
-		if changes[index].Action == action && errors.Is(outcome.Err, client.ErrQuotaExceeded) {
-			refused, indexes = append(refused, changes[index]), append(indexes, index)
-		}
-	}
-	return refused, indexes
-}
-
 func (g *changeGroup) yieldTasks(yield func(Task, error) bool) (shouldContinue bool) {
-	if len(g.paths) == 0 {
-		return true
-	}
-	g.phase.Add(1)
-	recordResponse := g.leading.addRequest()
 	for index, path := range g.paths {
 		if !yield(Task{Path: path, Run: func(ctx context.Context, _ func(int64)) (bool, error) {
-			g.once.Do(func() {
-				defer g.phase.Done()
-				g.previousPhase.Wait()
-				g.outcomes = g.applyChanges(ctx, g.changes)
-				recordResponse()
-				g.retryRefusedMoves(ctx)
-			})
+			g.once.Do(func() { g.outcomes = g.archive.ApplyChanges(ctx, g.bucket, g.changes) })
 			if outcome, action := g.outcomes[index], g.changes[index].Action; action != client.ActionCopy && action != client.ActionMove {
 				return outcome.IsUnchanged, outcome.Err
 			}

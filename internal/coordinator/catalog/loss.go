@@ -37,6 +37,7 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 		return err
 	}
 	t.meta.Epoch = epoch
+	t.dropCharges()
 	t.recordLoss(restoreTime)
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)

@@ -52,6 +52,8 @@ func makeFileNameKey(fileID []byte, name *wire.FileName) []byte {
 
 // updateNameIndex follows the change of a name's record from current to next. Either may be nil.
 func (t *shardTransaction) updateNameIndex(name *wire.FileName, current, next *wire.ObjectRecord) {
+	t.countShareUse(current.GetShare(), -1)
+	t.countShareUse(next.GetShare(), 1)
 	position := name.MakeRecordKey()
 	if name.Kind == wire.FileName_KIND_PART {
 		position = wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, name.Bucket, name.Key, name.UploadId)
@@ -62,19 +64,18 @@ func (t *shardTransaction) updateNameIndex(name *wire.FileName, current, next *w
 }
 
 func (t *shardTransaction) writeNameIndex(name *wire.FileName, current, next *wire.ObjectRecord) {
-	usage, usageKey := &wire.BucketUsage{}, makeUsageKey(name.Bucket)
-	t.read(usageKey, usage)
-	if current != nil {
-		usage.AddRecord(name.Kind, current.Size, -1)
-	}
-	if next != nil {
-		usage.AddRecord(name.Kind, next.Size, 1)
-	}
-	if proto.Size(usage) == 0 {
-		t.remove(usageKey)
-	} else {
-		t.write(usageKey, usage)
-	}
+	t.editUsage(name.Bucket, func(usage *wire.BucketUsage) {
+		addRecord := func(record *wire.ObjectRecord, sign int64) {
+			if record != nil {
+				usage.AddRecord(name.Kind, record.Size, sign)
+			}
+			if t.hasShare(record) {
+				usage.SharedBytes += sign * record.Size
+			}
+		}
+		addRecord(current, -1)
+		addRecord(next, 1)
+	})
 	// NAME_TABLE_FILE_VERSIONS has the retained versions.
 	if name.Kind == wire.FileName_KIND_VERSION || bytes.Equal(current.GetFileId(), next.GetFileId()) {
 		return

@@ -100,6 +100,8 @@ func (t *shardTransaction) applyVersion5Command(command any) Result {
 			return Result{Name: t.consumeVersionOnce(command.ConsumeVersion)}
 		case *wire.NameCommand_FinishMove:
 			return Result{Name: t.finishMove(command.FinishMove)}
+		case *wire.NameCommand_AddShare:
+			return t.addShare(command.AddShare)
 		case *wire.NameCommand_RecordClock:
 			return Result{Name: t.recordClock(command.RecordClock)}
 		case *wire.NameCommand_GrantCredit:
@@ -119,6 +121,8 @@ func validateChange(change *wire.ChangeName) error {
 		return link.Errorf(link.CodeInvalid, "operation_id has %d bytes; expected %d", len(change.OperationId), wire.ReferenceSize)
 	case hasObject && !bytes.Equal(change.Object.GetReference(), change.OperationId):
 		return link.Errorf(link.CodeInvalid, "object.reference differs from operation_id")
+	case change.Share != nil && len(change.Share.Reference) != wire.ReferenceSize:
+		return link.Errorf(link.CodeInvalid, "share.reference has %d bytes; expected %d", len(change.Share.Reference), wire.ReferenceSize)
 	case change.Kind == wire.ChangeName_KIND_CREATE_UPLOAD && change.Upload.GetCreatedMs() == 0:
 		return link.Errorf(link.CodeInvalid, "upload.created_ms is not set")
 	case change.IsPurge && (change.Kind != wire.ChangeName_KIND_DELETE || change.Object != nil):
@@ -192,6 +196,10 @@ func (t *shardTransaction) changeNameOnce(change *wire.ChangeName) *wire.NameRes
 			log.recordRequest(change.RequestKey, t.describeRequest(change, result))
 		}
 	}
+	if result.Status == wire.NameResult_STATUS_OK {
+		t.releaseOfferedShare(change.Share)
+	}
+	t.finishShareUses(result)
 	t.write(outcomeKey, result)
 	return result
 }
@@ -282,6 +290,9 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
 		return status
 	}
+	if t.isShareAborted(change) {
+		return wire.NameResult_STATUS_EXPIRED
+	}
 	if !t.hasRestoredVersion(change) {
 		return wire.NameResult_STATUS_NO_VERSION
 	}
@@ -316,6 +327,9 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		}
 		result.HasReplaced, result.ModifiedMs, result.SourceReference = replaced != nil, next.GetModifiedMs(), change.SourceReference
 	}
+	if next != nil {
+		next.Share = t.chooseShare(change, current)
+	}
 	isRetained := t.updateVersions(change, current, result)
 	if t.hasCatalogVersion5() {
 		result.CurrentSinceMs = next.GetCurrentSinceMs()
@@ -344,7 +358,7 @@ func isSameVersion(current, next *wire.ObjectRecord) bool {
 	expected := proto.CloneOf(current)
 	expected.Reference, expected.EarlierModifiedMs = next.Reference, next.EarlierModifiedMs
 	expected.UploadId, expected.CompletionDigest = next.UploadId, next.CompletionDigest
-	expected.VersionId, expected.CurrentSinceMs = next.VersionId, next.CurrentSinceMs
+	expected.VersionId, expected.CurrentSinceMs, expected.Share = next.VersionId, next.CurrentSinceMs, next.Share
 	return proto.Equal(expected, next)
 }
 
@@ -473,7 +487,7 @@ func (t *shardTransaction) isReferenceRemoved(reference []byte) bool {
 func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
 	for _, entry := range command.Removed {
 		// An empty reference would be a delete by hash.
-		if len(entry.Reference) == wire.ReferenceSize {
+		if len(entry.Reference) == wire.ReferenceSize && !t.removeShare(entry.FileId, entry.Reference) {
 			t.pinIfNameIsLost(entry)
 			t.removeReference(&catalogpb.RemoveReference{FileId: entry.FileId, Reference: entry.Reference})
 			t.remove(makeUnconfirmedKey(entry.Reference))

@@ -1,9 +1,23 @@
 package catalog
 
-import "github.com/selwyn-commons/holdfast/internal/protocol/wire"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
 
 func makeUsageKey(bucket string) []byte {
 	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, bucket)
+}
+
+func (t *shardTransaction) editUsage(bucket string, edit func(*wire.BucketUsage)) {
+	usage, key := &wire.BucketUsage{}, makeUsageKey(bucket)
+	t.read(key, usage)
+	if edit(usage); proto.Size(usage) == 0 {
+		t.remove(key)
+	} else {
+		t.write(key, usage)
+	}
 }
 
 // admitGrowth implements MaxGrowthBytes, CreditRound and UsesCredit of a change that replaces current, which may be nil. It is the

@@ -164,6 +164,7 @@ func (t *shardTransaction) applyCommand(command *catalogpb.ShardCommand) (result
 		result = t.applyHistoryCommand(command.History)
 	case *catalogpb.ShardCommand_Name:
 		result = t.applyNameCommand(command.Name)
+		t.finishShareUses(result.Name)
 	case *catalogpb.ShardCommand_Verification:
 		result = t.applyVerificationCommand(command.Verification)
 	case *catalogpb.ShardCommand_Batch:
@@ -243,6 +244,8 @@ type shardTransaction struct {
 	meta  *catalogpb.ShardMeta
 	// editedVolumes are written when the command ends.
 	editedVolumes map[uint64]*Volume
+	// shareUses has the shares that the current name command has touched, by reference.
+	shareUses map[string]shareUse
 }
 
 // getVolume returns the current version of a volume, which the caller must not modify, or nil.

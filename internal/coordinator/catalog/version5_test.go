@@ -22,6 +22,7 @@ func TestVersion4RejectsLaterCommands(t *testing.T) {
 		{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: &wire.ConsumeVersion{}}},
 		{Command: &wire.NameCommand_FinishMove{FinishMove: &wire.FinishMove{}}},
 		{Command: &wire.NameCommand_RecordClock{RecordClock: &wire.RecordClock{}}},
+		{Command: &wire.NameCommand_AddShare{AddShare: &wire.AddShare{ChargeId: wire.NewChargeID(0), Reference: make([]byte, wire.ReferenceSize)}}},
 	} {
 		if err := shard.execute(command).Err; link.GetCode(err) != link.CodeInvalid {
 			t.Errorf("{%v} returned %v; expected a rejection", command, err)

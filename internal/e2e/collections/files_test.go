@@ -92,7 +92,12 @@ func testDryRun(c testCluster) {
 	c.RequireCommand(cliutil.ExitSuccess, "mv", "--dry-run", "limited/a", "limited/b")
 	history, err := c.API.ListVersionPage(c.T.Context(), "limited", client.VersionListOptions{Key: "old/a", IsHistory: true})
 	c.Require(err)
-	c.RequireCommand(cliutil.ExitDenied, "undelete", "--dry-run", "--version", history.Versions[0].VersionID, "limited/old/a")
+	undelete := []string{"undelete", "--dry-run", "--version", history.Versions[0].VersionID, "limited/old/a"}
+	c.RequireCommand(cliutil.ExitSuccess, undelete...)
+	// Once the object has left the bucket, its undelete needs space.
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "limited/a", "family/departed")
+	c.putDirectory(c.writeFiles("b", "five"), "limited/")
+	c.RequireCommand(cliutil.ExitDenied, undelete...)
 }
 
 func testRemoveWithoutMatch(c testCluster) {

@@ -31,7 +31,10 @@ func TestQuotaCountsEveryRouteAtEveryGateway(t *testing.T) {
 	c, content := startCluster(t, 2), clustertest.MakeContent(300)
 	writer := c.createCredential("--bucket", "gifts", "--allow-purge")
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", "gifts", "1kB")
-	c.putObject("staff/photo", content)
+	c.putObject("gifts/departed", content)
+	departed, err := c.API.StatObject(t.Context(), client.Name{Bucket: "gifts", Key: "departed"})
+	c.Require(err)
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "gifts/departed", "staff/photo")
 	c.putObject("gifts/deleted", clustertest.MakeContent(300))
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, makeObjectPath("gifts/deleted"), nil)
 	partPath := "/gifts/film?uploadId=" + c.createUpload(writer, "gifts/film")
@@ -42,12 +45,10 @@ func TestQuotaCountsEveryRouteAtEveryGateway(t *testing.T) {
 	full := client.Usage{ObjectCount: 1, ObjectBytes: 300, VersionCount: 1, VersionBytes: 300, PartCount: 1, PartBytes: 300, TotalBytes: 900}
 	c.requireUsage(full)
 
-	// A version from before the retention was shortened stays, so its undelete needs space.
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "retention", "1h")
 	for path, body := range map[string][]byte{
 		makeObjectPath("gifts/new"): clustertest.MakeContent(101), makeObjectPath("gifts/photo"): clustertest.MakeContent(300),
 		makeObjectPath("gifts/new") + "?copy_from=gifts/photo": nil, makeObjectPath("gifts/new") + "?move_from=staff/photo": nil,
-		"/v1/buckets/gifts/undelete/deleted": nil,
+		"/v1/buckets/gifts/undelete/departed?version=" + departed.VersionID: nil,
 	} {
 		if code := c.RequireStatus(http.StatusForbidden, http.MethodPut, path, body).Header.Get(client.ErrorCodeHeader); code != "quota_exceeded" {
 			t.Errorf("PUT %s has the code %q", path, code)
@@ -64,7 +65,6 @@ func TestQuotaCountsEveryRouteAtEveryGateway(t *testing.T) {
 	c.requireUsage(full)
 
 	// None of these adds bytes.
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "retention", "720h")
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/gifts/undelete/deleted", nil)
 	c.requireUsage(client.Usage{ObjectCount: 2, ObjectBytes: 600, PartCount: 1, PartBytes: 300, TotalBytes: 900})
 	c.putObject("gifts/photo", content)

@@ -60,24 +60,30 @@ func TestLateMoveStepKeepsVersionOfLaterDelete(t *testing.T) {
 	t.Fatal("no attempt of 10 restored the source")
 }
 
-func TestLateStepOfMoveWithChangedSourceKeepsVersionOfLaterDelete(t *testing.T) {
-	c, content, isRestored := startCluster(t), makeContent(), false
-	store := c.openStore(c.Client())
+// forbidConsumption returns a store that fails the test if it sends a command that ends a retained version.
+func (c testCluster) forbidConsumption(cluster gateway.Cluster) *names.Store {
+	return c.openStore(delayCommand(cluster, isConsumption, func() { c.T.Error("the store sent ConsumeVersion; expected no such command") }))
+}
+
+func TestMoveWithChangedSourceEndsNoVersion(t *testing.T) {
+	c, content := startCluster(t), makeContent()
 	c.putObject(moveSource.Key, content)
 	c.setQuotaOfOneObject()
 	isDelete := func(command *wire.NameCommand) bool {
 		return command.GetChangeName().GetKind() == wire.ChangeName_KIND_DELETE
 	}
-	cluster := delayCommand(c.Client(), isDelete, func() { c.deleteObject(moveSource.Key) })
-	cluster = delayCommand(cluster, isConsumption, func() { isRestored = c.retainAgain(store, moveSource, moveDestination) })
-	if _, err := c.openStore(cluster).Transfer(t.Context(), moveSource, moveDestination, moveOptions); err != nil || !isRestored {
-		t.Fatalf("the move returned %v, and its source was restored: %v; expected a success with a restored source", err, isRestored)
+	mover := c.forbidConsumption(delayCommand(c.Client(), isDelete, func() { c.deleteObject(moveSource.Key) }))
+	_, err := mover.Transfer(t.Context(), moveSource, moveDestination, moveOptions)
+	c.Require(err)
+	c.requireUsage(1000)
+	if !c.retainAgain(c.openStore(c.Client()), moveSource, moveDestination) {
+		t.Fatal("the source has no retained version")
 	}
 	c.requireUndelete(moveSource.Key, content)
 }
 
-func TestLateStepOfUndeleteKeepsVersionOfLaterDelete(t *testing.T) {
-	c, content, isRestored := startCluster(t), makeContent(), false
+func TestUndeleteEndsNoVersionOfOtherKey(t *testing.T) {
+	c, content := startCluster(t), makeContent()
 	store := c.openStore(c.Client())
 	c.putObject(moveSource.Key, content)
 	original, err := store.Stat(t.Context(), moveSource)
@@ -85,12 +91,11 @@ func TestLateStepOfUndeleteKeepsVersionOfLaterDelete(t *testing.T) {
 	c.setQuotaOfOneObject()
 	c.RequireCommand(cliutil.ExitSuccess, "mv", bucket+"/"+moveSource.Key, bucket+"/"+moveDestination.Key)
 	c.deleteObject(moveDestination.Key)
-	delayingStore := c.openStore(delayCommand(c.Client(), isConsumption, func() {
-		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", bucket, "10000B")
-		isRestored = c.retainAgain(store, moveDestination, moveSource)
-	}))
-	if _, _, err := delayingStore.Undelete(t.Context(), moveSource, names.UndeleteOptions{VersionID: &original.VersionId}); err != nil || !isRestored {
-		t.Fatalf("the undelete returned %v, and the other key was restored: %v; expected a success with a restored key", err, isRestored)
+	_, _, err = c.forbidConsumption(c.Client()).Undelete(t.Context(), moveSource, names.UndeleteOptions{VersionID: &original.VersionId})
+	c.Require(err)
+	if !c.retainAgain(store, moveDestination, moveSource) {
+		t.Fatal("the destination has no retained version")
 	}
 	c.requireUndelete(moveDestination.Key, content)
+	c.requireUsage(1000)
 }

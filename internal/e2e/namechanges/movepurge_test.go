@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -64,27 +63,6 @@ func (c testCluster) setQuotaOfOneObject() {
 	})
 }
 
-func TestInterruptedMovesExceedQuotaOnlyOnce(t *testing.T) {
-	c := startCluster(t)
-	source := names.Name(c.putObject("source", makeContent()).Name)
-	c.setQuotaOfOneObject()
-	store := c.interceptChange(wire.ChangeName_KIND_DELETE, func(func() (link.Response, error)) (link.Response, error) {
-		return link.Response{}, errPartitioned
-	})
-	move := func(key string) error {
-		_, err := store.Transfer(t.Context(), source, names.Name{Bucket: bucket, Key: key}, moveOptions)
-		return err
-	}
-	if err := move("first"); err == nil {
-		t.Fatal("the move succeeded without the delete of its source")
-	}
-	if err := move("second"); !errors.Is(err, names.ErrQuotaExceeded) {
-		t.Fatalf("a further move returned %v; expected names.ErrQuotaExceeded", err)
-	}
-	c.Require(move("first"))
-	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
-}
-
 func TestSweepKeepsUploadThatGetsPartAfterItsScan(t *testing.T) {
 	c := startCluster(t)
 	upload := c.createUpload(c.NewS3Client(0), "video")
@@ -96,22 +74,4 @@ func TestSweepKeepsUploadThatGetsPartAfterItsScan(t *testing.T) {
 	})
 	c.Require(store.Sweep(t.Context(), time.Now().Add(-time.Hour), cutoff))
 	c.Require(upload.sendCompletion())
-}
-
-func TestInterruptedMoveStaysWithinQuota(t *testing.T) {
-	c := startCluster(t)
-	source := names.Name(c.putObject("source", makeContent()).Name)
-	c.setQuotaOfOneObject()
-	store := c.interceptChange(wire.ChangeName_KIND_DELETE, func(func() (link.Response, error)) (link.Response, error) {
-		return link.Response{}, errPartitioned
-	})
-	if _, err := store.Transfer(t.Context(), source, names.Name{Bucket: bucket, Key: "moved"}, moveOptions); err == nil {
-		t.Fatal("the move succeeded without the delete of its source")
-	}
-	c.statObject("source")
-	var symptom error
-	if c.WaitForAnswer(0, http.MethodHead, makeObjectPath("moved"), nil).StatusCode == http.StatusOK {
-		symptom = errors.New("the bucket has two objects of 1,000 bytes under a quota of 1,000 bytes")
-	}
-	testutil.ExpectFailure(t, "an interrupted move leaves its bucket above its quota", symptom)
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
@@ -24,29 +25,81 @@ import (
 
 var movedName = names.Name{Bucket: bucket, Key: "moved"}
 
-func TestInterruptedMoveEndsCreditsOfOtherGateway(t *testing.T) {
+// interruptMove commits the copy of a move, and not the delete of its source.
+func (c testCluster) interruptMove(source, destination names.Name) {
+	c.T.Helper()
+	mover := c.interceptChange(wire.ChangeName_KIND_DELETE, func(func() (link.Response, error)) (link.Response, error) {
+		return link.Response{}, errPartitioned
+	})
+	if _, err := mover.Transfer(c.T.Context(), source, destination, moveOptions); !errors.Is(err, gateway.ErrUnavailable) {
+		c.T.Fatalf("a move without the delete of its source returned %v; expected gateway.ErrUnavailable", err)
+	}
+	c.statObject(source.Key)
+	c.statObject(destination.Key)
+}
+
+func (c testCluster) requireUsage(expectedBytes int64) {
+	c.T.Helper()
+	if usage, err := c.API.GetUsage(c.T.Context(), bucket); err != nil || usage.TotalBytes != expectedBytes {
+		c.T.Fatalf("the bucket has %d bytes, and the error %v; expected %d", usage.TotalBytes, err, expectedBytes)
+	}
+}
+
+func TestInterruptedMoveStaysWithinQuota(t *testing.T) {
+	c := startCluster(t)
+	source := names.Name(c.putObject("source", makeContent()).Name)
+	c.setQuotaOfOneObject()
+	keys := []string{"first", "second", "third"}
+	for _, key := range keys {
+		c.interruptMove(source, names.Name{Bucket: bucket, Key: key})
+		c.requireUsage(1000)
+	}
+	store := c.openStore(c.Client())
+	_, err := store.Transfer(t.Context(), source, names.Name{Bucket: bucket, Key: "first"}, moveOptions)
+	c.Require(err)
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
+	// The bytes count for as long as any name has them.
+	for _, key := range keys {
+		c.requireUsage(1000)
+		c.RequireStatus(http.StatusForbidden, http.MethodPut, makeObjectPath("other"), []byte{1})
+		c.Require(store.Purge(t.Context(), names.Name{Bucket: bucket, Key: key}))
+	}
+	c.requireUsage(0)
+	c.putObject("other", makeContent())
+}
+
+func TestCreditsStayExactAfterInterruptedMove(t *testing.T) {
 	c := startCluster(t)
 	source := names.Name(c.putObject("source", clustertest.MakeContent(499)).Name)
 	c.setQuotaOfOneObject()
 	small := names.Name(c.putObject("small", clustertest.MakeContent(1)).Name)
 	writer := c.openStore(c.Client())
-	copyObject := func(key string) error {
-		_, err := writer.Copy(t.Context(), small, names.Name{Bucket: bucket, Key: key}, names.CopyOptions{})
+	copyObject := func(original names.Name, key string) error {
+		_, err := writer.Copy(t.Context(), original, names.Name{Bucket: bucket, Key: key}, names.CopyOptions{})
 		return err
 	}
-	c.Require(copyObject("first"))
-	mover := c.interceptChange(wire.ChangeName_KIND_DELETE, func(func() (link.Response, error)) (link.Response, error) {
-		return link.Response{}, errPartitioned
-	})
-	if _, err := mover.Transfer(t.Context(), source, movedName, moveOptions); err == nil {
-		t.Fatal("the move succeeded without the delete of its source")
-	}
-	if err := copyObject("second"); !errors.Is(err, names.ErrQuotaExceeded) {
+	c.Require(copyObject(small, "first"))
+	c.interruptMove(source, movedName)
+	c.Require(copyObject(movedName, "second"))
+	if err := copyObject(small, "third"); !errors.Is(err, names.ErrQuotaExceeded) {
 		t.Fatalf("a write to the full bucket returned %v; expected names.ErrQuotaExceeded", err)
 	}
+	c.requireUsage(1000)
 }
 
-// checkWriteDuringMove returns the result of a write that fits, and begins between the copy and the delete of a move.
+func TestOverwriteWithoutRetentionFreesOnlyLastNameOfMovedObject(t *testing.T) {
+	c := startCluster(t)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "retention", "0s")
+	source := names.Name(c.putObject("source", makeContent()).Name)
+	c.setQuotaOfOneObject()
+	c.interruptMove(source, movedName)
+	c.RequireStatus(http.StatusForbidden, http.MethodPut, makeObjectPath(movedName.Key), makeContent())
+	c.deleteObject(source.Key)
+	c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath(movedName.Key), makeContent())
+	c.requireUsage(1000)
+}
+
+// checkWriteDuringMove returns the result of a write that fits, and runs between the copy and the delete of a move.
 func checkWriteDuringMove(t *testing.T, isSameGateway bool) error {
 	c := startCluster(t)
 	source := names.Name(c.putObject("source", clustertest.MakeContent(600)).Name)
@@ -54,23 +107,9 @@ func checkWriteDuringMove(t *testing.T, isSameGateway bool) error {
 	c.setQuotaOfOneObject()
 	var writer *names.Store
 	var writeErr error
-	writeCtx, finishWrite := context.WithCancel(t.Context())
-	defer finishWrite()
 	mover := c.interceptChange(wire.ChangeName_KIND_PUT, func(deliver func() (link.Response, error)) (link.Response, error) {
 		response, err := deliver()
-		go func() {
-			defer finishWrite()
-			_, writeErr = writer.Copy(t.Context(), small, names.Name{Bucket: bucket, Key: "copy"}, names.CopyOptions{})
-		}()
-		// Only the write of the move's gateway can wait for the move. The timeout is the time that it gets to fail.
-		var timeout <-chan time.Time
-		if isSameGateway {
-			timeout = time.After(500 * time.Millisecond)
-		}
-		select {
-		case <-writeCtx.Done():
-		case <-timeout:
-		}
+		_, writeErr = writer.Copy(t.Context(), small, names.Name{Bucket: bucket, Key: "copy"}, names.CopyOptions{})
 		return response, err
 	})
 	if writer = mover; !isSameGateway {
@@ -78,7 +117,6 @@ func checkWriteDuringMove(t *testing.T, isSameGateway bool) error {
 	}
 	_, err := mover.Transfer(t.Context(), source, movedName, moveOptions)
 	c.Require(err)
-	<-writeCtx.Done()
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
 	return writeErr
 }
@@ -88,11 +126,7 @@ func TestWriteFitsDuringMove(t *testing.T) {
 }
 
 func TestWriteFitsDuringMoveAtOtherGateway(t *testing.T) {
-	err := checkWriteDuringMove(t, false)
-	if !errors.Is(err, names.ErrQuotaExceeded) {
-		testutil.RequireNoError(t, err)
-	}
-	testutil.ExpectFailure(t, "a move at another gateway counts twice against the quota", err)
+	testutil.RequireNoError(t, checkWriteDuringMove(t, false))
 }
 
 // delayedUsageCluster calls between once, after the first reading of the bucket's usage in firstShard and before that in secondShard.
@@ -143,12 +177,7 @@ func TestMoveAtOtherGatewayHidesNoBytesFromQuota(t *testing.T) {
 	writer := c.openStore(&delayedUsageCluster{c.Client(), getShard(destination), getShard(source), firstShardRead, finishFirstRead, func() { _ = move() }})
 	err := writer.CheckQuota(t.Context(), names.Name{Bucket: bucket, Key: "large"}, "", 0, 800)
 	c.Require(move())
-	var symptom error
-	if err == nil {
-		symptom = errors.New("800 bytes were admitted beside 900, with a quota of 1,000")
-	} else if !errors.Is(err, names.ErrQuotaExceeded) {
-		t.Fatalf("CheckQuota returned %v; expected names.ErrQuotaExceeded", err)
+	if !errors.Is(err, names.ErrQuotaExceeded) {
+		t.Fatalf("CheckQuota of 800 bytes beside 900 returned %v; expected names.ErrQuotaExceeded", err)
 	}
-	// A reading that is repeated after a timeout sees the move.
-	testutil.ExpectIntermittentFailure(t, "a reading of the usage can miss an object that another gateway moves", symptom)
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -76,14 +75,7 @@ func TestUndeleteKeepsFreeSpaceForKeysThatNeedIt(t *testing.T) {
 	c.deleteObject("family/album")
 	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/video", "other/video")
 	c.RequireCommand(cliutil.ExitSuccess, "undelete", "--as-of", asOf, "family/inbox")
-	var symptom error
-	switch result := c.RunCommand("undelete", "-r", "--as-of", asOf, "family"); result.ExitCode {
-	case cliutil.ExitSuccess:
-		c.requireContent("family/video", content)
-	case cliutil.ExitDenied:
-		symptom = fmt.Errorf("undelete was refused: %s", result.Log)
-	default:
-		t.Fatalf("undelete exited with %d: %s", result.ExitCode, result.Log)
-	}
-	testutil.ExpectFailure(t, "an undelete uses the free space that another key's undelete needs", symptom)
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--as-of", asOf, "family")
+	c.requireContent("family/video", content)
+	c.requireUsage("family", 2000)
 }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
@@ -65,12 +64,13 @@ func TestDeletesAndMovesAreUndoneInFullBucket(t *testing.T) {
 	requireContents()
 }
 
-// undoMoveOfDeletedKey restores family/inbox after it was moved onto family/album, which was then deleted. It returns the moved content.
-func (c testCluster) undoMoveOfDeletedKey(quotaBytes int) []byte {
+// undoMoveOfDeletedKey restores family/inbox after it was moved onto family/album, which was then deleted. The bucket is
+// full throughout. It returns the moved content.
+func (c testCluster) undoMoveOfDeletedKey() []byte {
 	c.T.Helper()
 	c.putNewContent("family/album")
 	content := c.putNewContent("family/inbox")
-	c.setQuota("family", quotaBytes)
+	c.setQuota("family", 2000)
 	asOf := markTime()
 	c.RequireCommand(cliutil.ExitSuccess, "mv", "--overwrite", "family/inbox", "family/album")
 	c.deleteObject("family/album")
@@ -78,29 +78,27 @@ func (c testCluster) undoMoveOfDeletedKey(quotaBytes int) []byte {
 	return content
 }
 
-func TestUndeleteThatFitsConsumesNoVersionOfOtherKey(t *testing.T) {
+func TestPurgeOfUndoneMoveKeepsVersionOfItsDestination(t *testing.T) {
 	c := startCluster(t, nil)
-	content := c.undoMoveOfDeletedKey(3000)
+	content := c.undoMoveOfDeletedKey()
 	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "family/inbox")
+	c.requireUsage("family", 2000)
 	c.requireSummary(1, 0, "undelete", "-r", "family")
 	c.requireContent("family/album", content)
 }
 
-func TestKeyStaysRestorableAfterUndeleteConsumedItsVersion(t *testing.T) {
+func TestDestinationOfUndoneMoveIsRestoredInFullBucket(t *testing.T) {
 	c := startCluster(t, nil)
-	content := c.undoMoveOfDeletedKey(2000)
-	c.requireUsage("family", 2000)
-	c.RequireCommand(cliutil.ExitDenied, "undelete", "-r", "family")
-	c.RequireCommand(cliutil.ExitDenied, "undelete", "family/album")
-	c.setQuota("family", 3000)
+	content := c.undoMoveOfDeletedKey()
 	c.requireSummary(1, 0, "undelete", "-r", "family")
 	c.requireContent("family/album", content)
 	c.requireSummary(0, 0, "undelete", "-r", "family")
+	c.requireUsage("family", 2000)
 }
 
-func TestPurgeUnlistsKeyWhoseVersionWasConsumed(t *testing.T) {
+func TestPurgeUnlistsDestinationOfUndoneMove(t *testing.T) {
 	c := startCluster(t, nil)
-	c.undoMoveOfDeletedKey(2000)
+	c.undoMoveOfDeletedKey()
 	c.RequireCommand(cliutil.ExitSuccess, "rm", "--purge", "family/album")
 	c.requireSummary(0, 0, "undelete", "-r", "family")
 }
@@ -155,14 +153,15 @@ func TestUndeleteAsOfNamesKeysThatItCannotRestore(t *testing.T) {
 func TestUndeletesUnderShortenedRetentionStayWithinQuota(t *testing.T) {
 	c := startCluster(t, nil)
 	first, second := c.putNewContent("family/photo"), c.putNewContent("family/photo")
-	c.setQuota("family", 3000)
+	c.setQuota("family", 2000)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "retention", "0s")
-	c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/photo")
-	c.RequireCommand(cliutil.ExitDenied, "undelete", "family/photo")
-	c.requireUsage("family", 3000)
-	// The undelete has consumed nothing, so this delete ends no content before its time.
+	for range 4 {
+		c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/photo")
+		c.requireUsage("family", 2000)
+	}
+	// The undeletes have consumed nothing, so this delete ends no content before its time.
 	c.deleteObject("family/photo")
-	c.requireVersions("family/photo", second, first)
+	c.requireVersions("family/photo", first, second, first, second, first)
 }
 
 func TestConcurrentMovesOfOneSourceStayWithinQuota(t *testing.T) {
@@ -208,14 +207,24 @@ func TestMoveIsUndoneInFullBucketWhileItsDestinationExists(t *testing.T) {
 	c.setQuota("family", 1000)
 	asOf := markTime()
 	c.RequireStatus(http.StatusOK, http.MethodPut, makePath("objects", "family/moved")+"?move_from=family/source", nil)
-	var symptom error
-	switch result := c.RunCommand("undelete", "-r", "--as-of", asOf, "family"); result.ExitCode {
-	case cliutil.ExitSuccess:
-		c.requireContent("family/source", content)
-	case cliutil.ExitDenied:
-		symptom = fmt.Errorf("undelete was refused: %s", result.Log)
-	default:
-		t.Fatalf("undelete exited with %d: %s", result.ExitCode, result.Log)
-	}
-	testutil.ExpectFailure(t, "in a full bucket, undelete does not undo a move whose destination exists", symptom)
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--as-of", asOf, "--dry-run", "family")
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--as-of", asOf, "family")
+	c.requireContent("family/source", content)
+	c.requireContent("family/moved", content)
+	c.requireUsage("family", 1000)
+	c.RequireCommand(cliutil.ExitDenied, "cp", "family/source", "family/copy")
+}
+
+func TestSwapFromBeforeQuotaIsUndoneInFullBucket(t *testing.T) {
+	c := startCluster(t, nil)
+	first, second := c.putNewContent("family/first"), c.putNewContent("family/second")
+	asOf := markTime()
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/first", "family/temporary")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/second", "family/first")
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "family/temporary", "family/second")
+	c.setQuota("family", 2000)
+	c.RequireCommand(cliutil.ExitSuccess, "undelete", "-r", "--as-of", asOf, "family")
+	c.requireContent("family/first", first)
+	c.requireContent("family/second", second)
+	c.requireUsage("family", 2000)
 }

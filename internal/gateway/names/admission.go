@@ -1,9 +1,6 @@
 package names
 
-import (
-	"cmp"
-	"context"
-)
+import "context"
 
 // CheckAdmission changes nothing, and fails if the content was taken down. It returns the bytes that a write of it to name would add to the bucket,
 // and those that its quota has left. Both are zero and nil without a quota.
@@ -17,8 +14,11 @@ func (s *Store) CheckAdmission(ctx context.Context, name Name, sha256 [32]byte, 
 	if err := s.checkNotTakenDown(ctx, object); err != nil || quotaBytes == nil {
 		return 0, nil, err
 	}
+	remainingBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
+	if err != nil {
+		return 0, nil, err
+	}
 	// A name that has the content keeps its object.
-	growthBytes, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})})
-	remainingBytes, usageErr := s.readFreeBytes(ctx, name.Bucket, growthBytes, *quotaBytes)
-	return growthBytes, &remainingBytes, cmp.Or(err, usageErr)
+	growthBytes, _, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})}, remainingBytes)
+	return growthBytes, &remainingBytes, err
 }

@@ -64,7 +64,7 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	if err != nil {
 		return nil, err
 	}
-	if result.HasReleased {
+	if s.removeReplacedReferences(ctx, result.ReleasedShares); result.HasReleased {
 		syncutil.Notify(shard.released)
 	}
 	switch result.Status {

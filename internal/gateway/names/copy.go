@@ -16,7 +16,7 @@ import (
 func newCopyChange(destination Name, original *Object, condition *Condition) *wire.ChangeName {
 	next := proto.CloneOf(original)
 	next.UploadId, next.CompletionDigest, next.ModifiedMs, next.EarlierModifiedMs, next.CommittedMs = "", nil, 0, 0, 0
-	next.VersionId, next.CurrentSinceMs, next.Retention, next.RestorationId = 0, 0, nil, 0
+	next.VersionId, next.CurrentSinceMs, next.Retention, next.RestorationId, next.Share = 0, 0, nil, 0, nil
 	return newPutChange(destination, next, condition)
 }
 

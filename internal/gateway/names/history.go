@@ -5,6 +5,7 @@ package names
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -42,23 +43,23 @@ func (s *Store) findContentHolder(ctx context.Context, version *wire.VersionName
 	return name, nil, nil
 }
 
-// consumeVersion commits command in the shard of name, and reports whether any attempt may have found its version.
-func (s *Store) consumeVersion(ctx context.Context, name Name, command *wire.ConsumeVersion) (isConsumed bool, err error) {
+// consumeVersion commits command in the shard of name.
+func (s *Store) consumeVersion(ctx context.Context, name Name, command *wire.ConsumeVersion) error {
 	shard, err := s.findShard(ctx, name)
 	if err != nil {
-		return false, err
+		return err
 	}
 	return s.commitConsumption(ctx, shard, &wire.NameCommand{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: command}})
 }
 
-// commitConsumption commits a ConsumeVersion or a FinishMove, and removes the reference that it releases.
-func (s *Store) commitConsumption(ctx context.Context, shard *shard, command *wire.NameCommand) (isConsumed bool, err error) {
+// commitConsumption commits a ConsumeVersion or a FinishMove, and removes the reference and the share that it releases.
+func (s *Store) commitConsumption(ctx context.Context, shard *shard, command *wire.NameCommand) error {
 	result, err := shard.applyCommand(ctx, command)
 	if result.GetHasReleased() {
-		s.removeReplacedReferences(ctx, result.References)
+		s.removeReplacedReferences(ctx, slices.Concat(result.References, result.ReleasedShares))
 		syncutil.Notify(shard.released)
 	}
-	return result.GetHasReleased() || result.GetIsRepeated(), err
+	return err
 }
 
 // checkHistoryContent fails with ErrNoVersion if the content of a history record has been removed for good.

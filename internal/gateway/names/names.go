@@ -143,11 +143,6 @@ type Store struct {
 	// publicWaiters wait for publicScans.
 	publicWaiters waiterGroup
 	waiterBudget  fairshare.Budget
-	// handovers orders the writes that take over the bytes of one version. failedHandovers has the buckets in which one has failed to.
-	handovers       reservationTable
-	failedHandovers sync.Map
-	// usageLocks keeps each bucket's handovers apart from the readings that refuse a write.
-	usageLocks reservationTable
 	// movesFinishedMs is the Unix time at the start of the latest pass that has finished all pending moves.
 	movesFinishedMs atomic.Int64
 	usageReads      batch.Batcher[string, usageResult]

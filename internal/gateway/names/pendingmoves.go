@@ -39,7 +39,7 @@ func (s *Store) finishMove(ctx context.Context, shard *shard, move *wire.Pending
 	_, holder, err := s.findContentHolder(ctx, move.Destination)
 	if err == nil {
 		command := &wire.FinishMove{Reference: move.Consumption.Reference, ObservedId: move.Consumption.ObservedId, HasContentHolder: holder != nil}
-		_, err = s.commitConsumption(ctx, shard, &wire.NameCommand{Command: &wire.NameCommand_FinishMove{FinishMove: command}})
+		err = s.commitConsumption(ctx, shard, &wire.NameCommand{Command: &wire.NameCommand_FinishMove{FinishMove: command}})
 	}
 	return err
 }

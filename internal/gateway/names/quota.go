@@ -57,9 +57,9 @@ func (t *reservationTable) addReservation(bucket string, byteCount int64) (earli
 	}
 }
 
-// readFreeBytes returns what is left of a quota, which is negative for a bucket above it. neededBytes is that of readQuotaForWrite.
-func (s *Store) readFreeBytes(ctx context.Context, bucket string, neededBytes, quotaBytes int64) (int64, error) {
-	reading, err := s.readQuotaForWrite(ctx, bucket, neededBytes, quotaBytes)
+// readFreeBytes returns what is left of a quota, which is negative for a bucket above it.
+func (s *Store) readFreeBytes(ctx context.Context, bucket string, quotaBytes int64) (int64, error) {
+	reading, err := s.readQuota(ctx, bucket)
 	if err != nil {
 		return 0, err
 	}
@@ -82,7 +82,7 @@ func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, part
 	if quotaBytes == nil || size <= 0 || s.findCreditRound(name.Bucket, shard, size) != nil {
 		return nil
 	}
-	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, size, *quotaBytes)
+	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
 	if err != nil || size <= freeBytes {
 		return err
 	}
@@ -107,18 +107,23 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 	return existing, err
 }
 
-// estimateGrowth returns the bytes that write would add now. Its shard computes them again when it commits the write.
-func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite) (int64, error) {
+// estimateGrowth returns the bytes that write would add now. Its shard computes them again when it commits the write, for which
+// it needs lastShare as wire.ChangeName.LastShareReference. freeBytes is that of readFreeBytes.
+func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes int64) (growthBytes int64, lastShare []byte, err error) {
 	change := proto.CloneOf(write.change)
 	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
 	// Such a write keeps the existing object, or is refused for its condition.
 	if err != nil || haveEqualContent(existing, change.Object) && (write.checkExisting != nil && !change.IsNewVersion || change.Condition.GetIsAbsent()) {
-		return 0, err
+		return 0, nil, err
 	}
 	if change.RetentionMs == nil {
 		change.RetentionMs = new(s.getDirectory().GetRetention(change.Bucket).Milliseconds())
 	}
-	return change.ComputeGrowth(existing), nil
+	// A concurrent move can add a share after this check, so only a bucket within its quota relies on it.
+	if *change.RetentionMs == 0 && freeBytes >= 0 {
+		change.LastShareReference, err = s.findLastShare(ctx, existing.Share)
+	}
+	return change.ComputeGrowth(existing), change.LastShareReference, err
 }
 
 func isCompletion(change *wire.ChangeName) bool {
@@ -141,7 +146,7 @@ func (s *Store) describeExcess(change *wire.ChangeName, growthBytes int64) error
 
 // findQuota returns nil if no quota applies to write.
 func (s *Store) findQuota(write objectWrite) *int64 {
-	if write.change.Object.Size == 0 {
+	if write.change.Object.Size == 0 || write.change.Share != nil || write.needsNoSpace {
 		return nil
 	}
 	return s.getDirectory().GetQuota(write.change.Bucket)
@@ -150,23 +155,24 @@ func (s *Store) findQuota(write objectWrite) *int64 {
 // checkFit fails if write does not fit its bucket's quota now. It changes nothing, and reserves nothing.
 func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) error {
 	quotaBytes := s.findQuota(write)
-	if quotaBytes == nil || write.isHandover || endsEqualBytes(write.change) {
+	if quotaBytes == nil || endsEqualBytes(write.change) {
 		return nil
 	}
-	freeBytes, err := s.readFreeBytes(ctx, write.change.Bucket, write.change.Object.Size, *quotaBytes)
+	freeBytes, err := s.readFreeBytes(ctx, write.change.Bucket, *quotaBytes)
 	if err != nil || write.change.Object.Size <= freeBytes {
 		return err
 	}
-	return s.checkGrowth(ctx, shard, write, freeBytes, *quotaBytes)
+	_, err = s.checkGrowth(ctx, shard, write, freeBytes, *quotaBytes)
+	return err
 }
 
-// checkGrowth fails if write would now add more than freeBytes.
-func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) error {
-	growthBytes, err := s.estimateGrowth(ctx, shard, write)
+// checkGrowth fails if write would now add more than freeBytes. lastShare is that of estimateGrowth.
+func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) (lastShare []byte, err error) {
+	growthBytes, lastShare, err := s.estimateGrowth(ctx, shard, write, freeBytes)
 	if err == nil && growthBytes > max(freeBytes, 0) {
 		err = newQuotaError(write.change.Bucket, growthBytes, freeBytes, quotaBytes)
 	}
-	return err
+	return lastShare, err
 }
 
 // quotaTerms has the fields of wire.ChangeName under which a write is admitted.
@@ -174,10 +180,12 @@ type quotaTerms struct {
 	maxGrowthBytes *int64
 	creditRound    *uint64
 	usesCredit     bool
+	lastShare      []byte
 }
 
 func (t quotaTerms) applyTo(change *wire.ChangeName) {
 	change.MaxGrowthBytes, change.CreditRound, change.UsesCredit = t.maxGrowthBytes, t.creditRound, t.usesCredit
+	change.LastShareReference = t.lastShare
 }
 
 // reserveQuota fails if write does not fit its bucket's quota. isRepeated means that its shard has refused the earlier terms. The caller
@@ -191,12 +199,7 @@ func (s *Store) reserveQuota(ctx context.Context, shard *shard, write objectWrit
 		return quotaTerms{maxGrowthBytes: new(int64)}, func() {}, nil
 	}
 	if round := s.findCreditRound(bucket, shard, size); round != nil && !isRepeated {
-		return quotaTerms{&size, round, true}, func() {}, nil
-	}
-	if write.isHandover {
-		// An earlier reservation may be waiting for this handover.
-		terms, err = s.checkReservation(ctx, shard, write, *quotaBytes, nil)
-		return terms, func() {}, err
+		return quotaTerms{maxGrowthBytes: &size, creditRound: round, usesCredit: true}, func() {}, nil
 	}
 	earlier, release := s.reservations.addReservation(bucket, size)
 	terms, err = s.checkReservation(ctx, shard, write, *quotaBytes, earlier)
@@ -225,34 +228,27 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, write object
 	earlier, earlierBytes, err := waitForReservations(ctx, earlier, getOverlapLimit(quotaBytes, len(s.getDirectory().GatewayAddresses))-size)
 	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		var reading *quotaReading
-		if write.isHandover {
-			reading, err = s.readQuota(ctx, bucket)
-		} else {
-			reading, err = s.readQuotaForWrite(ctx, bucket, size, quotaBytes)
-		}
-		if err != nil {
+		if reading, err = s.readQuota(ctx, bucket); err != nil {
 			break
 		}
 		freeBytes, grantedBytes := quotaBytes-reading.usedBytes, reading.computeGrant(shard, size, quotaBytes)
 		switch {
 		case reading.hasCredit(shard, size, quotaBytes):
-			return quotaTerms{&size, &reading.round, true}, nil
+			return quotaTerms{maxGrowthBytes: &size, creditRound: &reading.round, usesCredit: true}, nil
 		case grantedBytes > 0 && attempt == 0:
 			err = s.grantCredits(ctx, bucket, reading.round+1, grantedBytes)
 		case reading.creditBytes > 0:
-			if !write.isHandover {
-				err = s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes)
-			}
-			if err == nil {
+			if _, err = s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes); err == nil {
 				err = s.grantCredits(ctx, bucket, reading.round+1, 0)
 			}
-		case write.isHandover || earlierBytes+size <= freeBytes:
+		case earlierBytes+size <= freeBytes:
 			return quotaTerms{maxGrowthBytes: &size, creditRound: &reading.round}, nil
 		case len(earlier) > 0:
 			// An earlier write may be counted twice, or may fail, so only its end decides.
 			earlier, earlierBytes, err = waitForReservations(ctx, earlier, 0)
 		default:
-			return quotaTerms{maxGrowthBytes: new(max(freeBytes, 0)), creditRound: &reading.round}, s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes)
+			lastShare, err := s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes)
+			return quotaTerms{maxGrowthBytes: new(max(freeBytes, 0)), creditRound: &reading.round, lastShare: lastShare}, err
 		}
 	}
 	return quotaTerms{}, cmp.Or(err, newQuotaContentionError(bucket))

@@ -15,7 +15,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -42,10 +41,6 @@ type transfer struct {
 	TransferOptions
 	source, destination Name
 	requestKey          []byte
-	// isHandover is that of objectWrite.
-	isHandover bool
-	// restorationID is that of the source's version if this attempt has copied it, and otherwise zero.
-	restorationID uint64
 }
 
 // Transfer copies or moves an object unchanged. It always commits a new reference for the destination, and deletes
@@ -62,27 +57,13 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 	if _, err := s.listShards(ctx); err != nil {
 		return nil, err
 	}
-	if options.IsMove && source.Bucket == destination.Bucket {
-		isExempt, release, err := s.beginHandover(ctx, source.Bucket, "key "+source.Key)
-		defer release()
-		if err != nil {
-			return nil, err
-		}
-		t.isHandover = isExempt
-	}
 	t.requestKey = computeChangeKey(ctx, change, source)
 	result, err := t.copySource(ctx)
 	if err != nil {
 		result, err = s.resolveRefusal(ctx, destination, t.requestKey, err)
 	}
-	hasFailed := errors.Is(err, gateway.ErrUnavailable)
 	if len(result.GetSourceReference()) > 0 {
-		var isEnded bool
-		isEnded, err = t.endSource(ctx, result.Object, result.SourceReference)
-		hasFailed = !isEnded
-	}
-	if t.isHandover && hasFailed {
-		s.recordFailedHandover(source.Bucket)
+		err = t.endSource(ctx, result.Object, result.SourceReference)
 	}
 	return result.GetObject(), err
 }
@@ -99,7 +80,8 @@ func (t *transfer) copySource(ctx context.Context) (result *wire.NameResult, err
 			}
 			return err
 		}
-		write := objectWrite{change: newCopyChange(t.destination, object, nil), requestKey: t.requestKey, isHandover: t.isHandover}
+		isMoveInBucket := t.IsMove && t.source.Bucket == t.destination.Bucket
+		write := objectWrite{change: newCopyChange(t.destination, object, nil), requestKey: t.requestKey, needsNoSpace: isMoveInBucket}
 		if !t.MayOverwrite {
 			write.checkExisting = func(existing *Object) error {
 				err := refuseOtherContent(t.destination, object.Sha256)(existing)
@@ -115,9 +97,12 @@ func (t *transfer) copySource(ctx context.Context) (result *wire.NameResult, err
 			}
 			write.change.SourceReference = object.Reference
 		}
-		if _, result, err = t.writeObject(ctx, write); err == nil && !result.IsRepeated {
-			t.restorationID = object.RestorationId
+		if isMoveInBucket && t.needsShare(t.source.Bucket, object) {
+			if write.change.Share, err = t.addMovedShare(ctx, object); err != nil {
+				return err
+			}
 		}
+		_, result, err = t.writeObject(ctx, write)
 		return err
 	})
 	if errors.Is(err, ErrNoObject) && len(t.MovedSHA256) > 0 && checkAccess(ctx, auth.ActionRead, t.destination) == nil {
@@ -128,14 +113,27 @@ func (t *transfer) copySource(ctx context.Context) (result *wire.NameResult, err
 	return result, err
 }
 
+// addMovedShare returns the share for the destination of object.
+func (t *transfer) addMovedShare(ctx context.Context, object *Object) (*wire.ChargeShare, error) {
+	shard, err := t.findShard(ctx, t.destination)
+	if err != nil {
+		return nil, err
+	}
+	share, err := t.addShare(ctx, shard, t.source, object)
+	if share == nil && err == nil {
+		err = errObjectChanged
+	}
+	return share, err
+}
+
 // confirmDestination records the request of a transfer that has nothing to do. It fails with ErrConditionFailed unless the destination has the content.
 func (t *transfer) confirmDestination(ctx context.Context, sha256 []byte) (*wire.NameResult, error) {
 	_, result, err := t.writeObject(ctx, newRenewal(t.destination, sha256, nil, t.requestKey))
 	return result, err
 }
 
-// endSource takes the last two steps of a move. isEnded is false if the source's bytes may still be charged.
-func (t *transfer) endSource(ctx context.Context, copied *Object, reference []byte) (isEnded bool, err error) {
+// endSource takes the last two steps of a move.
+func (t *transfer) endSource(ctx context.Context, copied *Object, reference []byte) error {
 	deletion, directory := newDeleteChange(t.source, &Condition{Reference: reference}), t.getDirectory()
 	// A move to a shorter retention must retain its source, or it would let any credential shorten an object's retention.
 	retention := directory.GetRetention(t.source.Bucket)
@@ -156,30 +154,26 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 		return cmp.Or(t.checkMoveDestination(ctx, t.source, t.destination, reference), changeguard.CheckRecentVersion(ctx, reference))
 	})
 	// A source that was written meanwhile stays, as if that write had followed the move.
-	isWritten := errors.Is(err, ErrConditionFailed) && !errors.Is(err, errDestinationChanged)
-	switch {
-	case err != nil && !isWritten:
-		return false, err
-	// That write has retained the moved version, which only a quota cannot afford.
-	case keepsVersion || !t.hasCatalogVersion5() || isWritten && directory.GetQuota(t.source.Bucket) == nil:
-		return !keepsVersion && !isWritten, nil
+	if errors.Is(err, ErrConditionFailed) && !errors.Is(err, errDestinationChanged) {
+		return nil
+	}
+	if err != nil || keepsVersion || !t.hasCatalogVersion5() {
+		return err
 	}
 	// Without a retention the destination may have ended regularly. Only a client that has given up can have relied on the source.
 	silenceStart, now := changeguard.GetSilence(ctx)
 	needsHolder := retention > 0 || silenceStart.Before(now) || changeguard.CheckClient(ctx) != nil
-	ctx = context.WithoutCancel(ctx) // The client's departure must not leave the version charged.
+	ctx = context.WithoutCancel(ctx) // The client's departure must not leave the version retained.
 	command.RequestKey = changeguard.ComputeRequestKey(ctx, "consume", t.source, t.destination)
-	command.ObservedId = cmp.Or(deleted.GetVersionId(), t.restorationID)
+	command.ObservedId = deleted.GetVersionId()
 	if needsHolder {
 		if _, holder, err := t.findContentHolder(ctx, successor); err != nil {
-			return false, err
+			return err
 		} else if holder == nil {
 			command.FileId, command.Reference = nil, nil
 		}
 	}
-	isConsumed, err := t.consumeVersion(ctx, t.source, command)
-	// finishMoves may have consumed the version first.
-	return isConsumed || err == nil && !isWritten && command.Reference != nil, err
+	return t.consumeVersion(ctx, t.source, command)
 }
 
 // checkMovedHeaders refuses a move that would discard a header or a tag of source, because an existing destination keeps its own.

@@ -90,7 +90,7 @@ func (s *Store) restoreVersion(ctx context.Context, shard *shard, name Name, opt
 		}
 		write := s.newUndeleteWrite(name, selected, options)
 		write.requestKey = requestKey
-		result, err := s.commitUndelete(ctx, write, selected)
+		result, err := s.commitUndelete(ctx, shard, write, selected)
 		switch {
 		case err == nil:
 			result.WasUnchanged = result.WasUnchanged || !result.IsRepeated && current.IsEquivalent(version)
@@ -178,7 +178,7 @@ var errSelectionOutdated = errors.New("the key has changed since its version was
 
 func (s *Store) newUndeleteWrite(name Name, selected selection, options UndeleteOptions) objectWrite {
 	current, version := selected.current, selected.version
-	write := objectWrite{change: newCopyChange(name, version, nil)}
+	write := objectWrite{change: newCopyChange(name, version, nil), needsNoSpace: current.IsEquivalent(version)}
 	if version != current {
 		write.change.Restored = &wire.RestoredVersion{
 			VersionId: version.VersionId, HistoryId: version.Retention.HistoryId, IsLatest: options.selectsLatest(), SkippedVersionId: selected.skippedID,
@@ -207,65 +207,28 @@ func (s *Store) mayConsume(bucket string, version *Object) bool {
 	return s.hasCatalogVersion5() && directory.GetQuota(bucket) != nil && directory.GetRetention(bucket).Milliseconds() >= version.Retention.RetentionMs
 }
 
-// findConsumableHolder returns the retained version that the undelete of a history record in bucket would end, or nil.
-func (s *Store) findConsumableHolder(ctx context.Context, bucket string, selected selection) (Name, *Object, error) {
-	successor := selected.version.Retention.GetSuccessor()
-	if successor == nil || !s.mayConsume(bucket, selected.version) || selected.current.IsEquivalent(selected.version) {
-		return Name{}, nil, nil
-	}
-	name, holder, err := s.findContentHolder(ctx, successor)
-	if holder.GetRetention() == nil || name.Bucket != bucket || !s.mayConsume(bucket, holder) || checkAccess(ctx, auth.ActionDelete, name) != nil {
-		return Name{}, nil, err
-	}
-	return name, holder, err
+// needsRestoredShare reports whether write, which restores selected, adds a version beside any that has its bytes.
+func (s *Store) needsRestoredShare(write objectWrite, selected selection) bool {
+	return !write.needsNoSpace && !write.change.Restored.GetIsConsumed() && s.needsShare(write.change.Bucket, selected.version)
 }
 
 // checkUndeleteFit changes nothing, and fails if the quota would refuse write now.
 func (s *Store) checkUndeleteFit(ctx context.Context, shard *shard, write objectWrite, selected selection) error {
-	if _, holder, err := s.findConsumableHolder(ctx, write.change.Bucket, selected); holder != nil || err != nil {
-		return err
+	if s.needsRestoredShare(write, selected) {
+		if isCharged, err := s.isCharged(ctx, Name{write.change.Bucket, write.change.Key}, selected.version); isCharged || err != nil {
+			return err
+		}
 	}
 	return s.checkFit(ctx, shard, write)
 }
 
-// commitUndelete commits write. Only if that restores a history record and exceeds the quota, it tries a handover.
-func (s *Store) commitUndelete(ctx context.Context, write objectWrite, selected selection) (*wire.NameResult, error) {
-	handover := write
-	handover.change = proto.CloneOf(write.change)
-	_, result, err := s.writeObject(ctx, write)
-	if errors.Is(err, ErrQuotaExceeded) && selected.version.Retention.GetSuccessor() != nil {
-		return s.commitUndeleteHandover(ctx, handover, selected)
+// commitUndelete commits write, which needs space only if its bucket no longer counts the bytes of selected.
+func (s *Store) commitUndelete(ctx context.Context, shard *shard, write objectWrite, selected selection) (result *wire.NameResult, err error) {
+	if s.needsRestoredShare(write, selected) {
+		if write.change.Share, err = s.addRestoredShare(ctx, shard, Name{write.change.Bucket, write.change.Key}, selected.version); err != nil {
+			return nil, err
+		}
 	}
-	return result, err
-}
-
-// commitUndeleteHandover commits write, which restores a history record, and consumes the retained version that has its content, if any.
-func (s *Store) commitUndeleteHandover(ctx context.Context, write objectWrite, selected selection) (*wire.NameResult, error) {
-	bucket, version := write.change.Bucket, selected.version
-	isExempt, release, err := s.beginHandover(ctx, bucket, "file "+string(version.FileId))
-	defer release()
-	var holderName Name
-	var holder *Object
-	if isExempt {
-		holderName, holder, err = s.findConsumableHolder(ctx, bucket, selected)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if write.isHandover = holder != nil; isExempt && !write.isHandover {
-		release()
-	}
-	object, result, err := s.writeObject(ctx, write)
-	isConsumed := false
-	if write.isHandover && err == nil && !result.IsRepeated {
-		// The name is restored, whatever the outcome of this.
-		isConsumed, _ = s.consumeVersion(context.WithoutCancel(ctx), holderName, &wire.ConsumeVersion{
-			FileId: holder.FileId, Reference: holder.Reference, ObservedId: holder.RestorationId, KeepsOrder: true,
-			Successor: &wire.VersionName{Bucket: bucket, Key: write.change.Key, VersionId: object.VersionId},
-		})
-	}
-	if write.isHandover && !isConsumed && (err == nil || errors.Is(err, gateway.ErrUnavailable)) {
-		s.recordFailedHandover(bucket)
-	}
+	_, result, err = s.writeObject(ctx, write)
 	return result, err
 }

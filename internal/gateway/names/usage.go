@@ -12,7 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// Usage is what a bucket holds. Equal content counts once for each name.
+// Usage is what a bucket holds. Equal content counts once for each name, except that SumBytes counts a charge once.
 type Usage struct {
 	*wire.BucketUsage
 	// QuotaBytes is nil without a quota.

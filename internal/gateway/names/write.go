@@ -31,8 +31,8 @@ type objectWrite struct {
 	change *wire.ChangeName
 	// upload has the content to store. It is nil if the object names a stored file.
 	upload *gateway.Upload
-	// isHandover exempts the write from the quota, because its caller then ends a version of equal size in the bucket.
-	isHandover bool
+	// needsNoSpace exempts a write that keeps the existing version, or a move within a bucket, which has no share below catalog version 5.
+	needsNoSpace bool
 	// requestKey, if not nil, replaces the request key that is derived from change.
 	requestKey []byte
 	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
@@ -67,6 +67,9 @@ func (s *Store) writeObject(ctx context.Context, write objectWrite) (*Object, *w
 	}
 	result, err := s.commitWrite(ctx, shard, write)
 	if err != nil {
+		if share := write.change.Share; share != nil {
+			s.cancelChange(shard, share.ChargeId, share.Reference)
+		}
 		result, err = s.resolveRefusal(ctx, name, write.change.RequestKey, err)
 	}
 	return result.GetObject(), result, err

@@ -63,7 +63,10 @@ func (u *BucketUsage) AddUsage(other *BucketUsage) {
 	u.ObjectCount, u.ObjectBytes = u.ObjectCount+other.ObjectCount, u.ObjectBytes+other.ObjectBytes
 	u.VersionCount, u.VersionBytes = u.VersionCount+other.VersionCount, u.VersionBytes+other.VersionBytes
 	u.PartCount, u.PartBytes = u.PartCount+other.PartCount, u.PartBytes+other.PartBytes
+	u.SharedBytes, u.ChargeBytes = u.SharedBytes+other.SharedBytes, u.ChargeBytes+other.ChargeBytes
 }
 
 // SumBytes returns the bytes that count toward a bucket's quota.
-func (u *BucketUsage) SumBytes() int64 { return u.ObjectBytes + u.VersionBytes + u.PartBytes }
+func (u *BucketUsage) SumBytes() int64 {
+	return u.ObjectBytes + u.VersionBytes + u.PartBytes - u.SharedBytes + u.ChargeBytes
+}

@@ -181,7 +181,11 @@ type BucketUsage struct {
 	PartCount    int64                  `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	PartBytes    int64                  `protobuf:"varint,6,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
 	// It needs catalog version 5.
-	Credit        *QuotaCredit `protobuf:"bytes,520,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit *QuotaCredit `protobuf:"bytes,520,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The sizes of the objects and versions that have a ChargeShare. They do not count toward the quota.
+	SharedBytes int64 `protobuf:"varint,521,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
+	// The sizes of this shard's charges, which count in their place.
+	ChargeBytes   int64 `protobuf:"varint,522,opt,name=charge_bytes,json=chargeBytes,proto3" json:"charge_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +269,136 @@ func (x *BucketUsage) GetCredit() *QuotaCredit {
 	return nil
 }
 
+func (x *BucketUsage) GetSharedBytes() int64 {
+	if x != nil {
+		return x.SharedBytes
+	}
+	return 0
+}
+
+func (x *BucketUsage) GetChargeBytes() int64 {
+	if x != nil {
+		return x.ChargeBytes
+	}
+	return 0
+}
+
+// Charge counts the bytes of several objects and retained versions of one bucket once, until the last of their shares is removed.
+type Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_wire_nameindex_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_nameindex_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Charge) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Charge) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// ChargeShare is the reference of an object or a retained version to a Charge. It is released and swept like a reference to a file.
+type ChargeShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has the form of a file ID, which selects the charge's shard.
+	ChargeId  []byte `protobuf:"bytes,1,opt,name=charge_id,json=chargeId,proto3" json:"charge_id,omitempty"`
+	Reference []byte `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The shard's epoch when the share was added. A share of an earlier epoch is void.
+	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChargeShare) Reset() {
+	*x = ChargeShare{}
+	mi := &file_wire_nameindex_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChargeShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChargeShare) ProtoMessage() {}
+
+func (x *ChargeShare) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_nameindex_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChargeShare.ProtoReflect.Descriptor instead.
+func (*ChargeShare) Descriptor() ([]byte, []int) {
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChargeShare) GetChargeId() []byte {
+	if x != nil {
+		return x.ChargeId
+	}
+	return nil
+}
+
+func (x *ChargeShare) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *ChargeShare) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // QuotaCredit is a part of a bucket's quota that is reserved for one shard. All shards get one in each round.
 type QuotaCredit struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +411,7 @@ type QuotaCredit struct {
 
 func (x *QuotaCredit) Reset() {
 	*x = QuotaCredit{}
-	mi := &file_wire_nameindex_proto_msgTypes[2]
+	mi := &file_wire_nameindex_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +423,7 @@ func (x *QuotaCredit) String() string {
 func (*QuotaCredit) ProtoMessage() {}
 
 func (x *QuotaCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_nameindex_proto_msgTypes[2]
+	mi := &file_wire_nameindex_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +436,7 @@ func (x *QuotaCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaCredit.ProtoReflect.Descriptor instead.
 func (*QuotaCredit) Descriptor() ([]byte, []int) {
-	return file_wire_nameindex_proto_rawDescGZIP(), []int{2}
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QuotaCredit) GetRound() uint64 {
@@ -338,7 +472,7 @@ type GrantCredit struct {
 
 func (x *GrantCredit) Reset() {
 	*x = GrantCredit{}
-	mi := &file_wire_nameindex_proto_msgTypes[3]
+	mi := &file_wire_nameindex_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +484,7 @@ func (x *GrantCredit) String() string {
 func (*GrantCredit) ProtoMessage() {}
 
 func (x *GrantCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_nameindex_proto_msgTypes[3]
+	mi := &file_wire_nameindex_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +497,7 @@ func (x *GrantCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantCredit.ProtoReflect.Descriptor instead.
 func (*GrantCredit) Descriptor() ([]byte, []int) {
-	return file_wire_nameindex_proto_rawDescGZIP(), []int{3}
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GrantCredit) GetBucket() string {
@@ -400,7 +534,7 @@ type NameIndexState struct {
 
 func (x *NameIndexState) Reset() {
 	*x = NameIndexState{}
-	mi := &file_wire_nameindex_proto_msgTypes[4]
+	mi := &file_wire_nameindex_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +546,7 @@ func (x *NameIndexState) String() string {
 func (*NameIndexState) ProtoMessage() {}
 
 func (x *NameIndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_nameindex_proto_msgTypes[4]
+	mi := &file_wire_nameindex_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +559,7 @@ func (x *NameIndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameIndexState.ProtoReflect.Descriptor instead.
 func (*NameIndexState) Descriptor() ([]byte, []int) {
-	return file_wire_nameindex_proto_rawDescGZIP(), []int{4}
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NameIndexState) GetNextKey() []byte {
@@ -451,7 +585,7 @@ type ExtendNameIndex struct {
 
 func (x *ExtendNameIndex) Reset() {
 	*x = ExtendNameIndex{}
-	mi := &file_wire_nameindex_proto_msgTypes[5]
+	mi := &file_wire_nameindex_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +597,7 @@ func (x *ExtendNameIndex) String() string {
 func (*ExtendNameIndex) ProtoMessage() {}
 
 func (x *ExtendNameIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_nameindex_proto_msgTypes[5]
+	mi := &file_wire_nameindex_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +610,7 @@ func (x *ExtendNameIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendNameIndex.ProtoReflect.Descriptor instead.
 func (*ExtendNameIndex) Descriptor() ([]byte, []int) {
-	return file_wire_nameindex_proto_rawDescGZIP(), []int{5}
+	return file_wire_nameindex_proto_rawDescGZIP(), []int{7}
 }
 
 var File_wire_nameindex_proto protoreflect.FileDescriptor
@@ -499,7 +633,7 @@ const file_wire_nameindex_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_OBJECT\x10\x01\x12\x10\n" +
 	"\fKIND_VERSION\x10\x02\x12\r\n" +
-	"\tKIND_PART\x10\x03\"\x90\x02\n" +
+	"\tKIND_PART\x10\x03\"\xd8\x02\n" +
 	"\vBucketUsage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x03R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x03R\vobjectBytes\x12#\n" +
@@ -509,7 +643,16 @@ const file_wire_nameindex_proto_rawDesc = "" +
 	"part_count\x18\x05 \x01(\x03R\tpartCount\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x06 \x01(\x03R\tpartBytes\x123\n" +
-	"\x06credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.QuotaCreditR\x06credit\"q\n" +
+	"\x06credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.QuotaCreditR\x06credit\x12\"\n" +
+	"\fshared_bytes\x18\x89\x04 \x01(\x03R\vsharedBytes\x12\"\n" +
+	"\fcharge_bytes\x18\x8a\x04 \x01(\x03R\vchargeBytes\"4\n" +
+	"\x06Charge\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"^\n" +
+	"\vChargeShare\x12\x1b\n" +
+	"\tcharge_id\x18\x01 \x01(\fR\bchargeId\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\fR\treference\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"q\n" +
 	"\vQuotaCredit\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\rgranted_bytes\x18\x02 \x01(\x03R\fgrantedBytes\x12'\n" +
@@ -537,19 +680,21 @@ func file_wire_nameindex_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_nameindex_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_nameindex_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_nameindex_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_nameindex_proto_goTypes = []any{
 	(FileName_Kind)(0),      // 0: holdfast.wire.FileName.Kind
 	(*FileName)(nil),        // 1: holdfast.wire.FileName
 	(*BucketUsage)(nil),     // 2: holdfast.wire.BucketUsage
-	(*QuotaCredit)(nil),     // 3: holdfast.wire.QuotaCredit
-	(*GrantCredit)(nil),     // 4: holdfast.wire.GrantCredit
-	(*NameIndexState)(nil),  // 5: holdfast.wire.NameIndexState
-	(*ExtendNameIndex)(nil), // 6: holdfast.wire.ExtendNameIndex
+	(*Charge)(nil),          // 3: holdfast.wire.Charge
+	(*ChargeShare)(nil),     // 4: holdfast.wire.ChargeShare
+	(*QuotaCredit)(nil),     // 5: holdfast.wire.QuotaCredit
+	(*GrantCredit)(nil),     // 6: holdfast.wire.GrantCredit
+	(*NameIndexState)(nil),  // 7: holdfast.wire.NameIndexState
+	(*ExtendNameIndex)(nil), // 8: holdfast.wire.ExtendNameIndex
 }
 var file_wire_nameindex_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.FileName.kind:type_name -> holdfast.wire.FileName.Kind
-	3, // 1: holdfast.wire.BucketUsage.credit:type_name -> holdfast.wire.QuotaCredit
+	5, // 1: holdfast.wire.BucketUsage.credit:type_name -> holdfast.wire.QuotaCredit
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -568,7 +713,7 @@ func file_wire_nameindex_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_nameindex_proto_rawDesc), len(file_wire_nameindex_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

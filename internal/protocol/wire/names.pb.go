@@ -60,6 +60,8 @@ const (
 	NameTable_NAME_TABLE_UNCONFIRMED NameTable = 86
 	// The table's byte alone -> NameIndexState.
 	NameTable_NAME_TABLE_INDEX_STATE NameTable = 90
+	// Charge ID, ChargeShare.reference -> Charge.
+	NameTable_NAME_TABLE_CHARGES NameTable = 108
 	// Reference -> PendingMove, for the retained sources of the moves that lack their last step.
 	NameTable_NAME_TABLE_PENDING_MOVES NameTable = 115
 )
@@ -84,6 +86,7 @@ var (
 		85:  "NAME_TABLE_UPLOADS",
 		86:  "NAME_TABLE_UNCONFIRMED",
 		90:  "NAME_TABLE_INDEX_STATE",
+		108: "NAME_TABLE_CHARGES",
 		115: "NAME_TABLE_PENDING_MOVES",
 	}
 	NameTable_value = map[string]int32{
@@ -104,6 +107,7 @@ var (
 		"NAME_TABLE_UPLOADS":       85,
 		"NAME_TABLE_UNCONFIRMED":   86,
 		"NAME_TABLE_INDEX_STATE":   90,
+		"NAME_TABLE_CHARGES":       108,
 		"NAME_TABLE_PENDING_MOVES": 115,
 	}
 )
@@ -244,7 +248,7 @@ func (x ChangeName_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeName_Kind.Descriptor instead.
 func (ChangeName_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type NameResult_Status int32
@@ -341,7 +345,7 @@ func (x NameResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NameResult_Status.Descriptor instead.
 func (NameResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // BucketRecord is a version of a bucket's state. Shard 0 orders the versions, and the other shards hold copies.
@@ -686,7 +690,9 @@ type ObjectRecord struct {
 	Retention *VersionRetention `protobuf:"bytes,152,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The history_id that the shard issued when it last made this version the object again, or zero. The reference stays the same then.
 	RestorationId uint64 `protobuf:"fixed64,500,opt,name=restoration_id,json=restorationId,proto3" json:"restoration_id,omitempty"`
-	Tags          []*Tag `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
+	// Only the shard sets it. A history record keeps that of its version, which is released.
+	Share         *ChargeShare `protobuf:"bytes,521,opt,name=share,proto3" json:"share,omitempty"`
+	Tags          []*Tag       `protobuf:"bytes,260,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +865,13 @@ func (x *ObjectRecord) GetRestorationId() uint64 {
 		return x.RestorationId
 	}
 	return 0
+}
+
+func (x *ObjectRecord) GetShare() *ChargeShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
 }
 
 func (x *ObjectRecord) GetTags() []*Tag {
@@ -1168,6 +1181,7 @@ type NameCommand struct {
 	//	*NameCommand_RecordClock
 	//	*NameCommand_FinishMove
 	//	*NameCommand_GrantCredit
+	//	*NameCommand_AddShare
 	Command isNameCommand_Command `protobuf_oneof:"command"`
 	// With catalog version 5, add_reference then fails with STATUS_EXPIRED if the shard has recently removed the reference.
 	// The repair of an existing name's reference leaves it unset.
@@ -1357,6 +1371,15 @@ func (x *NameCommand) GetGrantCredit() *GrantCredit {
 	return nil
 }
 
+func (x *NameCommand) GetAddShare() *AddShare {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_AddShare); ok {
+			return x.AddShare
+		}
+	}
+	return nil
+}
+
 func (x *NameCommand) GetIsNewReference() bool {
 	if x != nil {
 		return x.IsNewReference
@@ -1436,6 +1459,10 @@ type NameCommand_GrantCredit struct {
 	GrantCredit *GrantCredit `protobuf:"bytes,520,opt,name=grant_credit,json=grantCredit,proto3,oneof"`
 }
 
+type NameCommand_AddShare struct {
+	AddShare *AddShare `protobuf:"bytes,521,opt,name=add_share,json=addShare,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -1468,6 +1495,80 @@ func (*NameCommand_FinishMove) isNameCommand_Command() {}
 
 func (*NameCommand_GrantCredit) isNameCommand_Command() {}
 
+func (*NameCommand_AddShare) isNameCommand_Command() {}
+
+// AddShare adds a reference to a charge of this shard, and returns it in NameResult.share. It fails with STATUS_NO_VERSION if the
+// charge does not exist and cannot be created.
+type AddShare struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ChargeId  []byte                 `protobuf:"bytes,1,opt,name=charge_id,json=chargeId,proto3" json:"charge_id,omitempty"`
+	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// An object or a retained version of this shard, or absent. If it has no share, the charge is created from its bytes, and it gets
+	// version_reference as its share. If it has one of another charge, the command returns that with STATUS_CONDITION_FAILED.
+	Version          *VersionName `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	VersionReference []byte       `protobuf:"bytes,4,opt,name=version_reference,json=versionReference,proto3" json:"version_reference,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AddShare) Reset() {
+	*x = AddShare{}
+	mi := &file_wire_names_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddShare) ProtoMessage() {}
+
+func (x *AddShare) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddShare.ProtoReflect.Descriptor instead.
+func (*AddShare) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AddShare) GetChargeId() []byte {
+	if x != nil {
+		return x.ChargeId
+	}
+	return nil
+}
+
+func (x *AddShare) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *AddShare) GetVersion() *VersionName {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *AddShare) GetVersionReference() []byte {
+	if x != nil {
+		return x.VersionReference
+	}
+	return nil
+}
+
 // BeginFileDelete decides the delete by hash of a file whose only references are retained versions. It fails with
 // STATUS_CONDITION_FAILED unless the file has this wire.FileVersion. Otherwise the file loses its hash reference, and defers
 // add_reference until it is uploaded again or the delete ends.
@@ -1488,7 +1589,7 @@ type BeginFileDelete struct {
 
 func (x *BeginFileDelete) Reset() {
 	*x = BeginFileDelete{}
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1601,7 @@ func (x *BeginFileDelete) String() string {
 func (*BeginFileDelete) ProtoMessage() {}
 
 func (x *BeginFileDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[10]
+	mi := &file_wire_names_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1614,7 @@ func (x *BeginFileDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFileDelete.ProtoReflect.Descriptor instead.
 func (*BeginFileDelete) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{10}
+	return file_wire_names_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginFileDelete) GetFileId() []byte {
@@ -1579,7 +1680,7 @@ type RecordClock struct {
 
 func (x *RecordClock) Reset() {
 	*x = RecordClock{}
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1692,7 @@ func (x *RecordClock) String() string {
 func (*RecordClock) ProtoMessage() {}
 
 func (x *RecordClock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1705,7 @@ func (x *RecordClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClock.ProtoReflect.Descriptor instead.
 func (*RecordClock) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11}
+	return file_wire_names_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordClock) GetWallMs() int64 {
@@ -1638,7 +1739,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1751,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1764,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12}
+	return file_wire_names_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockHistory) GetPeriods() []*ClockHistory_Period {
@@ -1684,7 +1785,7 @@ type SweepCutoffs struct {
 
 func (x *SweepCutoffs) Reset() {
 	*x = SweepCutoffs{}
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1797,7 @@ func (x *SweepCutoffs) String() string {
 func (*SweepCutoffs) ProtoMessage() {}
 
 func (x *SweepCutoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1810,7 @@ func (x *SweepCutoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCutoffs.ProtoReflect.Descriptor instead.
 func (*SweepCutoffs) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13}
+	return file_wire_names_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SweepCutoffs) GetReferenceMs() int64 {
@@ -1740,7 +1841,7 @@ type SetBucket struct {
 
 func (x *SetBucket) Reset() {
 	*x = SetBucket{}
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1853,7 @@ func (x *SetBucket) String() string {
 func (*SetBucket) ProtoMessage() {}
 
 func (x *SetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1866,7 @@ func (x *SetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBucket.ProtoReflect.Descriptor instead.
 func (*SetBucket) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{14}
+	return file_wire_names_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetBucket) GetBucket() string {
@@ -1852,15 +1953,19 @@ type ChangeName struct {
 	// For the delete of a move's source: recorded if the source is retained.
 	PendingMove *PendingMove `protobuf:"bytes,502,opt,name=pending_move,json=pendingMove,proto3" json:"pending_move,omitempty"`
 	// The change fails with STATUS_CREDIT_CHANGED unless its bucket's QuotaCredit has this round and, with uses_credit, covers its growth.
-	CreditRound   *uint64 `protobuf:"varint,520,opt,name=credit_round,json=creditRound,proto3,oneof" json:"credit_round,omitempty"`
-	UsesCredit    bool    `protobuf:"varint,521,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CreditRound *uint64 `protobuf:"varint,520,opt,name=credit_round,json=creditRound,proto3,oneof" json:"credit_round,omitempty"`
+	UsesCredit  bool    `protobuf:"varint,521,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
+	// For a put: the result of AddShare. A new version takes it, and any other success releases it.
+	Share *ChargeShare `protobuf:"bytes,522,opt,name=share,proto3" json:"share,omitempty"`
+	// The reference of the current object's share, if the gateway has seen that its charge has no other.
+	LastShareReference []byte `protobuf:"bytes,523,opt,name=last_share_reference,json=lastShareReference,proto3" json:"last_share_reference,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeName) Reset() {
 	*x = ChangeName{}
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1977,7 @@ func (x *ChangeName) String() string {
 func (*ChangeName) ProtoMessage() {}
 
 func (x *ChangeName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1990,7 @@ func (x *ChangeName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeName.ProtoReflect.Descriptor instead.
 func (*ChangeName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeName) GetKind() ChangeName_Kind {
@@ -2098,6 +2203,20 @@ func (x *ChangeName) GetUsesCredit() bool {
 	return false
 }
 
+func (x *ChangeName) GetShare() *ChargeShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *ChangeName) GetLastShareReference() []byte {
+	if x != nil {
+		return x.LastShareReference
+	}
+	return nil
+}
+
 // LeaderTime is a reading of a leader's monotonic clock.
 type LeaderTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2110,7 +2229,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2241,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2254,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeaderTime) GetTermId() uint64 {
@@ -2171,7 +2290,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2302,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2315,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeLog) GetSequence() uint64 {
@@ -2258,7 +2377,7 @@ type RecentChange struct {
 
 func (x *RecentChange) Reset() {
 	*x = RecentChange{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2389,7 @@ func (x *RecentChange) String() string {
 func (*RecentChange) ProtoMessage() {}
 
 func (x *RecentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2402,7 @@ func (x *RecentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChange.ProtoReflect.Descriptor instead.
 func (*RecentChange) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecentChange) GetSequence() uint64 {
@@ -2331,7 +2450,7 @@ type NameCondition struct {
 
 func (x *NameCondition) Reset() {
 	*x = NameCondition{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2462,7 @@ func (x *NameCondition) String() string {
 func (*NameCondition) ProtoMessage() {}
 
 func (x *NameCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2475,7 @@ func (x *NameCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
 func (*NameCondition) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NameCondition) GetIsAbsent() bool {
@@ -2401,7 +2520,7 @@ type AbortReferences struct {
 
 func (x *AbortReferences) Reset() {
 	*x = AbortReferences{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2532,7 @@ func (x *AbortReferences) String() string {
 func (*AbortReferences) ProtoMessage() {}
 
 func (x *AbortReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2545,7 @@ func (x *AbortReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortReferences.ProtoReflect.Descriptor instead.
 func (*AbortReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbortReferences) GetBeforeMs() int64 {
@@ -2464,7 +2583,7 @@ type SettleReferences struct {
 
 func (x *SettleReferences) Reset() {
 	*x = SettleReferences{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2595,7 @@ func (x *SettleReferences) String() string {
 func (*SettleReferences) ProtoMessage() {}
 
 func (x *SettleReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2608,7 @@ func (x *SettleReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleReferences.ProtoReflect.Descriptor instead.
 func (*SettleReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleReferences) GetRemoved() []*FileReference {
@@ -2550,13 +2669,17 @@ type NameResult struct {
 	WasUnchanged bool `protobuf:"varint,503,opt,name=was_unchanged,json=wasUnchanged,proto3" json:"was_unchanged,omitempty"`
 	// That of the object that a put has committed.
 	CurrentSinceMs int64 `protobuf:"varint,504,opt,name=current_since_ms,json=currentSinceMs,proto3" json:"current_since_ms,omitempty"`
+	// The result of AddShare.
+	Share *ChargeShare `protobuf:"bytes,521,opt,name=share,proto3" json:"share,omitempty"`
+	// The shares that the command has added to NAME_TABLE_RELEASED. Each file_id is a charge ID.
+	ReleasedShares []*FileReference `protobuf:"bytes,522,rep,name=released_shares,json=releasedShares,proto3" json:"released_shares,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
 	*x = NameResult{}
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2691,7 @@ func (x *NameResult) String() string {
 func (*NameResult) ProtoMessage() {}
 
 func (x *NameResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2704,7 @@ func (x *NameResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameResult.ProtoReflect.Descriptor instead.
 func (*NameResult) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22}
+	return file_wire_names_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NameResult) GetStatus() NameResult_Status {
@@ -2717,6 +2840,20 @@ func (x *NameResult) GetCurrentSinceMs() int64 {
 	return 0
 }
 
+func (x *NameResult) GetShare() *ChargeShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *NameResult) GetReleasedShares() []*FileReference {
+	if x != nil {
+		return x.ReleasedShares
+	}
+	return nil
+}
+
 // FindRequestRequest reads, linearizably, the recorded result of a client's request. It has is_repeated only if there is one.
 type FindRequestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2728,7 +2865,7 @@ type FindRequestRequest struct {
 
 func (x *FindRequestRequest) Reset() {
 	*x = FindRequestRequest{}
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2877,7 @@ func (x *FindRequestRequest) String() string {
 func (*FindRequestRequest) ProtoMessage() {}
 
 func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2890,7 @@ func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{23}
+	return file_wire_names_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindRequestRequest) GetShard() uint32 {
@@ -2780,7 +2917,7 @@ type ApplyNameRequest struct {
 
 func (x *ApplyNameRequest) Reset() {
 	*x = ApplyNameRequest{}
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2929,7 @@ func (x *ApplyNameRequest) String() string {
 func (*ApplyNameRequest) ProtoMessage() {}
 
 func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2942,7 @@ func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyNameRequest.ProtoReflect.Descriptor instead.
 func (*ApplyNameRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{24}
+	return file_wire_names_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplyNameRequest) GetShard() uint32 {
@@ -2837,7 +2974,7 @@ type GetNamesRequest struct {
 
 func (x *GetNamesRequest) Reset() {
 	*x = GetNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[25]
+	mi := &file_wire_names_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2986,7 @@ func (x *GetNamesRequest) String() string {
 func (*GetNamesRequest) ProtoMessage() {}
 
 func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[25]
+	mi := &file_wire_names_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2999,7 @@ func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesRequest.ProtoReflect.Descriptor instead.
 func (*GetNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{25}
+	return file_wire_names_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetNamesRequest) GetShard() uint32 {
@@ -2909,7 +3046,7 @@ type GetNamesResponse struct {
 
 func (x *GetNamesResponse) Reset() {
 	*x = GetNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[26]
+	mi := &file_wire_names_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3058,7 @@ func (x *GetNamesResponse) String() string {
 func (*GetNamesResponse) ProtoMessage() {}
 
 func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[26]
+	mi := &file_wire_names_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3071,7 @@ func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesResponse.ProtoReflect.Descriptor instead.
 func (*GetNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{26}
+	return file_wire_names_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetNamesResponse) GetValues() [][]byte {
@@ -2986,7 +3123,7 @@ type ScanNamesRequest struct {
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[27]
+	mi := &file_wire_names_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3135,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[27]
+	mi := &file_wire_names_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3148,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{27}
+	return file_wire_names_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -3076,7 +3213,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[28]
+	mi := &file_wire_names_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3225,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[28]
+	mi := &file_wire_names_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3238,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{28}
+	return file_wire_names_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -3144,7 +3281,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[29]
+	mi := &file_wire_names_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3293,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[29]
+	mi := &file_wire_names_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3306,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{29}
+	return file_wire_names_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NameCursor) GetSequenceId() uint64 {
@@ -3197,7 +3334,7 @@ type ClockHistory_Period struct {
 
 func (x *ClockHistory_Period) Reset() {
 	*x = ClockHistory_Period{}
-	mi := &file_wire_names_proto_msgTypes[30]
+	mi := &file_wire_names_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3346,7 @@ func (x *ClockHistory_Period) String() string {
 func (*ClockHistory_Period) ProtoMessage() {}
 
 func (x *ClockHistory_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[30]
+	mi := &file_wire_names_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3359,7 @@ func (x *ClockHistory_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory_Period.ProtoReflect.Descriptor instead.
 func (*ClockHistory_Period) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ClockHistory_Period) GetStartClockMs() int64 {
@@ -3276,7 +3413,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"_max_age_s\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x92\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc5\x06\n" +
 	"\fObjectRecord\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1c\n" +
@@ -3303,7 +3440,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"version_id\x18\x96\x01 \x01(\x06R\tversionId\x12)\n" +
 	"\x10current_since_ms\x18\x97\x01 \x01(\x03R\x0ecurrentSinceMs\x12>\n" +
 	"\tretention\x18\x98\x01 \x01(\v2\x1f.holdfast.wire.VersionRetentionR\tretention\x12&\n" +
-	"\x0erestoration_id\x18\xf4\x03 \x01(\x06R\rrestorationId\x12'\n" +
+	"\x0erestoration_id\x18\xf4\x03 \x01(\x06R\rrestorationId\x121\n" +
+	"\x05share\x18\x89\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x12'\n" +
 	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\"8\n" +
 	"\fObjectHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -3326,7 +3464,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xbc\t\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xf5\t\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3346,9 +3484,15 @@ const file_wire_names_proto_rawDesc = "" +
 	"\frecord_clock\x18\xf7\x03 \x01(\v2\x1a.holdfast.wire.RecordClockH\x00R\vrecordClock\x12=\n" +
 	"\vfinish_move\x18\xf8\x03 \x01(\v2\x19.holdfast.wire.FinishMoveH\x00R\n" +
 	"finishMove\x12@\n" +
-	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCredit\x12)\n" +
+	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCredit\x127\n" +
+	"\tadd_share\x18\x89\x04 \x01(\v2\x17.holdfast.wire.AddShareH\x00R\baddShare\x12)\n" +
 	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReferenceB\t\n" +
-	"\acommand\"\x8f\x02\n" +
+	"\acommand\"\xa8\x01\n" +
+	"\bAddShare\x12\x1b\n" +
+	"\tcharge_id\x18\x01 \x01(\fR\bchargeId\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\fR\treference\x124\n" +
+	"\aversion\x18\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\aversion\x12+\n" +
+	"\x11version_reference\x18\x04 \x01(\fR\x10versionReference\"\x8f\x02\n" +
 	"\x0fBeginFileDelete\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -3377,7 +3521,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xdd\v\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc3\f\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -3414,7 +3558,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\fpending_move\x18\xf6\x03 \x01(\v2\x1a.holdfast.wire.PendingMoveR\vpendingMove\x12'\n" +
 	"\fcredit_round\x18\x88\x04 \x01(\x04H\x05R\vcreditRound\x88\x01\x01\x12 \n" +
 	"\vuses_credit\x18\x89\x04 \x01(\bR\n" +
-	"usesCredit\"}\n" +
+	"usesCredit\x121\n" +
+	"\x05share\x18\x8a\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x121\n" +
+	"\x14last_share_reference\x18\x8b\x04 \x01(\fR\x12lastShareReference\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -3461,8 +3607,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x91\n" +
-	"\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x8c\v\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3489,7 +3634,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
 	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\x12$\n" +
 	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
-	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\"\xb4\x03\n" +
+	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\x121\n" +
+	"\x05share\x18\x89\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x12F\n" +
+	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\"\xb4\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3546,7 +3693,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"NameCursor\x12\x1f\n" +
 	"\vsequence_id\x18\x01 \x01(\x06R\n" +
 	"sequenceId\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xdf\x03\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xf7\x03\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
@@ -3564,7 +3711,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10NAME_TABLE_USAGE\x10S\x12\x16\n" +
 	"\x12NAME_TABLE_UPLOADS\x10U\x12\x1a\n" +
 	"\x16NAME_TABLE_UNCONFIRMED\x10V\x12\x1a\n" +
-	"\x16NAME_TABLE_INDEX_STATE\x10Z\x12\x1c\n" +
+	"\x16NAME_TABLE_INDEX_STATE\x10Z\x12\x16\n" +
+	"\x12NAME_TABLE_CHARGES\x10l\x12\x1c\n" +
 	"\x18NAME_TABLE_PENDING_MOVES\x10sB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
@@ -3580,7 +3728,7 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_wire_names_proto_goTypes = []any{
 	(NameTable)(0),              // 0: holdfast.wire.NameTable
 	(BucketRecord_State)(0),     // 1: holdfast.wire.BucketRecord.State
@@ -3596,38 +3744,41 @@ var file_wire_names_proto_goTypes = []any{
 	(*MultipartRecord)(nil),     // 11: holdfast.wire.MultipartRecord
 	(*FileReference)(nil),       // 12: holdfast.wire.FileReference
 	(*NameCommand)(nil),         // 13: holdfast.wire.NameCommand
-	(*BeginFileDelete)(nil),     // 14: holdfast.wire.BeginFileDelete
-	(*RecordClock)(nil),         // 15: holdfast.wire.RecordClock
-	(*ClockHistory)(nil),        // 16: holdfast.wire.ClockHistory
-	(*SweepCutoffs)(nil),        // 17: holdfast.wire.SweepCutoffs
-	(*SetBucket)(nil),           // 18: holdfast.wire.SetBucket
-	(*ChangeName)(nil),          // 19: holdfast.wire.ChangeName
-	(*LeaderTime)(nil),          // 20: holdfast.wire.LeaderTime
-	(*ChangeLog)(nil),           // 21: holdfast.wire.ChangeLog
-	(*RecentChange)(nil),        // 22: holdfast.wire.RecentChange
-	(*NameCondition)(nil),       // 23: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),     // 24: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),    // 25: holdfast.wire.SettleReferences
-	(*NameResult)(nil),          // 26: holdfast.wire.NameResult
-	(*FindRequestRequest)(nil),  // 27: holdfast.wire.FindRequestRequest
-	(*ApplyNameRequest)(nil),    // 28: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),     // 29: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),    // 30: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),    // 31: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),   // 32: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),          // 33: holdfast.wire.NameCursor
-	(*ClockHistory_Period)(nil), // 34: holdfast.wire.ClockHistory.Period
-	(*VersionRetention)(nil),    // 35: holdfast.wire.VersionRetention
-	(*PurgeVersions)(nil),       // 36: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),      // 37: holdfast.wire.ExpireVersions
-	(*ExtendNameIndex)(nil),     // 38: holdfast.wire.ExtendNameIndex
-	(*SetTakedown)(nil),         // 39: holdfast.wire.SetTakedown
-	(*RemoveBlockedNames)(nil),  // 40: holdfast.wire.RemoveBlockedNames
-	(*ConsumeVersion)(nil),      // 41: holdfast.wire.ConsumeVersion
-	(*FinishMove)(nil),          // 42: holdfast.wire.FinishMove
-	(*GrantCredit)(nil),         // 43: holdfast.wire.GrantCredit
-	(*RestoredVersion)(nil),     // 44: holdfast.wire.RestoredVersion
-	(*PendingMove)(nil),         // 45: holdfast.wire.PendingMove
+	(*AddShare)(nil),            // 14: holdfast.wire.AddShare
+	(*BeginFileDelete)(nil),     // 15: holdfast.wire.BeginFileDelete
+	(*RecordClock)(nil),         // 16: holdfast.wire.RecordClock
+	(*ClockHistory)(nil),        // 17: holdfast.wire.ClockHistory
+	(*SweepCutoffs)(nil),        // 18: holdfast.wire.SweepCutoffs
+	(*SetBucket)(nil),           // 19: holdfast.wire.SetBucket
+	(*ChangeName)(nil),          // 20: holdfast.wire.ChangeName
+	(*LeaderTime)(nil),          // 21: holdfast.wire.LeaderTime
+	(*ChangeLog)(nil),           // 22: holdfast.wire.ChangeLog
+	(*RecentChange)(nil),        // 23: holdfast.wire.RecentChange
+	(*NameCondition)(nil),       // 24: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),     // 25: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),    // 26: holdfast.wire.SettleReferences
+	(*NameResult)(nil),          // 27: holdfast.wire.NameResult
+	(*FindRequestRequest)(nil),  // 28: holdfast.wire.FindRequestRequest
+	(*ApplyNameRequest)(nil),    // 29: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),     // 30: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),    // 31: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),    // 32: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),   // 33: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),          // 34: holdfast.wire.NameCursor
+	(*ClockHistory_Period)(nil), // 35: holdfast.wire.ClockHistory.Period
+	(*VersionRetention)(nil),    // 36: holdfast.wire.VersionRetention
+	(*ChargeShare)(nil),         // 37: holdfast.wire.ChargeShare
+	(*PurgeVersions)(nil),       // 38: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),      // 39: holdfast.wire.ExpireVersions
+	(*ExtendNameIndex)(nil),     // 40: holdfast.wire.ExtendNameIndex
+	(*SetTakedown)(nil),         // 41: holdfast.wire.SetTakedown
+	(*RemoveBlockedNames)(nil),  // 42: holdfast.wire.RemoveBlockedNames
+	(*ConsumeVersion)(nil),      // 43: holdfast.wire.ConsumeVersion
+	(*FinishMove)(nil),          // 44: holdfast.wire.FinishMove
+	(*GrantCredit)(nil),         // 45: holdfast.wire.GrantCredit
+	(*VersionName)(nil),         // 46: holdfast.wire.VersionName
+	(*RestoredVersion)(nil),     // 47: holdfast.wire.RestoredVersion
+	(*PendingMove)(nil),         // 48: holdfast.wire.PendingMove
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3636,55 +3787,61 @@ var file_wire_names_proto_depIdxs = []int32{
 	7,  // 3: holdfast.wire.BucketSettings.tags:type_name -> holdfast.wire.Tag
 	9,  // 4: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 5: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	35, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
-	7,  // 7: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
-	9,  // 8: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
-	10, // 9: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	7,  // 10: holdfast.wire.MultipartRecord.tags:type_name -> holdfast.wire.Tag
-	18, // 11: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
-	19, // 12: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
-	12, // 13: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	24, // 14: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	25, // 15: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
-	12, // 16: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	36, // 17: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
-	37, // 18: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	38, // 19: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
-	39, // 20: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
-	40, // 21: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
-	14, // 22: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
-	41, // 23: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
-	15, // 24: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
-	42, // 25: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
-	43, // 26: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
-	20, // 27: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
-	34, // 28: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
-	4,  // 29: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	20, // 30: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 31: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 32: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 33: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	23, // 34: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	20, // 35: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	44, // 36: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	45, // 37: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
-	12, // 38: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 39: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 40: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 41: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 42: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 43: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 44: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 45: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	17, // 46: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
-	13, // 47: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	33, // 48: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	20, // 49: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	36, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	37, // 7: holdfast.wire.ObjectRecord.share:type_name -> holdfast.wire.ChargeShare
+	7,  // 8: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
+	9,  // 9: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
+	10, // 10: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
+	7,  // 11: holdfast.wire.MultipartRecord.tags:type_name -> holdfast.wire.Tag
+	19, // 12: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
+	20, // 13: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
+	12, // 14: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
+	25, // 15: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	26, // 16: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	12, // 17: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
+	38, // 18: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	39, // 19: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	40, // 20: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
+	41, // 21: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
+	42, // 22: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
+	15, // 23: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
+	43, // 24: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
+	16, // 25: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
+	44, // 26: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
+	45, // 27: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
+	14, // 28: holdfast.wire.NameCommand.add_share:type_name -> holdfast.wire.AddShare
+	46, // 29: holdfast.wire.AddShare.version:type_name -> holdfast.wire.VersionName
+	21, // 30: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
+	35, // 31: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
+	4,  // 32: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	21, // 33: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 34: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 35: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 36: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	24, // 37: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	21, // 38: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	47, // 39: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	48, // 40: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
+	37, // 41: holdfast.wire.ChangeName.share:type_name -> holdfast.wire.ChargeShare
+	12, // 42: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 43: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 44: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 45: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 46: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 47: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 48: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 49: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	18, // 50: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	37, // 51: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
+	12, // 52: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
+	13, // 53: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	34, // 54: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	21, // 55: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -3713,16 +3870,17 @@ func file_wire_names_proto_init() {
 		(*NameCommand_RecordClock)(nil),
 		(*NameCommand_FinishMove)(nil),
 		(*NameCommand_GrantCredit)(nil),
+		(*NameCommand_AddShare)(nil),
 	}
-	file_wire_names_proto_msgTypes[15].OneofWrappers = []any{}
-	file_wire_names_proto_msgTypes[22].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[16].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,20 @@
 package wire
 
-import "fmt"
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+)
+
+// NewChargeID returns a random ID for which GetFileShard returns shard.
+func NewChargeID(shard uint32) []byte {
+	var id crypt.FileID
+	_, _ = rand.Read(id[:]) // It never fails.
+	binary.BigEndian.PutUint32(id[:], shard)
+	return id[:]
+}
 
 // ApplyQuotaChange changes nothing if it fails.
 func (d *Directory) ApplyQuotaChange(change *QuotaChange) error {

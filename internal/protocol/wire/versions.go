@@ -113,12 +113,15 @@ func (c *ChangeName) KeepsVersion(current *ObjectRecord) bool {
 // ComputeGrowth returns the bytes that the put of an object or a part over current, which may be nil, adds to its bucket's usage. It
 // ignores the parts that a completion ends. The catalog's state machine calls it.
 func (c *ChangeName) ComputeGrowth(current *ObjectRecord) int64 {
-	growthBytes := c.Object.Size
-	if !c.IsObjectChange() || c.KeepsVersion(current) || c.GetRetentionMs() == 0 {
-		growthBytes -= current.GetSize()
+	if c.IsObjectChange() && c.KeepsVersion(current) {
+		return 0
 	}
-	if c.Restored.GetIsConsumed() && !c.KeepsVersion(current) {
-		growthBytes -= c.Object.Size
+	growthBytes := c.Object.Size
+	if c.Share != nil || c.Restored.GetIsConsumed() {
+		growthBytes = 0
+	}
+	if (!c.IsObjectChange() || c.GetRetentionMs() == 0) && (current.GetShare() == nil || bytes.Equal(current.Share.Reference, c.LastShareReference)) {
+		growthBytes -= current.GetSize()
 	}
 	return growthBytes
 }

@@ -92,7 +92,7 @@ func describeVersionPage(bucket string, page names.Page) client.VersionPage {
 			result.Versions = append(result.Versions, client.Version{
 				Object: describeObject(names.Name{Bucket: bucket, Key: entry.Key}, entry.Object), IsDeleted: retention.GetIsDeleted(),
 				CurrentSince: time.UnixMilli(entry.Object.GetStartMs()).UTC(), EndedAt: time.UnixMilli(retention.GetEndedMs()).UTC(),
-				ExpiresAt: time.UnixMilli(retention.GetEndedMs() + retention.GetRetentionMs()).UTC(), HasSuccessorInBucket: retention.GetSuccessor().GetBucket() == bucket,
+				ExpiresAt: time.UnixMilli(retention.GetEndedMs() + retention.GetRetentionMs()).UTC(),
 			})
 		}
 		if page.IsTruncated {

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// openShardWithCharge has an object of 7 bytes, whose charge has a second share.
+func openShardWithCharge(t *testing.T) (*fencedShard, *wire.ChargeShare) {
+	shard := openVersion5Shard(t)
+	for !shard.extendNameIndex() {
+	}
+	shard.changeAt(100, 7, nil)
+	return shard, shard.addObjectShare()
+}
+
+func (s *fencedShard) addObjectShare() *wire.ChargeShare {
+	return s.execute(&wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: &wire.AddShare{
+		ChargeId: wire.NewChargeID(0), Reference: wire.NewReference(0, time.Now()), VersionReference: wire.NewReference(0, time.Now()),
+		Version: &wire.VersionName{Bucket: "bucket", Key: "key", VersionId: s.readCurrentObject().VersionId},
+	}}}).Name.Share
+}
+
+func (s *fencedShard) requireCountedBytes(expected int64) {
+	usage := &wire.BucketUsage{}
+	if s.readInto(makeUsageKey("bucket"), usage); usage.SumBytes() != expected {
+		s.t.Fatalf("the usage is {%v}; expected %d bytes in total", usage, expected)
+	}
+}
+
+func (s *fencedShard) purgeTestKey() {
+	s.changeAt(200, 0, func(change *wire.ChangeName) { change.IsPurge = true })
+}
+
+func TestChargeEndsWithItsLastShareAndRefusesLateCommands(t *testing.T) {
+	shard, share := openShardWithCharge(t)
+	entry := &wire.FileReference{FileId: share.ChargeId, Reference: share.Reference}
+	shard.purgeTestKey()
+	shard.requireCountedBytes(7)
+	shard.execute(&wire.NameCommand{Command: &wire.NameCommand_CancelChange{CancelChange: entry}})
+	shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: &wire.SettleReferences{Removed: []*wire.FileReference{entry}}}})
+	shard.requireCountedBytes(0)
+	repeated := shard.execute(&wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: &wire.AddShare{ChargeId: share.ChargeId, Reference: share.Reference}}})
+	put := shard.newChange(wire.ChangeName_KIND_PUT)
+	put.Share, put.RetentionMs = share, new(int64)
+	if shard.requireStatus(put, wire.NameResult_STATUS_EXPIRED); repeated.Name.Status != wire.NameResult_STATUS_EXPIRED {
+		t.Errorf("the repeated AddShare returned {%v}; expected STATUS_EXPIRED", repeated.Name)
+	}
+}
+
+func TestRestoreDropsCharges(t *testing.T) {
+	shard, _ := openShardWithCharge(t)
+	shard.restore(time.UnixMilli(150))
+	shard.requireCountedBytes(7)
+	// The share that no version has taken no longer keeps the bytes counted.
+	shard.purgeTestKey()
+	shard.requireCountedBytes(0)
+}
+
+func TestVersionWithVoidShareGetsNewCharge(t *testing.T) {
+	shard, _ := openShardWithCharge(t)
+	shard.restore(time.UnixMilli(150))
+	shard.addObjectShare()
+	shard.requireCountedBytes(7)
+	shard.purgeTestKey()
+	shard.requireCountedBytes(7)
+}

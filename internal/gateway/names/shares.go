@@ -1,0 +1,104 @@
+package names
+
+// Under a quota, the version that a move or an undelete writes shares the charge of the version that it is derived from. So it needs no
+// space, and the bucket's usage is the same after each of its steps. Package catalog has the rules.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// needsShare reports whether a version that is derived from version, within bucket, gets a share.
+func (s *Store) needsShare(bucket string, version *Object) bool {
+	return version.Size > 0 && s.hasCatalogVersion5() && s.getDirectory().GetQuota(bucket) != nil
+}
+
+// addShare returns a share for a write in nameShard, or nil if the bytes of version are no longer charged. version is an object,
+// a retained version or a history record of name. The caller passes the share to writeObject.
+func (s *Store) addShare(ctx context.Context, nameShard *shard, name Name, version *Object) (*wire.ChargeShare, error) {
+	if version.Share != nil {
+		if result, err := s.commitShare(ctx, nameShard, &wire.AddShare{ChargeId: version.Share.ChargeId}); err != nil || result.Share != nil {
+			return result.GetShare(), err
+		}
+	}
+	versionShard, err := s.findShard(ctx, name)
+	if err != nil || version.Retention.GetHistoryId() != 0 {
+		return nil, err
+	}
+	result, err := s.commitShare(ctx, nameShard, &wire.AddShare{
+		ChargeId: wire.NewChargeID(versionShard.index), Version: &wire.VersionName{Bucket: name.Bucket, Key: name.Key, VersionId: version.VersionId},
+		VersionReference: wire.NewReference(versionShard.index, time.Now()),
+	})
+	if result.GetStatus() == wire.NameResult_STATUS_CONDITION_FAILED {
+		result, err = s.commitShare(ctx, nameShard, &wire.AddShare{ChargeId: result.Share.ChargeId})
+	}
+	return result.GetShare(), err
+}
+
+// commitShare gives command a new reference.
+func (s *Store) commitShare(ctx context.Context, nameShard *shard, command *wire.AddShare) (*wire.NameResult, error) {
+	command.Reference = wire.NewReference(nameShard.index, time.Now())
+	result, err := s.getFileShard(&wire.FileReference{FileId: command.ChargeId}).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: command}})
+	switch {
+	case err != nil:
+		s.cancelChange(nameShard, command.ChargeId, command.Reference)
+		return nil, err
+	case result.Status == wire.NameResult_STATUS_EXPIRED:
+		return nil, fmt.Errorf("%w: the sweep has removed share %x; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, command.Reference)
+	}
+	return result, nil
+}
+
+// addRestoredShare is addShare for the undelete of version. If that is a history record, it follows the successors within the bucket.
+func (s *Store) addRestoredShare(ctx context.Context, nameShard *shard, name Name, version *Object) (*wire.ChargeShare, error) {
+	holderName, holder := name, version
+	for range maxAttempts {
+		share, err := s.addShare(ctx, nameShard, holderName, holder)
+		if share != nil || err != nil {
+			return share, err
+		}
+		if version.Retention.HistoryId == 0 {
+			return nil, errSelectionOutdated
+		}
+		if holderName, holder, err = s.findContentHolder(ctx, version.Retention.Successor); holder == nil || holderName.Bucket != name.Bucket || err != nil {
+			return nil, err
+		}
+	}
+	return nil, newContentionError(name)
+}
+
+// isCharged changes nothing, and reports whether addRestoredShare would return a share.
+func (s *Store) isCharged(ctx context.Context, name Name, version *Object) (bool, error) {
+	if version.Retention.HistoryId == 0 {
+		return true, nil
+	}
+	if keys, err := s.listShareKeys(ctx, version.Share, 1); len(keys) > 0 || err != nil {
+		return err == nil, err
+	}
+	holderName, holder, err := s.findContentHolder(ctx, version.Retention.Successor)
+	return holder != nil && holderName.Bucket == name.Bucket, err
+}
+
+// listShareKeys returns the first rows of the charge of share, which may be nil.
+func (s *Store) listShareKeys(ctx context.Context, share *wire.ChargeShare, limit uint32) ([][]byte, error) {
+	if share == nil {
+		return nil, nil
+	}
+	shard := s.getFileShard(&wire.FileReference{FileId: share.ChargeId})
+	page, err := shard.scanPage(ctx, &wire.ScanNamesRequest{Shard: shard.index, Prefix: wire.MakeFileKey(wire.NameTable_NAME_TABLE_CHARGES, share.ChargeId), Limit: limit})
+	return page.GetKeys(), err
+}
+
+// findLastShare returns the reference of share, which may be nil, if its charge has no other. Otherwise it returns nil.
+func (s *Store) findLastShare(ctx context.Context, share *wire.ChargeShare) ([]byte, error) {
+	keys, err := s.listShareKeys(ctx, share, 2)
+	if err != nil || len(keys) > 1 || len(keys) == 1 && !bytes.HasSuffix(keys[0], share.Reference) {
+		return nil, err
+	}
+	return share.GetReference(), nil
+}
