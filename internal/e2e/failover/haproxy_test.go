@@ -3,6 +3,7 @@
 package failover
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -15,7 +16,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -131,6 +134,47 @@ func TestHAProxySendsRetriesOfUploadToOneGatewayAndSpreadsOthers(t *testing.T) {
 	waitForServerCount(3, "GET", func(int) int { return 0 })
 	waitForServerCount(3, "PUT", func(index int) int { return 1 + index })
 	waitForServerCount(1, "PUT", func(int) int { return 1000 })
+}
+
+func TestHAProxyPassesDisconnectToGateway(t *testing.T) {
+	t.Parallel()
+	c := &clustertest.Cluster{T: t}
+	var receivedCount, endedCount atomic.Int64
+	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if _, err := io.Copy(io.Discard, request.Body); err != nil || request.Method != http.MethodPut {
+			return
+		}
+		receivedCount.Add(1)
+		select {
+		case <-request.Context().Done():
+			endedCount.Add(1)
+		case <-t.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	urls := slices.Repeat([]string{server.URL}, 3)
+	b := startBalancer(c, urls, urls)
+	waitForCount := func(count *atomic.Int64, event string, expected int64) {
+		c.WaitUntil(func() error {
+			if actual := count.Load(); actual != expected {
+				return fmt.Errorf("%d uploads have %s; expected %d", actual, event, expected)
+			}
+			return nil
+		})
+	}
+	for index, url := range []string{b.apiURL, b.s3URL, "http://" + b.plainS3Address} {
+		c.WaitUntil(func() error {
+			_, err := sendRequest(t.Context(), b.client, http.MethodGet, url, "", nil)
+			return err
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		var upload sync.WaitGroup
+		upload.Go(func() { _, _ = sendRequest(ctx, b.client, http.MethodPut, url, "", []byte("photo")) })
+		waitForCount(&receivedCount, "arrived", int64(index+1))
+		cancel()
+		upload.Wait()
+		waitForCount(&endedCount, "ended", int64(index+1))
+	}
 }
 
 // TestExamplesWithHungGateway uses three HTTPS servers, of which the first that gets a request stops answering, as does its /healthz.

@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sys/unix"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
@@ -18,7 +21,7 @@ import (
 )
 
 const (
-	// minSilence exceeds the quarter of a second after a request from which the rule covers writes. The kernel's clock is coarse.
+	// minSilence exceeds the quarter of a second after a request from which every rule covers writes. The kernel's clock is coarse.
 	minSilence = time.Second
 	// maxSilence is the longest after which a gateway probes a client, and longSilenceReason is in its refusal after that.
 	maxSilence        = 9 * time.Second
@@ -36,7 +39,7 @@ var overtakenRequests = map[string]struct {
 
 // sendOvertakenRequest leaves a request in a paused gateway's socket. It uploads content as photo through the other gateway
 // until one upload has begun after silence. prepareSocket may be nil. It then resumes the gateway, and returns the answer.
-func (c testCluster) sendOvertakenRequest(line string, content []byte, silence time.Duration, prepareSocket func(*net.TCPConn)) (status int, body string) {
+func (c testCluster) sendOvertakenRequest(line string, content []byte, silence time.Duration, prepareSocket func(*net.TCPConn), headerLines ...string) (status int, body string) {
 	c.T.Helper()
 	c.WaitForAnswer(1, http.MethodPut, makeObjectPath("other"), content) // The gateway has started completely.
 	paused := c.ListNodes(localcluster.RoleGateway)[1]
@@ -44,7 +47,7 @@ func (c testCluster) sendOvertakenRequest(line string, content []byte, silence t
 	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.T.Context(), "tcp", strings.TrimPrefix(c.Manifest().Gateways[1], "http://"))
 	c.Require(err)
 	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", line, c.Manifest().Token)
+	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n%s\r\n", line, c.Manifest().Token, strings.Join(headerLines, ""))
 	c.Require(err)
 	laterThan := time.Now().Add(silence)
 	c.WaitUntil(func() error {
@@ -133,7 +136,43 @@ func TestChangeOfLongSilentClientKeepsLaterUpload(t *testing.T) {
 	c.requireContent(makeObjectPath("photo"), content)
 }
 
-// The upload usually begins before the gateway counts the client as silent.
+// The socket answers probes, as that of a proxy does whose client has left.
+func TestOvertakenChangeFromProxyKeepsLaterUpload(t *testing.T) {
+	c := startCluster(t)
+	for name, request := range overtakenRequests {
+		c.runSubtest(name, func(c testCluster) {
+			content := makeContent()
+			if status, body := c.sendOvertakenRequest(request.line, content, minSilence, nil, "X-Forwarded-For: 192.0.2.1\r\n"); status != http.StatusServiceUnavailable {
+				c.T.Errorf("the request has status %d: %s; expected 503", status, body)
+			}
+			c.requireContent(makeObjectPath("photo"), content)
+		})
+	}
+}
+
+func TestRequestFromProxyDeletesManyVersionsOfOneKey(t *testing.T) {
+	c := startCluster(t)
+	api, deletion := c.NewS3Client(0), &types.Delete{}
+	for range 200 {
+		deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: new("photo"), VersionId: new(c.putObject("photo", makeContent()).VersionID)})
+	}
+	output, err := api.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: new(bucket), Delete: deletion},
+		s3.WithAPIOptions(smithyhttp.AddHeaderValue("Via", "1.1 proxy")))
+	if c.Require(err); len(output.Errors) > 0 {
+		t.Errorf("%d versions were not deleted, such as one with the error %s", len(output.Errors), *output.Errors[0].Message)
+	}
+}
+
+// The upload begins three ticks of the slowest kernel clock after the delete's request.
+func TestChangeOfSilentClientKeepsPromptUpload(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	if status, body := c.sendOvertakenRequest(overtakenRequests["delete"].line, content, 30*time.Millisecond, c.dropProbes); status != http.StatusServiceUnavailable {
+		t.Errorf("the delete has status %d: %s; expected 503", status, body)
+	}
+	c.requireContent(makeObjectPath("photo"), content)
+}
+
+// The upload usually begins in the same tick of the kernel's clock as the delete's request arrives.
 func TestChangeOfSilentClientKeepsImmediateUpload(t *testing.T) {
 	c := startCluster(t)
 	status, body := c.sendOvertakenRequest(overtakenRequests["delete"].line, makeContent(), 0, c.dropProbes)
@@ -144,5 +183,5 @@ func TestChangeOfSilentClientKeepsImmediateUpload(t *testing.T) {
 	if c.WaitForAnswer(0, http.MethodHead, makeObjectPath("photo"), nil).StatusCode == http.StatusNotFound {
 		symptom = fmt.Errorf("the earlier delete has status %d, and removed the upload", status)
 	}
-	testutil.ExpectIntermittentFailure(t, "a silent client's late change undoes a write that began within 250 ms of its request", symptom)
+	testutil.ExpectIntermittentFailure(t, "a silent client's late change undoes a write that began within 10 ms of its request", symptom)
 }

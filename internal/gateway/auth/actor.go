@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net/http"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 )
 
 // Actor is the client that requests a change. The change's context carries it, so that the name store can enforce the
@@ -20,6 +22,8 @@ type Actor struct {
 	MayBeRetry bool
 	// ReplacedVersion lists the only versions that the request may destroy, or empty if it may destroy any.
 	ReplacedVersion string
+	// IsProxied is the result of httpheader.IsProxied.
+	IsProxied bool
 	// ArrivedAt is when the gateway had the request's header.
 	ArrivedAt          time.Time
 	address, requestID string
@@ -32,7 +36,7 @@ func NewActorContext(ctx context.Context, request *http.Request, credential *Cre
 	// The AWS SDKs send the second header with every call, and keep its value for their retries.
 	key := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
 	return WithActor(ctx, &Actor{
-		Credential: credential, IdempotencyKey: cmp.Or(key, rand.Text()), MayBeRetry: key != "",
+		Credential: credential, IdempotencyKey: cmp.Or(key, rand.Text()), MayBeRetry: key != "", IsProxied: httpheader.IsProxied(request.Header),
 		ArrivedAt: time.Now(), address: request.RemoteAddr, requestID: requestID,
 	})
 }

@@ -21,6 +21,16 @@ func TestDisconnectDelayCoversRoundTripOfRecentRequest(t *testing.T) {
 }
 
 // A shard refuses a silence that began before its records, so an unbounded one would fail every upload that takes hours.
+func TestPassedProbeEndsSilence(t *testing.T) {
+	state := socketState{idleTime: time.Minute}
+	if duration, err := state.computeProbeDuration(time.Second); err != nil || duration != maxProbeTime {
+		t.Errorf("a second after a probe, the next takes %v, with error %v; expected %v", duration, err, maxProbeTime)
+	}
+	if _, err := state.computeProbeDuration(maxProbeTime); err == nil {
+		t.Errorf("%v after a probe, the client is probed; expected a refusal", maxProbeTime)
+	}
+}
+
 func TestSilenceOfLongUploadIsUnderOneHour(t *testing.T) {
 	if duration := (socketState{idleTime: 3 * time.Hour}).computeSilence(); duration <= unresponsiveTimeout || duration >= time.Hour {
 		t.Errorf("the silence is %v; expected between %v and an hour", duration, unresponsiveTimeout)

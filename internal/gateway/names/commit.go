@@ -50,7 +50,8 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, disconnectEnd time.Time, precondition func() error) (*wire.NameResult, error) {
 	name, object := Name{change.Bucket, change.Key}, change.Object
 	if change.OperationId = object.GetReference(); object == nil {
-		change.OperationId = wire.NewReference(shard.index, time.Now())
+		// With this time, a request's deletes of several versions of one key do not overtake each other.
+		change.OperationId = wire.NewReference(shard.index, changeguard.GetLastDataTime(ctx))
 	}
 	result, err := s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)
 	s.logChange(ctx, change, result, err)
@@ -149,7 +150,7 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 		})
 		guard.firstFence = nil
 		if result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
-			if err := probeClient(ctx); err != nil {
+			if err := probeClient(ctx, probedAt); err != nil {
 				return nil, err
 			}
 			probedAt, startedAt = time.Now(), time.Now()

@@ -57,13 +57,13 @@ func checkWaitingClient(ctx context.Context, fields ...any) error {
 }
 
 func isWrittenInSilence(ctx context.Context, reference []byte) bool {
-	start, end := changeguard.GetSilence(ctx)
+	start, end := changeguard.GetSilenceAfter(ctx, time.Time{})
 	return start.Before(end) && time.UnixMilli(wire.GetReferenceTime(reference)).After(start)
 }
 
 // probeClient is the answer to errWrittenInSilence.
-func probeClient(ctx context.Context) error {
-	if err := changeguard.ProbeClient(ctx); err != nil {
+func probeClient(ctx context.Context, probedAt time.Time) error {
+	if err := changeguard.ConfirmOvertakenClient(ctx, probedAt); err != nil {
 		return fmt.Errorf("%w: %w, and %w; repeat the request", gateway.ErrUnavailable, errWrittenInSilence, err)
 	}
 	return nil
@@ -72,7 +72,7 @@ func probeClient(ctx context.Context) error {
 // checkMovedVersion fails if the version that a move would take from its source may have been written after its client left.
 func checkMovedVersion(ctx context.Context, reference []byte) error {
 	if !changeguard.NeedsVersion(ctx) && isWrittenInSilence(ctx, reference) {
-		return probeClient(ctx)
+		return probeClient(ctx, time.Time{})
 	}
 	return changeguard.CheckRecentVersion(ctx, reference)
 }

@@ -248,7 +248,7 @@ func (s *uploadSession) submitUnlessSilent(ctx context.Context, submit func() (*
 		if !result.GetCommitUpload().GetIsDeletedInSilence() {
 			return result, err
 		}
-		if err := changeguard.ProbeClient(ctx); err != nil {
+		if err := changeguard.ConfirmOvertakenClient(ctx, s.probedAt); err != nil {
 			return nil, fmt.Errorf("the file was deleted after the request arrived, and %w; repeat the request", err)
 		}
 		s.probedAt = time.Now()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 )
 
 // interimInterval is just below the 60 s for which boto3 and the aws CLI wait for a byte. Proxies handle interim
@@ -26,9 +27,6 @@ func (e *exchange) chooseInterval(usual time.Duration) time.Duration {
 	return usual
 }
 
-// proxyHeaders are those by which a proxy shows itself.
-var proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
-
 // startInterimResponses keeps a client from timing out while a response is verified or an upload is stored. The caller
 // must not use the response until it has called stop.
 func (e *exchange) startInterimResponses() (stop func()) {
@@ -42,7 +40,7 @@ func (e *exchange) startInterimResponses() (stop func()) {
 func (e *exchange) acceptsInterimResponses() bool {
 	userAgent := e.request.UserAgent()
 	return e.request.Proto == "HTTP/1.1" && (strings.HasPrefix(userAgent, "aws-cli/") || strings.Contains(userAgent, "Botocore/") || e.isRubySDK()) &&
-		!slices.ContainsFunc(proxyHeaders, func(name string) bool { return e.request.Header[name] != nil }) && e.isUnalteredRequest()
+		!httpheader.IsProxied(e.request.Header) && e.isUnalteredRequest()
 }
 
 // sendInterimResponse uses status 100 because Python takes any other for the final one. It has the pending header, whose
