@@ -3,6 +3,8 @@ package peer
 import (
 	"hash/crc32"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -73,4 +75,40 @@ func TestActivationWithExpiredTokenIsRefused(t *testing.T) {
 			t.Errorf("the activation returned %v and the read %v; expected %+v", activationErr, readErr, test)
 		}
 	}
+}
+
+func TestRemovalWithRevokedTokenIsRefused(t *testing.T) {
+	c, ctx := newFakeCluster(t, 1), t.Context()
+	g := c.gateways[c.addresses[0]]
+	invitation, _ := c.invite()
+	startPeer(t, t.TempDir(), invitation)
+	earlier, err := wire.ListDamagedCopies.Call(ctx, g, &wire.DamagedCopiesRequest{VolumeId: 1})
+	testutil.RequireNoError(t, err)
+	revocation, err := wire.ListDamagedCopies.Call(ctx, g, &wire.DamagedCopiesRequest{VolumeId: 1, RevokesFencingTokens: true})
+	testutil.RequireNoError(t, err)
+	if earlier.HasRevokedFencingTokens || !revocation.HasRevokedFencingTokens {
+		t.Errorf("the responses are %v and %v; expected only the second to confirm a revocation", earlier, revocation)
+	}
+	file := &wire.FileEntry{FileId: make([]byte, 32), Generation: 1, SealedSize: 16}
+	for volumeID, expected := range map[uint64]link.Code{1: link.CodeAborted, 2: link.CodeOK} {
+		_, removeErr := wire.Remove.Call(ctx, g, &wire.RemoveRequest{VolumeId: volumeID, Files: []*wire.FileEntry{file}, Surplus: true, Placement: 1, FencingToken: earlier.FencingToken})
+		_, dropErr := wire.DropVolume.Call(ctx, g, &wire.DropVolumeRequest{VolumeId: volumeID, Placement: 1, FencingToken: earlier.FencingToken})
+		if link.GetCode(removeErr) != expected || link.GetCode(dropErr) != expected {
+			t.Errorf("in volume %d, the removal returned %v and the drop %v; expected %v", volumeID, removeErr, dropErr, expected)
+		}
+	}
+}
+
+func TestRevocationSparesLaterTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fence removalFence
+		fence.revokeTokens(1, 1)
+		time.Sleep(time.Millisecond)
+		testutil.RequireNoError(t, fence.runRemoval(1, 1, makeFencingToken(1, time.Now()), func() error {
+			if fence.mutex.TryLock() {
+				t.Error("a revocation can return during a removal")
+			}
+			return nil
+		}))
+	})
 }

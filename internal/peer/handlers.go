@@ -33,10 +33,7 @@ func (d *daemon) newMux() *link.Mux {
 	})
 	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
-		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
-			return nil, err
-		}
-		return nil, d.store.Remove(request)
+		return nil, d.removals.runRemoval(d.bootID, request.VolumeId, request.FencingToken, func() error { return d.store.Remove(request) })
 	})
 	wire.Activate.Handle(mux, func(_ context.Context, request *wire.PlacementRequest) (*wire.VolumeInventory, error) {
 		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
@@ -48,10 +45,7 @@ func (d *daemon) newMux() *link.Mux {
 		return nil, d.store.DiscardStaged(request)
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
-		if err := checkFencingToken(d.bootID, request.FencingToken, time.Now()); err != nil {
-			return nil, err
-		}
-		return nil, d.store.DropVolume(request)
+		return nil, d.removals.runRemoval(d.bootID, request.VolumeId, request.FencingToken, func() error { return d.store.DropVolume(request) })
 	})
 	wire.PollReleases.Handle(mux, d.handlePollReleases)
 	wire.ReadPosition.Handle(mux, d.handleReadPosition)
@@ -65,8 +59,12 @@ func (d *daemon) newMux() *link.Mux {
 		return d.store.ListFiles(request)
 	})
 	wire.ListDamagedCopies.Handle(mux, func(_ context.Context, request *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
+		if request.RevokesFencingTokens {
+			d.removals.revokeTokens(d.bootID, request.VolumeId)
+		}
 		return &wire.DamagedCopiesResponse{
 			Generations: []byte(d.store.ListDamagedCopies(request.VolumeId)), FencingToken: makeFencingToken(d.bootID, time.Now()),
+			HasRevokedFencingTokens: request.RevokesFencingTokens,
 		}, nil
 	})
 	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {

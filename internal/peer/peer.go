@@ -67,6 +67,7 @@ type daemon struct {
 	store                        *pack.Store
 	uplink                       atomic.Pointer[link.Uplink]
 	bootID                       uint64
+	removals                     removalFence
 	sendDelay                    time.Duration
 	dialSocket                   func(ctx context.Context, address string) (net.Conn, error)
 	computerName, computerBootID string

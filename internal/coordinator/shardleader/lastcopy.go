@@ -176,7 +176,8 @@ func (g *removalGuard) guardBytes(ctx context.Context, key holderKey, files, spa
 		return verdict, err
 	}
 	// The evidence is assessed after the token was issued, so that no pause of this process lets it age unnoticed.
-	verdict.redundant = g.listRedundantFiles(key, evidenceLifetime).Union(g.listPrecededFiles(key, uncounted))
+	preceded := g.listPrecededFiles(ctx, key, uncounted)
+	verdict.redundant = g.listRedundantFiles(key, evidenceLifetime).Union(preceded)
 	verdict.needed, err = g.peerClient.subtractAbsentFiles(ctx, key, stored.Subtract(verdict.redundant).Intersect(g.getVolume(key.volumeID).Live))
 	return verdict, err
 }

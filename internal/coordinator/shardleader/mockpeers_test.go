@@ -30,8 +30,9 @@ type generationKey struct{ volumeID, generation uint64 }
 type mockPack struct {
 	files, removed seqset.Set
 	// marked is the files that the peer takes for damaged, and badChunks has the index of the bad chunk of those that are.
-	marked    seqset.Set
-	badChunks map[uint64]int
+	marked           seqset.Set
+	badChunks        map[uint64]int
+	lastRevokedToken int64
 	// staged is keyed by placement.
 	staged map[uint32]seqset.Set
 	// placement is the highest one that has written or activated since the last drop.
@@ -118,6 +119,8 @@ type mockPeer struct {
 	// maxRemovedFiles, if not 0, refuses a removal request with more entries, for lack of space.
 	maxRemovedFiles    int
 	lacksFencingTokens bool
+	// ignoresRevocations is the behaviour of the third and fourth releases.
+	ignoresRevocations bool
 	// hasUnlinkedPacks makes the peer read from deleted files, which only a proof notices.
 	hasUnlinkedPacks bool
 	// answersProofs permits proofs of more than one byte. It is off by default, because most tests have files that are too large to be proved part by part.
@@ -497,6 +500,13 @@ func checkMockToken(token int64) error {
 	return nil
 }
 
+func (p *mockPeer) checkRemovalToken(volumeID uint64, token int64) error {
+	if pack := p.packs[volumeID]; pack != nil && token != 0 && token <= pack.lastRevokedToken {
+		return link.Errorf(link.CodeAborted, "fencing_token was revoked")
+	}
+	return checkMockToken(token)
+}
+
 func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	mux := link.NewMux()
 	wire.Ping.Handle(mux, func(context.Context, *wire.PingRequest) (*wire.PeerHealth, error) { return nil, nil })
@@ -511,7 +521,11 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 			if peer.lacksFencingTokens {
 				return &wire.DamagedCopiesResponse{}, nil
 			}
-			return &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), FencingToken: time.Now().UnixMilli()}, nil
+			response := &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), FencingToken: time.Now().UnixMilli()}
+			if request.RevokesFencingTokens && !peer.ignoresRevocations {
+				peer.getPack(request.VolumeId).lastRevokedToken, response.HasRevokedFencingTokens = response.FencingToken, true
+			}
+			return response, nil
 		})
 	}
 	wire.Prove.Handle(mux, func(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
@@ -560,7 +574,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.ListFilesResponse{Files: listEntries(listed), RemovedFiles: listEntries(removed), IsIncomplete: peer.hasReadErrors}, nil
 	})
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (_ *wire.Empty, err error) {
-		if err := checkMockToken(request.FencingToken); err != nil {
+		if err := peer.checkRemovalToken(request.VolumeId, request.FencingToken); err != nil {
 			return nil, err
 		}
 		if peer.maxRemovedFiles > 0 && len(request.Files) > peer.maxRemovedFiles {
@@ -604,7 +618,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		return &wire.Empty{}, nil
 	})
 	wire.DropVolume.Handle(mux, func(_ context.Context, request *wire.DropVolumeRequest) (*wire.Empty, error) {
-		if err := checkMockToken(request.FencingToken); err != nil {
+		if err := peer.checkRemovalToken(request.VolumeId, request.FencingToken); err != nil {
 			return nil, err
 		}
 		if n.onDrop != nil {

@@ -180,6 +180,20 @@ func (c *peerClient) fetchFencingToken(ctx context.Context, key holderKey) (int6
 	return response.GetFencingToken(), nil
 }
 
+// listCopiesAfterRevocation returns the intact copies of the holder key, which no request with an earlier fencing token can remove.
+func (c *peerClient) listCopiesAfterRevocation(ctx context.Context, key holderKey) (seqset.Set, error) {
+	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	response, err := wire.ListDamagedCopies.Call(callContext, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID, RevokesFencingTokens: true})
+	if err == nil && !response.HasRevokedFencingTokens {
+		err = errors.New("the peer runs one of the first four releases")
+	}
+	if err != nil {
+		return "", fmt.Errorf("revoke the fencing tokens of peer %016x: %w", key.peerID, err)
+	}
+	return c.listIntactCopies(ctx, key)
+}
+
 // listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
 // volume's index.
 func (c *peerClient) listStoredFiles(ctx context.Context, key holderKey) (intact, damaged seqset.Set, err error) {

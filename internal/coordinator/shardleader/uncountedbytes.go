@@ -73,7 +73,18 @@ func (g *removalGuard) observeListedBytes(ctx context.Context, job *copyJob) (ob
 }
 
 // listPrecededFiles returns the files whose removal from the holder key a result of observeUncountedBytes justifies now.
-func (g *removalGuard) listPrecededFiles(key holderKey, observations []observation) (files seqset.Set) {
+// The observed bytes may have a removal in flight, on evidence that no longer holds. So they count only if their peer still lists
+// them after it has revoked its fencing tokens. Any later removal is decided after the caller's token was issued.
+func (g *removalGuard) listPrecededFiles(ctx context.Context, key holderKey, observations []observation) (files seqset.Set) {
+	observations = slices.Clone(observations)
+	for index := range observations {
+		result := &observations[index]
+		listed, err := g.peerClient.listCopiesAfterRevocation(ctx, holderKey{key.volumeID, result.peerID})
+		if err != nil {
+			g.Logger.Debug("uncounted bytes may have a removal in flight", "error", err)
+		}
+		result.intact = result.intact.Intersect(result.predecessors.listStoredFiles(listed))
+	}
 	volume := g.getVolume(key.volumeID)
 	for _, result := range observations {
 		if !result.isExpired(evidenceLifetime) && g.isConnected(result) {

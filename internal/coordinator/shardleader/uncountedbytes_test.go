@@ -1,9 +1,13 @@
 package shardleader
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -176,4 +180,70 @@ func TestHolderThatKeepsOneFileLosesSurplusOfAnother(t *testing.T) {
 			s.t.Errorf("peers %v have the first file; expected peer %d to keep its only intact reachable bytes", stored, deadHolderIDs[1])
 		}
 	})
+}
+
+// delayingNetwork calls onRemove for each request that removes files. If that returns an error, only deliver sends the request.
+type delayingNetwork struct {
+	Network
+	onRemove func(peerID uint64, deliver func()) error
+}
+
+func (n delayingNetwork) Route(peerID uint64) link.Caller {
+	route := n.Network.Route(peerID)
+	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
+		if removal := new(wire.RemoveRequest); request.Method == wire.Remove.ID && proto.Unmarshal(request.Header, removal) == nil && len(removal.Files) > 0 {
+			request.Header = slices.Clone(request.Header)
+			if err := n.onRemove(peerID, func() { _, _ = route.Call(context.WithoutCancel(ctx), request) }); err != nil {
+				return link.Response{}, err
+			}
+		}
+		return route.Call(ctx, request)
+	})
+}
+
+// The request for the lower peer ID is justified by recorded copies, which are lost before that request arrives.
+func TestBytesWithRemovalInFlightJustifyNoRemoval(t *testing.T) {
+	for _, ignoresRevocations := range []bool{false, true} {
+		t.Run(fmt.Sprint("ignoresRevocations=", ignoresRevocations), func(t *testing.T) {
+			runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+				deliveries, isDelaying := map[uint64]func(){}, false
+				s.configureTerm = func(_ context.Context, config *Config) {
+					config.Network = delayingNetwork{config.Network, func(peerID uint64, deliver func()) (err error) {
+						s.withLock(func() {
+							if isDelaying {
+								deliveries[peerID], err = deliver, link.Errorf(link.CodeUnavailable, "the route to peer %d failed", peerID)
+							}
+						})
+						return err
+					}}
+				}
+				s.stopLeader()
+				s.startLeader()
+				file := s.uploadFiles(1, volumeFileSize)[0]
+				returning := s.listDiskCopies(file)[:2]
+				s.setOnline(false, returning...)
+				time.Sleep(4 * policyDay)
+				s.withLock(func() { isDelaying = true })
+				s.setOnline(true, returning...)
+				var evicted []uint64
+				s.waitForCondition("two removals are in flight", policyHour, func() bool {
+					evicted = s.listPeers(func(peer *mockPeer) bool { return deliveries[peer.id] != nil && peer.hasFile(file) })
+					return len(evicted) >= 2
+				})
+				lost := slices.DeleteFunc(s.listDiskCopies(file), func(peerID uint64) bool { return slices.Contains(evicted, peerID) })
+				s.loseCopies(false, lost...)
+				s.setOnline(false, lost...)
+				s.editPeers(func(peer *mockPeer) { peer.refusesWrites, peer.ignoresRevocations = true, ignoresRevocations }, s.ListOnlinePeers()...)
+				time.Sleep(time.Second)
+				var deliver func()
+				s.withLock(func() { isDelaying, deliver = false, deliveries[evicted[0]] })
+				time.Sleep(wire.FencingTokenLifetime / 2)
+				deliver()
+				s.requireReadable(1, file)
+				if !ignoresRevocations {
+					s.requireDiskCopies(file, evicted[0])
+				}
+			})
+		})
+	}
 }

@@ -220,10 +220,12 @@ func (x *DependentFilesResponse) GetFileCount() int64 {
 
 // DamagedCopiesRequest asks a peer for the copies of a volume that failed verification and are still stored.
 type DamagedCopiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// First waits for the volume's removals in progress, and revokes the fencing tokens with which others could follow.
+	RevokesFencingTokens bool `protobuf:"varint,2,opt,name=revokes_fencing_tokens,json=revokesFencingTokens,proto3" json:"revokes_fencing_tokens,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DamagedCopiesRequest) Reset() {
@@ -263,14 +265,23 @@ func (x *DamagedCopiesRequest) GetVolumeId() uint64 {
 	return 0
 }
 
+func (x *DamagedCopiesRequest) GetRevokesFencingTokens() bool {
+	if x != nil {
+		return x.RevokesFencingTokens
+	}
+	return false
+}
+
 type DamagedCopiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seqset.Set.
 	Generations []byte `protobuf:"bytes,1,opt,name=generations,proto3" json:"generations,omitempty"`
 	// Limits the age of the next removal order. It is 0 from a peer that does not check it.
-	FencingToken  int64 `protobuf:"fixed64,2,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FencingToken int64 `protobuf:"fixed64,2,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	// Confirms revokes_fencing_tokens, which a peer of the first four releases ignores.
+	HasRevokedFencingTokens bool `protobuf:"varint,3,opt,name=has_revoked_fencing_tokens,json=hasRevokedFencingTokens,proto3" json:"has_revoked_fencing_tokens,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DamagedCopiesResponse) Reset() {
@@ -317,6 +328,13 @@ func (x *DamagedCopiesResponse) GetFencingToken() int64 {
 	return 0
 }
 
+func (x *DamagedCopiesResponse) GetHasRevokedFencingTokens() bool {
+	if x != nil {
+		return x.HasRevokedFencingTokens
+	}
+	return false
+}
+
 var File_wire_diagnosis_proto protoreflect.FileDescriptor
 
 const file_wire_diagnosis_proto_rawDesc = "" +
@@ -332,12 +350,14 @@ const file_wire_diagnosis_proto_rawDesc = "" +
 	"\x10revoked_peer_ids\x18\x03 \x03(\x06R\x0erevokedPeerIds\"7\n" +
 	"\x16DependentFilesResponse\x12\x1d\n" +
 	"\n" +
-	"file_count\x18\x01 \x01(\x03R\tfileCount\"3\n" +
+	"file_count\x18\x01 \x01(\x03R\tfileCount\"i\n" +
 	"\x14DamagedCopiesRequest\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"^\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x124\n" +
+	"\x16revokes_fencing_tokens\x18\x02 \x01(\bR\x14revokesFencingTokens\"\x9b\x01\n" +
 	"\x15DamagedCopiesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12#\n" +
-	"\rfencing_token\x18\x02 \x01(\x10R\ffencingTokenB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\rfencing_token\x18\x02 \x01(\x10R\ffencingToken\x12;\n" +
+	"\x1ahas_revoked_fencing_tokens\x18\x03 \x01(\bR\x17hasRevokedFencingTokensB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_diagnosis_proto_rawDescOnce sync.Once
