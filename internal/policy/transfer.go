@@ -81,6 +81,14 @@ func (p *Planner) SetUrgency(transfer *Transfer, urgency Urgency) {
 	p.adjustBudgets(*transfer, 1)
 }
 
+// SetSource moves a running transfer to the budget of the peer that has taken over as its source. The planned source may
+// have last copies of its own, which must not wait for another peer's uplink.
+func (p *Planner) SetSource(transfer *Transfer, source PeerIndex) {
+	p.adjustBudgets(*transfer, -1)
+	transfer.Source = source
+	p.adjustBudgets(*transfer, 1)
+}
+
 func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
 	p.budgets = extendSlice(p.budgets, p.population.countPeers())
 	if transfer.Urgency == UrgencyLastCopy {

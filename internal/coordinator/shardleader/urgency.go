@@ -135,8 +135,13 @@ func (t *transferScheduler) updateUrgency(population *policy.Population, state *
 	work.urgency = urgency
 	if work.repair != nil {
 		work.repair.urgency.update(files)
-		_, jobUrgency := files.selectMostUrgent(work.repair.files)
+		mostUrgent, jobUrgency := files.selectMostUrgent(work.repair.files)
 		t.placer.planner.SetUrgency(&work.repairPlan, jobUrgency)
+		// The job continues from another holder if its planned source has departed, or has lost the files.
+		sourceIDs := t.index.listSources(state.volume, mostUrgent, 0)
+		if len(sourceIDs) > 0 && !slices.ContainsFunc(sourceIDs, func(peerID uint64) bool { return t.index.peers[peerID].Index == work.repairPlan.Source }) {
+			t.placer.planner.SetSource(&work.repairPlan, t.index.peers[sourceIDs[0]].Index)
+		}
 	}
 	if running := work.delivery; running != nil {
 		running.job.urgency.update(files)

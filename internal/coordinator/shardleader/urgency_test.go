@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,5 +67,31 @@ func TestDeferredBatchesAreNoFailuresOfDestination(t *testing.T) {
 		s.waitForCondition("the batch is repeated without a backoff", 31*time.Second, func() bool { return network.deferredCount.Load() >= 30 })
 		network.isBusy.Store(false)
 		s.waitForCondition("the file is copied", 3*time.Second, func() bool { return len(s.listReadableCopies(file)) == 3 })
+	})
+}
+
+func TestLastCopyDoesNotWaitForRepairThatLeftItsHolder(t *testing.T) {
+	runSimulation(t, layout{12, 12, 4, 4}, func(s *simulation) {
+		const uplink, largeFileSize = 1 << 20, 1 << 30
+		otherIDs := s.ListOnlinePeers()[4:]
+		s.editPeers(func(peer *mockPeer) { peer.uplink = uplink }, s.ListOnlinePeers()...)
+		s.setOnline(false, otherIDs...)
+		time.Sleep(time.Second)
+		large, small := s.uploadFiles(1, largeFileSize)[0], s.uploadFiles(1, volumeFileSize)[0]
+		s.setOnline(true, otherIDs...)
+		loseFile := func(file *simulatedFile, peerIDs ...uint64) {
+			s.editPeers(func(peer *mockPeer) {
+				peer.getPack(file.volumeID).files, peer.inventoryVersion = "", peer.inventoryVersion+1
+			}, peerIDs...)
+		}
+		var sourceID atomic.Uint64
+		s.withLock(func() {
+			s.onBatch = func(request *wire.CopyFilesRequest) { sourceID.CompareAndSwap(0, request.SourcePeerIds[0]) }
+		})
+		loseFile(large, s.listDiskCopies(large)[2:]...)
+		s.waitForCondition("the large file is being copied", policyDay, func() bool { return sourceID.Load() != 0 })
+		loseFile(large, sourceID.Load())
+		loseFile(small, slices.DeleteFunc(s.listDiskCopies(small), func(peerID uint64) bool { return peerID == sourceID.Load() })...)
+		s.waitForCondition("the small file has a second copy", time.Minute, func() bool { return len(s.listReadableCopies(small)) >= 2 })
 	})
 }

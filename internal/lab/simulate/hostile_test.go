@@ -207,6 +207,12 @@ func runHostileSeed(t *testing.T, seed uint64) {
 	t.Logf("%d peers, %d shards, volumes of %d bytes, %d waits with one copy", len(source.Peers), options.ShardCount, options.VolumeBytes, oracle.waitCount)
 }
 
+// The source of a repair returns with an empty disk, and then has last copies while a slow peer continues that repair.
+func TestLastCopyDoesNotWaitForTransferOfAnotherSource(t *testing.T) {
+	t.Parallel()
+	runHostileSeed(t, 100196)
+}
+
 func TestWaitsAreBoundedUnderHostileChurn(t *testing.T) {
 	t.Parallel()
 	for seed := *firstHostileSeed; seed < *firstHostileSeed+*hostileSeedCount; seed++ {

@@ -133,6 +133,9 @@ func (h *shard) cancelTransfers() {
 					t.source = holder
 				}
 			}
+			if h.settings.Name != NameOracle {
+				h.planner.SetSource(&t.plan, t.source)
+			}
 		}
 	}
 	h.transfers = slices.DeleteFunc(h.transfers, func(t transfer) bool {
