@@ -295,6 +295,8 @@ func (c *mockCluster) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 	return presence.Online, &wire.PeerPresence{Spec: c.peers[peerID-1].spec}
 }
 
+func (*mockCluster) ListLatestArrivals() []uint64 { return nil }
+
 func (c *mockCluster) ListOnlinePeers() (peerIDs []uint64) {
 	for _, peer := range c.peers {
 		peerIDs = append(peerIDs, peer.id)

@@ -65,7 +65,8 @@ type View struct {
 	cancel context.CancelFunc
 
 	// links maps the ID of each online peer to an immutable []peerLink, oldest connection first.
-	links sync.Map
+	links    sync.Map
+	arrivals arrivalLog
 	// departures maps the IDs of peers without links to a departure.
 	departures        sync.Map
 	gateways          atomic.Pointer[[]*gateway] // sorted by address

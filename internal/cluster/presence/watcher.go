@@ -221,7 +221,7 @@ func (v *View) setLink(peerID uint64, g *gateway, presence *wire.PeerPresence) {
 	}
 	if len(links) == 0 {
 		v.links.Delete(peerID)
-	} else {
-		v.links.Store(peerID, links)
+	} else if _, wasOnline := v.links.Swap(peerID, links); !wasOnline {
+		v.arrivals.recordArrival(peerID)
 	}
 }

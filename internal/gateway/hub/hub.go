@@ -289,6 +289,9 @@ func (h *Hub) GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool) {
 // ListOnlinePeers returns the IDs of the peers that are online on any gateway, in ascending order.
 func (h *Hub) ListOnlinePeers() []uint64 { return h.appendLocalPeers(h.view.ListOnlinePeers()) }
 
+// ListLatestArrivals returns the online peers that connected last, at any gateway.
+func (h *Hub) ListLatestArrivals() []uint64 { return h.view.ListLatestArrivals() }
+
 func (h *Hub) appendLocalPeers(peerIDs []uint64) []uint64 {
 	for s := range h.iterateSessions {
 		if s.presence.Load().Online {

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 )
 
-// setOnlinePeers connects holderIDs, and emptyCount peers that have no copy.
+// setOnlinePeers connects emptyCount peers that have no copy, and then holderIDs.
 func (s *simulation) setOnlinePeers(emptyCount int, holderIDs ...uint64) {
 	peerIDs := slices.Clone(holderIDs)
 	for index := range uint64(emptyCount) {
@@ -19,8 +20,9 @@ func (s *simulation) setOnlinePeers(emptyCount int, holderIDs ...uint64) {
 	s.onlinePeerIDs.Store(&peerIDs)
 }
 
-// readAfterReturn fails one read, connects a holder that the catalog does not list, and returns the result of the next read.
-func readAfterReturn(t *testing.T, emptyPeerCount int) (err error) {
+// readAfterReturn fails one read, connects a holder that the catalog does not list, and then laterCount empty peers. It returns
+// the result of the next read.
+func readAfterReturn(t *testing.T, emptyPeerCount, laterCount int) (err error) {
 	const expiredID = 2
 	runSimulation(t, 0, &outcomeCounts{}, func(s *simulation) {
 		g, file := s.addGateway("first"), newSimulatedFile(0)
@@ -42,19 +44,27 @@ func readAfterReturn(t *testing.T, emptyPeerCount int) (err error) {
 		if err := readFile(); !errors.Is(err, ErrUnavailable) {
 			s.t.Fatalf("the read without a holder returned %v; expected %v", err, ErrUnavailable)
 		}
-		s.setOnlinePeers(emptyPeerCount, expiredID)
+		s.setOnlinePeers(emptyPeerCount)
+		s.onlinePeerIDs.Store(new(slices.Insert(slices.Clone(*s.onlinePeerIDs.Load()), laterCount, expiredID)))
 		err = readFile()
 	})
 	return err
 }
 
 func TestReadFindsExpiredHolderAtItsReturnInLargeCluster(t *testing.T) {
-	testutil.RequireNoError(t, readAfterReturn(t, 100))
-	symptom := readAfterReturn(t, 9000)
+	for _, peerCount := range []int{100, 9000, 30_000} {
+		if err := readAfterReturn(t, peerCount, 0); err != nil {
+			t.Errorf("beside %d other peers, the read returned %v", peerCount, err)
+		}
+	}
+}
+
+func TestReadFindsExpiredHolderDuringMassReturnInLargeCluster(t *testing.T) {
+	symptom := readAfterReturn(t, 9000, presence.MaxArrivalCount)
 	if symptom != nil && !errors.Is(symptom, ErrUnavailable) {
 		t.Fatal(symptom)
 	}
-	testutil.ExpectFailure(t, "in a large cluster, a file gets 503 just after its only holder returns from expiry", symptom)
+	testutil.ExpectFailure(t, "in a large cluster, a file gets 503 just after its only holder returns from expiry among many other peers", symptom)
 }
 
 // startGatewayWithoutCatalog returns a confirmed gateway that reaches only peers.

@@ -54,6 +54,8 @@ type Peers interface {
 	// Route opens no link, so it suits a small call to each of many peers.
 	Route(peerID uint64) link.Caller
 	ListOnlinePeers() []uint64
+	// ListLatestArrivals returns a bounded number of the online peers that connected last.
+	ListLatestArrivals() []uint64
 }
 
 // Cluster reaches the coordinators. *clusterclient.Client implements it.
@@ -117,6 +119,7 @@ type Resolver struct {
 	cache                                                  *locationCache
 	freeIndexBytes                                         atomic.Int64
 	locator, slowLocator, pacedLocator, speculativeLocator *locator
+	arrivalLocator                                         *locator
 	// searchCalls limits the calls of all locators.
 	searchCalls   *rate.Limiter
 	otherGateways *tombstoneExchange
@@ -134,7 +137,7 @@ func Start(ctx context.Context, config Config, registration Registration) *Resol
 	}
 	r.searchCalls = rate.NewLimiter(maxSearchCallRate, maxSearchCallBurst)
 	r.locator, r.slowLocator, r.pacedLocator = startLocator(r, fastSearch), startLocator(r, slowSearch), startLocator(r, pacedSearch)
-	r.speculativeLocator = startLocator(r, speculativeSearch)
+	r.speculativeLocator, r.arrivalLocator = startLocator(r, speculativeSearch), startLocator(r, arrivalSearch)
 	r.otherGateways = newTombstoneExchange(r)
 	r.freeIndexBytes.Store(config.IndexBytes)
 	config.StartGoroutine(func() { r.leases.Run(r.ctx) })

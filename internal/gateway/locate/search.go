@@ -50,16 +50,19 @@ type searchTerms struct {
 	isShared bool
 	// asksEveryPeer lets a search outlast arrivalTimeout, until its round has ended, while it has no holder for a read that still waits.
 	asksEveryPeer bool
+	listPeers     func(Peers) []uint64
 }
 
 var (
-	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout, false, true}
+	fastSearch = searchTerms{locateCallTimeout, 50 * time.Microsecond, 25 * time.Millisecond, time.Minute, searchTimeout, false, true, Peers.ListOnlinePeers}
 	// Longer rounds start less often, so that no more of them overlap.
-	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout, false, true}
+	slowSearch = searchTerms{slowLocateCallTimeout, 225 * time.Microsecond, 112500 * time.Microsecond, time.Minute, searchTimeout, false, true, Peers.ListOnlinePeers}
 	// pacedSearch is for files that the location index lacks. Nearly all of those do not exist, and any client can ask for them.
-	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout, false, false}
+	pacedSearch = searchTerms{slowLocateCallTimeout, 2 * time.Millisecond, slowSearch.minInterval, 4 * time.Second, 2 * searchTimeout, false, false, Peers.ListOnlinePeers}
 	// speculativeSearch is for copies that a current catalog does not list. It nearly always finds none, and every failed read asks for it.
-	speculativeSearch = searchTerms{locateCallTimeout, speculativeCallInterval, fastSearch.minInterval, time.Minute, searchTimeout, true, false}
+	speculativeSearch = searchTerms{locateCallTimeout, speculativeCallInterval, fastSearch.minInterval, time.Minute, searchTimeout, true, false, Peers.ListOnlinePeers}
+	// arrivalSearch completes a speculativeSearch that cannot ask every peer. The catalog lacks such copies only just after their peer's return.
+	arrivalSearch = searchTerms{locateCallTimeout, speculativeCallInterval, slowSearch.minInterval, minSpeculativeInterval, searchTimeout, true, false, Peers.ListLatestArrivals}
 )
 
 // locator finds files by asking every online peer, for use when the catalog gives no current answer.
@@ -104,13 +107,12 @@ func startLocator(r *Resolver, terms searchTerms) *locator {
 // the file by at most locateCallTimeout. Only a failed search waits longer, because that peer may be a slow holder.
 func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 	var hasTimeout atomic.Bool
-	first := r.locator
+	var file *Location
 	if key.mode == lookupPeers && shard.hasLease() {
-		if first = r.speculativeLocator; !first.admitSpeculativeSearch() {
-			return nil
-		}
+		file = r.searchUnlistedCopies(shard, key, &hasTimeout)
+	} else {
+		file = r.locator.locateFile(shard, key, &hasTimeout)
 	}
-	file := first.locateFile(shard, key, &hasTimeout)
 	// With a lease, the failed fetch has already waited for the current holders.
 	if file != nil || !hasTimeout.Load() || key.mode == lookupPeers && shard.hasLease() {
 		return file
@@ -120,6 +122,18 @@ func (r *Resolver) searchPeers(shard *shard, key lookupKey) *Location {
 	}
 	// Later reads share this search, so it must find a holder that connected during the wait.
 	return r.locator.locateFile(shard, key, &hasTimeout)
+}
+
+// searchUnlistedCopies is searchPeers while the catalog is current.
+func (r *Resolver) searchUnlistedCopies(shard *shard, key lookupKey, hasTimeout *atomic.Bool) (file *Location) {
+	l := r.speculativeLocator
+	if l.admitSpeculativeSearch() {
+		file = l.locateFile(shard, key, hasTimeout)
+	}
+	if file == nil && l.computeRoundInterval(l.peerCount.Load()) > minSpeculativeInterval {
+		file = r.arrivalLocator.locateFile(shard, key, hasTimeout)
+	}
+	return file
 }
 
 // computeRoundInterval returns the time that a round for peerCount peers takes from the locator's rate of calls.
@@ -278,7 +292,7 @@ func (l *locator) runRounds() {
 				return
 			}
 		}
-		peerIDs := slices.Clone(r.config.Peers.ListOnlinePeers())
+		peerIDs := slices.Clone(l.listPeers(r.config.Peers))
 		l.peerCount.Store(int64(len(peerIDs)))
 		rand.Shuffle(len(peerIDs), func(i, j int) { peerIDs[i], peerIDs[j] = peerIDs[j], peerIDs[i] })
 		isSent := make(chan struct{})

@@ -68,6 +68,8 @@ type slowPeers struct {
 
 func (*slowPeers) ListOnlinePeers() []uint64 { return make([]uint64, 100_000) }
 
+func (*slowPeers) ListLatestArrivals() []uint64 { return nil }
+
 func (p *slowPeers) Route(uint64) link.Caller {
 	return link.CallerFunc(func(context.Context, link.Request) (link.Response, error) {
 		p.callCount.Add(1)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -64,6 +65,12 @@ func (g *simulatedGateway) Route(peerID uint64) link.Caller {
 }
 
 func (g *simulatedGateway) ListOnlinePeers() []uint64 { return *g.simulation.onlinePeerIDs.Load() }
+
+// ListLatestArrivals takes the start of onlinePeerIDs for the peers that connected last.
+func (g *simulatedGateway) ListLatestArrivals() []uint64 {
+	peerIDs := g.ListOnlinePeers()
+	return peerIDs[:min(len(peerIDs), presence.MaxArrivalCount)]
+}
 
 // outcomeCounts shows that the seeds reach the cases that the rule is about.
 type outcomeCounts struct{ confirmedDeletes, servedWithoutLease, hiddenWithoutLease atomic.Int64 }
