@@ -11,4 +11,6 @@
 **Cost.** The file has one copy fewer, and at least three, until the replacement is written.
 
 **Still open for a limit of 3.** The leaving copy and three others are four, so one of the two promises must yield. A drop at two copies weakens the leave's guarantee, and a fourth copy breaks the limit, so the peer waits and names `--spare`.
+That holds for every order of steps: at the moment of the drop, the leave's guarantee needs four disks with the file, and the limit permits three. A staged pack as the third copy would only hide the fourth from the count,
+and a relay through the gateway's disk is no copy in a churn group. The wait is the one result that keeps both promises.
 Refusing that limit in `init` would break existing scripts, and help no existing archive. `TestLeaveEndsWithCopyLimitOfThree` is the expected failure.
