@@ -4,7 +4,10 @@
 
 **Cause.** Windows can rename the file of a running program, but not replace it, so the update takes two renames. The interval is that of one rename, or up to 2 s if a virus scanner has the new file open.
 
-**Options.** None was built, because each depends on behaviour of Windows that only a real one can confirm, and a wrong guess would break every update instead of a rare one.
+**Attempt.** Windows protects only the last link of a running program ([a report](https://github.com/rust-lang/rust/issues/115856)). So the update now adds a hard link, and tries one rename with POSIX semantics.
+If Windows refuses either, it takes the two renames as before. The report is about deletes, and **the attempt has not run on Windows or Wine**, so it may never succeed. The issue stays open for that reason, and for file systems without links.
+
+**Other options.** None was built, because each depends on behaviour of Windows that only a real one can confirm, and a wrong guess would break every update instead of a rare one.
 
 | Option | Obstacle |
 | --- | --- |
@@ -13,4 +16,4 @@
 | One rename by a helper, after the old program has ended | The login's task and the page both run the old file, and the task's process must stay to supervise the peer. |
 | A launcher that is never replaced | Existing installations name the program itself, so installing the launcher has the same interval. It is the likely fix for new ones. |
 
-**Test.** `TestPathHasProgramAfterEveryStepOfWindowsUpdate` is an expected failure.
+**Test.** `TestPathHasProgramAfterEveryStepOfWindowsUpdate` is an expected failure, with that rename refused. `TestPathKeepsProgramIfWindowsReplacesLinkedProgram` covers the other case.
