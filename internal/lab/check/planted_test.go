@@ -336,7 +336,7 @@ var plantedBugs = []struct {
 			"var err error\nif request.Surplus {\n_, err = wire.Remove.Call(callContext, r.Network.Route(holder.PeerID), request)\n}"},
 	}},
 	{"PeerPanicsAtRemoval", RuleCrash, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\tif", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nif"},
+		{"internal/peer/handlers.go", "*wire.RemoveRequest) (*wire.Empty, error) {\n\t\treturn", "*wire.RemoveRequest) (*wire.Empty, error) {\ntime.AfterFunc(time.Second, func() { panic(0) })\nreturn"},
 	}},
 	{"BackupAlwaysFails", RuleOperator, smallCluster, takeBackup, []SourceEdit{
 		{"internal/cli/operator/backup.go", "fsutil.WriteStreamAtomic(path,", "fsutil.WriteStreamAtomic(path+\"/missing/file\","},
