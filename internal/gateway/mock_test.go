@@ -75,6 +75,8 @@ type mockPeer struct {
 	lastDeadlineMs                           atomic.Int32
 	// secondVolumeID, unless it is zero, has each file too.
 	secondVolumeID atomic.Uint64
+	// appendedGenerations maps a crypt.FileID to the generation of its copy, if an append has written that.
+	appendedGenerations sync.Map
 
 	mutex              sync.Mutex
 	files              map[crypt.FileID][]byte
@@ -119,6 +121,7 @@ func (p *mockPeer) setCopy(id crypt.FileID, sealed []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.files[id] = sealed
+	p.appendedGenerations.Delete(id)
 }
 
 func (p *mockPeer) corruptChunk(id crypt.FileID, index int64) {
@@ -179,6 +182,7 @@ func (p *mockPeer) handleAppend(ctx context.Context, request *wire.AppendRequest
 	delete(p.partial, request.WriterId)
 	if !p.ignoresAppends.Load() {
 		p.files[crypt.FileID(request.File.FileId)] = sealed
+		p.appendedGenerations.Store(crypt.FileID(request.File.FileId), request.File.Generation)
 	}
 	return &wire.AppendResponse{Complete: true}, nil, nil
 }
@@ -187,6 +191,8 @@ type mockRecord struct {
 	entry                 *wire.FileEntry
 	isCommitted           bool
 	peerIDs, otherPeerIDs []uint64
+	// accessKey is that of the first intent.
+	accessKey string
 }
 
 // mockCluster is one shard with a leader and a follower, and its peers. A peer's ID is also its placement number.
@@ -421,10 +427,11 @@ func (c *mockCluster) beginUpload(_ context.Context, request *wire.BeginUploadRe
 	record, exists := c.records[id]
 	if !exists {
 		c.generation++
-		record.entry = &wire.FileEntry{FileId: id[:], Generation: c.generation, SealedSize: request.SealedSize}
+		record.entry, record.accessKey = &wire.FileEntry{FileId: id[:], Generation: c.generation, SealedSize: request.SealedSize}, request.GetAccessKey()
 		c.records[id] = record
 	}
 	response := &wire.BeginUploadResponse{VolumeId: mockVolumeID, Generation: record.entry.Generation, Known: record.isCommitted}
+	response.IsRetry = exists && request.AccessKey != nil && *request.AccessKey == record.accessKey
 	groups := map[int32]bool{}
 	for _, peer := range c.peers {
 		if group := c.getGroup(peer.id); len(response.Targets) < mockTarget && !slices.Contains(request.FailedPeerIds, peer.id) {

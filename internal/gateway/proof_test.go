@@ -17,7 +17,7 @@ import (
 
 func (p *mockPeer) handleProve(_ context.Context, request *wire.ProveRequest) (*wire.ProveResponse, error) {
 	sealed := p.getCopy(crypt.FileID(request.File.FileId))
-	if sealed == nil {
+	if generation, isAppended := p.appendedGenerations.Load(crypt.FileID(request.File.FileId)); sealed == nil || isAppended && generation != request.File.Generation {
 		return nil, link.Errorf(link.CodeNotFound, "no such file")
 	}
 	return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, sealed[request.Offset:][:request.Length])}, nil

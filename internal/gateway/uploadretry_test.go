@@ -152,7 +152,6 @@ func TestObjectThatContinuesAbandonedPartGetsAllCopies(t *testing.T) {
 }
 
 func TestRetryAtAnotherGatewayContinuesUpload(t *testing.T) {
-	var symptom error
 	runSlowUpload(t, func(t *testing.T, c *mockCluster, _ *Gateway, file testFile) {
 		time.Sleep(3 * time.Minute)
 		for _, peer := range c.peers {
@@ -160,9 +159,25 @@ func TestRetryAtAnotherGatewayContinuesUpload(t *testing.T) {
 				t.Fatal("the writes did not continue")
 			}
 		}
-		if symptom = attemptUpload(t.Context(), t, c.startGateway(t, withoutCache), file); symptom != nil && !errors.Is(symptom, ErrRefused) {
-			t.Fatalf("the retry returned %v; expected success or %v", symptom, ErrRefused)
+		intact := c.peers[0].getCopy(file.id)
+		c.peers[0].corruptChunk(file.id, 100)
+		c.peers[0].downlink.Store(0)
+		testutil.RequireNoError(t, attemptUpload(t.Context(), t, c.startGateway(t, withoutCache), file))
+		if !bytes.Equal(c.peers[0].getCopy(file.id), intact) {
+			t.Error("the retry was acknowledged with a damaged copy")
 		}
 	})
-	testutil.ExpectFailure(t, "an upload that outlasts its client's timeout continues only at the same gateway", symptom)
+}
+
+// At one gateway, the third attempt succeeds.
+func TestRetriesAtOtherGatewaysContinueUnfinishedCopies(t *testing.T) {
+	var symptom error
+	runSlowUpload(t, func(t *testing.T, c *mockCluster, _ *Gateway, file testFile) {
+		for range 2 {
+			if symptom = attemptUpload(t.Context(), t, c.startGateway(t, withoutCache), file); symptom != nil && !errors.Is(symptom, ErrRefused) {
+				t.Fatalf("the retry returned %v; expected success or %v", symptom, ErrRefused)
+			}
+		}
+	})
+	testutil.ExpectFailure(t, "a retry at another gateway writes unfinished copies again", symptom)
 }

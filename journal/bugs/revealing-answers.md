@@ -12,7 +12,7 @@
 **What remains.** The duration still tells, and so does a failure that only one of the two paths has, such as a known file whose holders are all offline. Hiding
 those would need a second copy of the content for each credential, which the copy limit forbids, or decoy writes on volunteers' links.
 
-**Why the refusal has no fix.** `TestRefusalForOfflineHoldersDoesNotRevealContent` has a file whose every slot is on a recently departed peer, in a cluster that accepts new files.
+**Why the refusal has no fix.** `TestWriterCannotTellStoredContentFromNewContent`, an expected failure, has a file whose every slot is on a recently departed peer, in a cluster that accepts new files.
 To reveal nothing, an upload of that content must get the answer that new content gets. These are all the ways to make them equal:
 
 | Answer to both | How | It breaks |

@@ -27,6 +27,7 @@ type uploadService struct {
 	growSemaphore chan struct{}
 	// replacements merges the evictions that uploads of one file wait for.
 	replacements singleflight.Group
+	attemptTable attemptTable
 }
 
 // BeginUpload gives a file a generation in a volume, and returns holders that can meet the acknowledgement rule.
@@ -52,7 +53,7 @@ func (u *uploadService) BeginUpload(ctx context.Context, request *wire.BeginUplo
 			return nil, u.replaceRefusedGeneration(ctx, request, file, err)
 		}
 	}
-	return plan.encode(file), nil
+	return plan.encode(file, u.recordAttempt(request, file)), nil
 }
 
 // planIntent chooses the targets of a file's generation.

@@ -36,10 +36,10 @@ func (p *uploadPlan) isComplete() bool {
 	return p.getSpread().covers(groupSpread) && p.vacancyCount <= 0
 }
 
-func (p *uploadPlan) encode(file *catalogpb.FileRecord) *wire.BeginUploadResponse {
+func (p *uploadPlan) encode(file *catalogpb.FileRecord, isRetry bool) *wire.BeginUploadResponse {
 	return &wire.BeginUploadResponse{
 		VolumeId: file.VolumeId, Generation: file.Generation, Known: file.State == catalogpb.FileRecord_STATE_COMMITTED,
-		Targets: p.targets,
+		Targets: p.targets, IsRetry: isRetry,
 	}
 }
 

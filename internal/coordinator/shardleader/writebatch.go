@@ -85,7 +85,7 @@ func (u *uploadService) prepareWrite(write *wire.ShardWrite) (preparedWrite, err
 		}
 		return u.prepareIntent(write.BeginUpload, func(file *catalogpb.FileRecord) *wire.ShardWriteResult {
 			if plan := u.planIntent(file, write.BeginUpload.FailedPeerIds); plan.isComplete() {
-				return &wire.ShardWriteResult{BeginUpload: plan.encode(file)}
+				return &wire.ShardWriteResult{BeginUpload: plan.encode(file, u.recordAttempt(write.BeginUpload, file))}
 			}
 			return &wire.ShardWriteResult{}
 		})

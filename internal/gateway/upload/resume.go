@@ -27,11 +27,15 @@ type sessionKey struct {
 }
 
 func newSessionKey(ctx context.Context, id crypt.FileID, upload *Upload) sessionKey {
-	key := sessionKey{id: id, foundGeneration: upload.FoundGeneration}
+	return sessionKey{id: id, accessKey: getAccessKey(ctx), foundGeneration: upload.FoundGeneration}
+}
+
+// getAccessKey returns "" for the gateway's own work.
+func getAccessKey(ctx context.Context) string {
 	if actor := auth.GetActor(ctx); actor != nil {
-		key.accessKey = actor.AccessKey
+		return actor.AccessKey
 	}
-	return key
+	return ""
 }
 
 // detachedSession has no client, and so commits nothing.

@@ -112,11 +112,11 @@ type uploadSession struct {
 	// isPart is of the current request. The body may be an earlier one's.
 	isPart bool
 
-	// volumeID, file and isKnown are set by the first BeginUpload.
-	isKnown  bool
-	volumeID uint64
-	file     *wire.FileEntry
-	targets  []*uploadTarget
+	// volumeID, file, isKnown and isRetry are set by the first BeginUpload.
+	isKnown, isRetry bool
+	volumeID         uint64
+	file             *wire.FileEntry
+	targets          []*uploadTarget
 	// hasMetRule is set before the commit, which a later attempt must not share.
 	hasMetRule bool
 	// failedPeerIDs lists the targets that the leader was told to replace.
@@ -256,10 +256,14 @@ func (s *uploadSession) submitUnlessSilent(ctx context.Context, submit func() (*
 }
 
 func (s *uploadSession) newIntentRequest(ctx context.Context) *wire.BeginUploadRequest {
-	return &wire.BeginUploadRequest{
+	request := &wire.BeginUploadRequest{
 		Shard: s.shard.Index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
 		LatePeerIds: s.uploader.config.Health.ListLatePeers(time.Now()), RequestKey: s.requestKey, SilentSinceMs: s.getSilenceStartMs(ctx),
 	}
+	if s.size > maxSharedFileBytes {
+		request.AccessKey = new(getAccessKey(ctx))
+	}
+	return request
 }
 
 // beginUpload commits the intent in a batch, and starts the first targets.
@@ -312,7 +316,7 @@ func (s *uploadSession) startNewTargets(answer *wire.BeginUploadResponse) error 
 
 func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 	if s.file == nil {
-		s.isKnown = answer.Known
+		s.isKnown, s.isRetry = answer.Known, answer.IsRetry
 		sealedSize := crypt.ComputeSealedSize(s.size)
 		s.volumeID, s.file = answer.VolumeId, &wire.FileEntry{FileId: s.id[:], Generation: answer.Generation, SealedSize: sealedSize}
 	} else if answer.VolumeId != s.volumeID || answer.Generation != s.file.Generation {

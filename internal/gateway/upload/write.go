@@ -90,6 +90,10 @@ func (s *uploadSession) establishCopy(ctx context.Context, target *uploadTarget)
 	case s.sealer == nil:
 		return s.compareCopy(ctx, target)
 	case !target.hasCopy && !s.isKnown:
+		// The earlier attempt's writes may have finished at another gateway.
+		if s.isRetry && s.verifyCopy(ctx, target) == nil {
+			return nil
+		}
 		challenge := s.drawChallenge()
 		digest, err := s.writeCopy(ctx, target, challenge)
 		if err != nil {

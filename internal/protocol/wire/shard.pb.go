@@ -449,6 +449,8 @@ type BeginUploadRequest struct {
 	RequestKey []byte `protobuf:"bytes,21,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// As in CommitUploadRequest. A batch answers a refused upload with CommitUploadResponse.is_deleted_in_silence.
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
+	// Set for an upload whose writes may outlast its client.
+	AccessKey     *string `protobuf:"bytes,700,opt,name=access_key,json=accessKey,proto3,oneof" json:"access_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,10 +541,19 @@ func (x *BeginUploadRequest) GetSilentSinceMs() int64 {
 	return 0
 }
 
+func (x *BeginUploadRequest) GetAccessKey() string {
+	if x != nil && x.AccessKey != nil {
+		return *x.AccessKey
+	}
+	return ""
+}
+
 type BeginUploadResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId   uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An earlier intent for this pending generation had the same access_key, so the targets may have copies already.
+	IsRetry    bool   `protobuf:"varint,700,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	VolumeId   uint64 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// True when the content is already committed.
 	Known bool `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
 	// The confirmed targets must span three groups.
@@ -579,6 +590,13 @@ func (x *BeginUploadResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BeginUploadResponse.ProtoReflect.Descriptor instead.
 func (*BeginUploadResponse) Descriptor() ([]byte, []int) {
 	return file_wire_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BeginUploadResponse) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
 }
 
 func (x *BeginUploadResponse) GetVolumeId() uint64 {
@@ -1767,7 +1785,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xa6\x02\n" +
+	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xda\x02\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
@@ -1778,8 +1796,12 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x11requires_capacity\x18\x14 \x01(\bR\x10requiresCapacity\x12\x1f\n" +
 	"\vrequest_key\x18\x15 \x01(\fR\n" +
 	"requestKey\x12&\n" +
-	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\"\xab\x01\n" +
-	"\x13BeginUploadResponse\x12\x1b\n" +
+	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12#\n" +
+	"\n" +
+	"access_key\x18\xbc\x05 \x01(\tH\x00R\taccessKey\x88\x01\x01B\r\n" +
+	"\v_access_key\"\xc7\x01\n" +
+	"\x13BeginUploadResponse\x12\x1a\n" +
+	"\bis_retry\x18\xbc\x05 \x01(\bR\aisRetry\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
@@ -1967,6 +1989,7 @@ func file_wire_shard_proto_init() {
 	}
 	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
+	file_wire_shard_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
