@@ -233,7 +233,7 @@ func TestNamesSweepFencesStalledGatewayAndExpiresUploads(t *testing.T) {
 	mustSucceed(c.applyName(wire.GetFileShard(fileID, c.Options.Settings.ShardCount), &wire.NameCommand{
 		Command: &wire.NameCommand_AddReference{AddReference: &wire.FileReference{FileId: fileID[:], Reference: object.Reference}},
 	}))(t)
-	c.Require(store.Delete(ctx, names.Name{Bucket: *s3Bucket, Key: "source"}, nil))
+	c.putObject("source", "text/plain", []byte("kept")) // A delete would abort the reference before the sweep.
 	c.Require(store.Sweep(ctx, time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
 	c.waitForFileCount(3)
 	c.Require(store.Sweep(ctx, time.Now(), time.Now()))

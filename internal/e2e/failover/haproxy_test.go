@@ -31,7 +31,7 @@ func TestMain(m *testing.M) { clustertest.Main(m, TestReadsWithoutCoordinatorsAs
 // balancer is a running HAProxy with the shipped configuration.
 type balancer struct {
 	apiURL, s3URL, plainS3Address string
-	// client trusts the balancer's certificate, and uses HTTP/2.
+	// client trusts the balancer's certificate, and offers HTTP/2.
 	client *http.Client
 }
 
@@ -134,6 +134,55 @@ func TestHAProxySendsRetriesOfUploadToOneGatewayAndSpreadsOthers(t *testing.T) {
 	waitForServerCount(3, "GET", func(int) int { return 0 })
 	waitForServerCount(3, "PUT", func(index int) int { return 1 + index })
 	waitForServerCount(1, "PUT", func(int) int { return 1000 })
+}
+
+func TestHAProxyMovesRefusedUploadAndPassesManyHeaderFields(t *testing.T) {
+	t.Parallel()
+	const fieldCount = 256
+	c := &clustertest.Cluster{T: t}
+	var urls []string
+	var refusalCounts [3]atomic.Int64
+	for index := range refusalCounts {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPut {
+				refusalCounts[index].Add(1)
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			} else if request.URL.Path == "/object" {
+				for field := range fieldCount {
+					writer.Header().Set(fmt.Sprint("X-Amz-Meta-", field), "value")
+				}
+			}
+		}))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	b := startBalancer(c, urls, urls)
+	for _, url := range []string{b.apiURL, b.s3URL} {
+		for index := range refusalCounts {
+			refusalCounts[index].Store(0)
+		}
+		c.WaitUntil(func() error {
+			_, err := sendRequest(t.Context(), b.client, http.MethodPut, url+"/object", "", []byte("photo"))
+			for index := range refusalCounts {
+				if refusalCounts[index].Load() == 0 {
+					return fmt.Errorf("no attempt has reached server %d; the last returned %w", index, err)
+				}
+			}
+			return nil
+		})
+		c.WaitUntil(func() error {
+			_, err := sendRequest(t.Context(), b.client, http.MethodGet, url+"/object", "", nil)
+			return err
+		})
+	}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, b.s3URL, nil)
+	c.Require(err)
+	response, err := b.client.Do(request)
+	c.Require(err)
+	defer response.Body.Close()
+	if response.ProtoMajor != 1 {
+		t.Errorf("the S3 port uses %s; expected HTTP/1.1", response.Proto)
+	}
 }
 
 func TestHAProxyPassesDisconnectToGateway(t *testing.T) {
