@@ -75,7 +75,7 @@ func newBatchCommand(command *cobra.Command, extraFlags []batchFlag, action func
 		options.Log = command.ErrOrStderr()
 		batch := transfer.NewBatch(archive, options)
 		defer batch.Close()
-		return action(ctx, &batchRun{command, arguments, archive, options, batch})
+		return action(batch.WithOverloadRetry(ctx), &batchRun{command, arguments, archive, options, batch})
 	}, completers...)
 }
 

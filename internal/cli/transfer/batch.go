@@ -119,6 +119,7 @@ type Batch struct {
 	outageCount int
 	// overloadStartTime is that of the first refusal of a task that ran alone, since the last success. It is zero without one.
 	overloadStartTime time.Time
+	lastOverloadTime  time.Time
 	// remainingCount counts the listed tasks without a result, and isListing means that there may be more.
 	remainingCount int
 	isListing      bool
@@ -311,7 +312,7 @@ func (b *Batch) summarize(interruption error) (Summary, error) {
 
 // RunOne runs a single task with progress, and returns its own error.
 func (b *Batch) RunOne(ctx context.Context, task Task) (isUnchanged bool, err error) {
-	ctx = client.WithOverloadRetry(ctx, b.recordOverload)
+	ctx = b.WithOverloadRetry(ctx)
 	if task.Size < minBarBytes {
 		return task.Run(ctx, func(int64) {})
 	}

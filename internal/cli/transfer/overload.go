@@ -39,15 +39,23 @@ func (h *heldSlots) increaseWeight(ctx context.Context) bool {
 func (b *Batch) recordOverload() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.overloadStartTime.IsZero() {
+	// The success of a request outside a task is not recorded, so a long time without refusals ends an overload too.
+	if b.overloadStartTime.IsZero() || time.Since(b.lastOverloadTime) > overloadTimeout {
 		b.overloadStartTime = time.Now()
 	}
+	b.lastOverloadTime = time.Now()
 	return time.Since(b.overloadStartTime) < overloadTimeout
+}
+
+// WithOverloadRetry returns the context of a command's requests outside tasks, which are then retried like a task that runs alone.
+func (b *Batch) WithOverloadRetry(ctx context.Context) context.Context {
+	return client.WithOverloadRetry(ctx, b.recordOverload)
 }
 
 // runWithBackoff runs task, with fewer others beside it after each refusal, because the batch's own transfers may be the overload.
 func (b *Batch) runWithBackoff(ctx context.Context, task Task, held *heldSlots, onProgress func(int64)) (isUnchanged bool, err error) {
 	if b.isRepeatable {
+		ctx = client.WithOverloadRetry(ctx, nil)
 		for {
 			if isUnchanged, err = task.Run(ctx, onProgress); !isOverloaded(err) || !held.increaseWeight(ctx) {
 				return isUnchanged, err

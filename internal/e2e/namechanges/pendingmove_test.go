@@ -84,6 +84,34 @@ func TestPurgeAfterAbandonedMoveRemovesContent(t *testing.T) {
 	}
 }
 
+// The leader finishes a pending move within a second, which can hide the bug in one attempt.
+func TestPurgeFinishesEarlierMoveOfChain(t *testing.T) {
+	c := startCluster(t)
+	first, middle, last := names.Name{Bucket: bucket, Key: "first"}, names.Name{Bucket: bucket, Key: "middle"}, names.Name{Bucket: bucket, Key: "last"}
+	store := c.openStore(c.Client())
+	for _, purged := range [][]names.Name{{last}, {middle, last}, {last}, {middle, last}} {
+		c.putObject(first.Key, makeContent())
+		// The first move stalls between the delete of its source and its last step.
+		mover := c.interceptChange(wire.ChangeName_KIND_DELETE, func(deliver func() (link.Response, error)) (link.Response, error) {
+			response, deliveryErr := deliver()
+			_, err := store.Transfer(t.Context(), middle, last, moveOptions)
+			for _, name := range purged {
+				err = errors.Join(err, store.Purge(t.Context(), name))
+			}
+			if err != nil {
+				t.Errorf("the second move and the purges returned %v", err)
+			}
+			return response, deliveryErr
+		})
+		_, err := mover.Transfer(t.Context(), first, middle, moveOptions)
+		c.Require(err)
+		if page, err := store.ListVersions(t.Context(), bucket, names.VersionListOptions{Limit: 10}); err != nil || len(page.Entries) > 0 {
+			t.Errorf("after the purge of %v, the bucket retains %v, with the error %v; expected no version", purged, page.Entries, err)
+		}
+		c.Require(store.Purge(t.Context(), first))
+	}
+}
+
 // partitionedCluster reaches every group but one.
 type partitionedCluster struct {
 	gateway.Cluster

@@ -20,16 +20,13 @@ const (
 	maxPendingMoveAge = 10 * time.Minute
 )
 
-// finishMoves finishes the pending moves whose source is in shard. The fields of destination that are not empty select them.
+// finishMoves finishes the pending moves whose source is in shard.
 // Concurrent calls are harmless, and so is a move that is still in progress.
-func (s *Store) finishMoves(ctx context.Context, shard *shard, destination Name) error {
+func (s *Store) finishMoves(ctx context.Context, shard *shard) error {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentMoveCompletions)
 	err := scanRecords(ctx, shard, wire.MakeNameKey(wire.NameTable_NAME_TABLE_PENDING_MOVES), func(_ []byte, move *wire.PendingMove) error {
-		bucket, key := move.Destination.GetBucket(), move.Destination.GetKey()
-		if cmp.Or(destination.Bucket, bucket) == bucket && cmp.Or(destination.Key, key) == key {
-			calls.Go(func() error { return s.finishMove(ctx, shard, move) })
-		}
+		calls.Go(func() error { return s.finishMove(ctx, shard, move) })
 		return nil
 	})
 	return cmp.Or(calls.Wait(), err)
@@ -44,28 +41,34 @@ func (s *Store) finishMove(ctx context.Context, shard *shard, move *wire.Pending
 	return err
 }
 
-func (s *Store) finishMovesInAllShards(ctx context.Context, destination Name) error {
-	shards, err := s.listShards(ctx)
-	if err != nil || !s.hasCatalogVersion5() {
-		return err
-	}
-	return visitShards(ctx, shards, func(ctx context.Context, shard *shard) error { return s.finishMoves(ctx, shard, destination) })
-}
-
-// finishMovesBeforePurge finishes the moves to name, whose sources would otherwise stay retained for lack of a destination. The purge
-// must not proceed after an error. One pass over all shards serves the purges of all names that were maxPendingMoveAge old at its start.
+// finishMovesBeforePurge finishes all pending moves, because any of them may lead to name through later moves, and its source would
+// then stay retained for lack of a destination. The purge must not proceed after an error. One pass over all shards serves the purges of all
+// names that were maxPendingMoveAge old at its start.
 func (s *Store) finishMovesBeforePurge(ctx context.Context, shard *shard, name Name) error {
-	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
-	if err != nil || len(latest.GetReference()) != wire.ReferenceSize {
+	if !s.hasCatalogVersion5() {
+		return nil
+	}
+	writtenMs, err := s.findLatestWrite(ctx, shard, name)
+	if err != nil || writtenMs == 0 || writtenMs+maxPendingMoveAge.Milliseconds() < s.movesFinishedMs.Load() {
 		return err
 	}
-	switch endMs, nowMs := wire.GetReferenceTime(latest.Reference)+maxPendingMoveAge.Milliseconds(), time.Now().UnixMilli(); {
-	case endMs >= nowMs:
-		return s.finishMovesInAllShards(ctx, name)
-	case endMs >= s.movesFinishedMs.Load():
-		if err = s.finishMovesInAllShards(ctx, Name{}); err == nil {
-			s.movesFinishedMs.Store(nowMs)
-		}
+	startMs := time.Now().UnixMilli()
+	if err = visitShards(ctx, *s.shards.Load(), s.finishMoves); err == nil {
+		s.movesFinishedMs.Store(startMs)
 	}
 	return err
+}
+
+// findLatestWrite returns the Unix time of the latest write among a name's object, versions and history records, or zero.
+func (s *Store) findLatestWrite(ctx context.Context, shard *shard, name Name) (timeMs int64, err error) {
+	latest, err := shard.readVersion(ctx, name, math.MaxUint64)
+	if len(latest.GetReference()) == wire.ReferenceSize {
+		timeMs = wire.GetReferenceTime(latest.Reference)
+	}
+	// An object is later than all history records.
+	if err != nil || latest != nil && latest.Retention == nil {
+		return timeMs, err
+	}
+	record, err := s.findHistory(ctx, shard, name, func(*Object) bool { return true })
+	return max(timeMs, record.GetRetention().GetEndedMs()), err
 }

@@ -124,7 +124,12 @@ func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) 
 	if err = cmp.Or(err, checkChangeAccess(ctx, change)); err != nil {
 		return false, err
 	}
-	if err := s.finishMovesBeforePurge(ctx, shard, name); err != nil {
+	// The removal of a delete marker ends no content.
+	version, err := shard.readVersion(ctx, name, versionID)
+	if err == nil && version.FindDeleteMarker(versionID) < 0 {
+		err = s.finishMovesBeforePurge(ctx, shard, name)
+	}
+	if err != nil {
 		return false, err
 	}
 	release, err := s.holdLatestVersion(ctx, shard, name, versionID)

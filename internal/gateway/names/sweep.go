@@ -69,7 +69,7 @@ func (s *Store) releaseOnDemand(shard *shard) {
 func (s *Store) RegisterHandlers(mux *link.Mux) {
 	wire.AdvanceTakedown.Handle(mux, s.serveTakedownStep)
 	s.handleShardTask(mux, wire.ReleaseReferences, s.serveRelease)
-	s.handleShardTask(mux, wire.FinishMoves, func(ctx context.Context, shard *shard) error { return s.finishMoves(ctx, shard, Name{}) })
+	s.handleShardTask(mux, wire.FinishMoves, s.finishMoves)
 	s.handleShardTask(mux, wire.SweepShard, func(ctx context.Context, shard *shard) error {
 		cutoffs, err := s.recordClock(ctx, shard)
 		if err == nil {
