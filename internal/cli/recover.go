@@ -84,6 +84,8 @@ func describeRecovery(report *operator.RecoveryReport) string {
 	}{
 		{report.ForgottenFiles, "lost files were removed from the catalog"},
 		{report.RemovedCopies, "unrecorded copies of deleted or recorded content were removed"},
+		{report.ReplacedFiles, "files were uploaded again, because peers that removed them in the lost time refuse a new copy"},
+		{report.PurgedNames, "former names of moved objects were removed, because their content was deleted in the lost time"},
 		{report.AwaitedPeers, "known peers may have more files; run recover again when they are online"},
 		{report.PeersFailed, "peers failed a listing, a read or a removal; run recover again"},
 		{report.UnconfirmedFiles, "files are on fewer than --min-copies online peers"},

@@ -25,6 +25,7 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	handleOnLeader(c, mux, wire.ClassifyCopies, (*shardleader.Leader).ClassifyCopies)
 	handleOnLeader(c, mux, wire.AdoptFiles, (*shardleader.Leader).AdoptFiles)
 	handleOnLeader(c, mux, wire.ForgetFiles, (*shardleader.Leader).ForgetFiles)
+	handleOnLeader(c, mux, wire.BeginReplacement, (*shardleader.Leader).BeginReplacement)
 	handleOnLeader(c, mux, wire.CheckShard, (*shardleader.Leader).CheckShard)
 	handleOnLeader(c, mux, wire.CheckFiles, (*shardleader.Leader).CheckFiles)
 	handleOnLeader(c, mux, wire.CheckReferences, (*shardleader.Leader).CheckReferences)

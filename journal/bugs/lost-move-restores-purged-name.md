@@ -2,13 +2,21 @@
 
 **Found by** a model tester, as a regression of [the undo](accepted-loss-loses-both-names.md). After a move and a purge, or a takedown and its lift, the former name returned. It answered 503, and `recover` and `fsck --names` failed until someone purged it.
 
-**Cause.** The undo checked only for a takedown in force.
+**Cause.** The undo checked only for a takedown in force. A purge may be known to no chosen history: the destination's shard is the old one, and the file's shard can be the same.
 
-**Fix.** It now skips every version that began before a takedown, as an undelete does. A purge may be known to no chosen history, so a check of the file's shard would miss it whenever that shard is the older one.
+**Fix.** The undo skips every version that began before a takedown, as an undelete does. For a purge, a move records the volume and generation to which it added the destination's reference.
+That generation can end only after the destination has, so its tombstones are evidence of a delete *after* the move. `recover --forget-lost` removes an undone name that has no file if three peers
+have such a tombstone, and no online peer has a copy. A generation from before an earlier loss is not recorded, because an upload can replace it.
 
-**A failed attempt.** `recover --forget-lost --finish` removed the undone names that had no file. A model tester showed that this lost 5 of 10 moved objects whose holders were only offline, because a file from the lost time has no record either. The removal is undone.
-A later fix needs positive evidence of the purge, such as a peer's tombstone.
+| Attempt | Result |
+| --- | --- |
+| `recover --forget-lost --finish` removed every undone name without a file. | A model tester lost 5 of 10 moved objects whose holders were only offline, because a file from the lost time has no record either. Undone. |
+| Any tombstone of the file ID, or the delete log of the file's shard | Not built. The content may have been deleted, uploaded again to peers that are now offline, and then moved. |
+| A purge also clears the source's history record. | Not built. Every purge would follow a chain of moves backward, and the source's shard can be from before the purge too. |
 
-**Tests.** `TestLostMoveIsNotUndoneAfterLiftedTakedown`, `TestRecoveryKeepsSourceOfLostMoveWhileItsHoldersAreOffline`, and the expected failure `TestLostMoveOfPurgedContentRestoresNoName`.
+**Tests.** `TestLostMoveOfPurgedContentRestoresNoName` and `TestLostMoveOfPurgedContentRestoresNoVersion` fail without the fix. The first now runs `recover` before it expects 404, because only the peers have the evidence.
+`TestRecoveryKeepsSourceOfLostMoveWhileItsHoldersAreOffline` and `TestRecoveryKeepsSourceOfLostMoveWhoseContentWasDeletedEarlier` keep the name. `TestLostMoveIsNotUndoneAfterLiftedTakedown` covers takedowns.
 
-**Cost.** None. The name of purged content stays listed, like any name whose purge is in the lost time.
+**Cost.** About 15 bytes in a move's commands and history record, and no further call. Three peers that forge tombstones, while every honest holder is offline, can have such a name removed. Its content stays, and its SHA-256 is logged.
+
+**What remains.** The name answers 503 until that run of `recover`. It has no evidence, and stays as a dangling name, if the move's copy was answered as a repetition, or after a second accepted loss, which includes the rerun of a partly committed one.

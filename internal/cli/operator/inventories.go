@@ -16,14 +16,13 @@ import (
 // peerConcurrency is the number of peers that are asked for their inventories at once, each for one shard at a time.
 const peerConcurrency = 512
 
-// findDifferingVolumes sets peersByVolume, and returns the number of volumes that the peers have.
-func (r *recovery) findDifferingVolumes(ctx context.Context, peerIDs []uint64) (volumeCount int, err error) {
+// findDifferingVolumes sets peersByVolume and allPeersByVolume.
+func (r *recovery) findDifferingVolumes(ctx context.Context, peerIDs []uint64) error {
 	var finishedCount atomic.Int64
 	defer syncutil.StartPeriodic(progressInterval, func() {
 		r.logger.Info("comparing inventories", "finished_peers", finishedCount.Load(), "peers", len(peerIDs))
 	})()
-	allIDs := map[uint64]struct{}{}
-	err = visitConcurrently(ctx, uint32(len(peerIDs)), peerConcurrency, func(ctx context.Context, index uint32) error {
+	return visitConcurrently(ctx, uint32(len(peerIDs)), peerConcurrency, func(ctx context.Context, index uint32) error {
 		defer finishedCount.Add(1)
 		peerID := peerIDs[index]
 		response, err := wire.ListVolumes.Call(ctx, r.getPeer(peerID), &wire.Empty{})
@@ -34,7 +33,7 @@ func (r *recovery) findDifferingVolumes(ctx context.Context, peerIDs []uint64) (
 		differingIDs, err := r.compareInventories(ctx, peerID, response.VolumeIds)
 		r.updateState(func() {
 			for _, volumeID := range response.VolumeIds {
-				allIDs[volumeID] = struct{}{}
+				r.allPeersByVolume[volumeID] = append(r.allPeersByVolume[volumeID], peerID)
 			}
 			for _, volumeID := range differingIDs {
 				r.peersByVolume[volumeID] = append(r.peersByVolume[volumeID], peerID)
@@ -42,7 +41,6 @@ func (r *recovery) findDifferingVolumes(ctx context.Context, peerIDs []uint64) (
 		})
 		return err
 	})
-	return len(allIDs), err
 }
 
 // compareInventories returns volumeIDs without the volumes in which a peer's complete inventory has only copies that are on record for it.

@@ -31,8 +31,11 @@ const (
 // nameCheck is one run of CheckNames.
 type nameCheck struct {
 	*Session
-	directory    *wire.Directory
+	directory *wire.Directory
+	// shouldRepair adds the missing references.
 	shouldRepair bool
+	// resolveDanglingName, if not nil, gets each name without a file. One that it has removed is not reported.
+	resolveDanglingName func(ctx context.Context, nameShard uint32, key []byte, entry *wire.FileReference) (isRemoved bool, err error)
 	// scannedCount counts the names of the current scan.
 	scannedCount atomic.Int64
 
@@ -40,14 +43,15 @@ type nameCheck struct {
 	report NameReport
 }
 
-// CheckNames finds the objects, retained versions and uploaded parts whose reference is missing. With shouldRepair, it adds
-// those references. It sets the Names of findings.
-func (s *Session) CheckNames(ctx context.Context, shouldRepair bool, findings []Finding) (NameReport, error) {
-	directory, err := s.GetDirectory(ctx)
-	if err != nil {
+// CheckNames finds the objects, retained versions and uploaded parts whose reference is missing. It sets the Names of findings.
+func (s *Session) CheckNames(ctx context.Context, findings []Finding) (NameReport, error) {
+	return (&nameCheck{Session: s}).run(ctx, findings)
+}
+
+func (c *nameCheck) run(ctx context.Context, findings []Finding) (_ NameReport, err error) {
+	if c.directory, err = c.GetDirectory(ctx); err != nil {
 		return NameReport{}, err
 	}
-	c := &nameCheck{Session: s, directory: directory, shouldRepair: shouldRepair}
 	classes, err := c.findDifferingClasses(ctx, findings)
 	if err == nil && !classes.IsEmpty() {
 		err = c.scanReferences(ctx, "looking up references", &wire.ScanReferencesRequest{SelectedClasses: []byte(classes)}, c.checkPage)
@@ -150,9 +154,7 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 				// A completion after the backup deleted it. No object lacks it, and the sweep aborts its upload.
 				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(key))
 			case !missing.HasFile:
-				c.mutex.Lock()
-				addDanglingName(&c.report, key)
-				c.mutex.Unlock()
+				err = c.handleDanglingName(ctx, nameShard, key, entry)
 			default:
 				err = c.addUnreferencedName(ctx, shard, entry)
 			}
@@ -161,6 +163,18 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 			}
 		}
 	}
+	return nil
+}
+
+func (c *nameCheck) handleDanglingName(ctx context.Context, nameShard uint32, key []byte, entry *wire.FileReference) error {
+	if c.resolveDanglingName != nil {
+		if isRemoved, err := c.resolveDanglingName(ctx, nameShard, key, entry); isRemoved || err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	addDanglingName(&c.report, key)
 	return nil
 }
 

@@ -60,8 +60,8 @@ func (s *Session) waitForPeers(ctx context.Context, view *presence.View, timeout
 }
 
 // listClaims returns one claim for each file that a peer has in a volume. It includes damaged copies, because a read error can pass.
-// It ignores tombstones, which any peer can forge.
-func listClaims(ctx context.Context, peer link.Caller, volumeID uint64) (claims map[crypt.FileID]claim, isIncomplete bool, err error) {
+// It passes the tombstones of deletes, which any peer can forge, to visitTombstone unless that is nil.
+func listClaims(ctx context.Context, peer link.Caller, volumeID uint64, visitTombstone func(*wire.FileEntry)) (claims map[crypt.FileID]claim, isIncomplete bool, err error) {
 	request, claims := &wire.ListFilesRequest{VolumeId: volumeID, IncludesDamaged: true}, map[crypt.FileID]claim{}
 	for range maxListedPages {
 		page, err := wire.ListFiles.Call(ctx, peer, request)
@@ -77,6 +77,9 @@ func listClaims(ctx context.Context, peer link.Caller, volumeID uint64) (claims 
 				return nil, false, fmt.Errorf("generation is %d; expected 1 to %d", entry.Generation, uint64(seqset.MaxValue-1))
 			}
 			claims[fileID] = claim{entry.Generation, fileID, entry.SealedSize}
+		}
+		for index := 0; index < len(page.RemovedFiles) && visitTombstone != nil; index++ {
+			visitTombstone(page.RemovedFiles[index])
 		}
 		if len(claims) > maxListedFiles {
 			break

@@ -54,6 +54,10 @@ type RecoveryReport struct {
 	ForgottenFiles int64 `json:"forgotten_files"`
 	// RemovedCopies were unrecorded, and of content that is deleted, or verified under its recorded generation.
 	RemovedCopies int64 `json:"removed_copies"`
+	// ReplacedFiles were uploaded under a new generation, because too many peers have tombstones of the recorded one.
+	ReplacedFiles int64 `json:"replaced_files"`
+	// PurgedNames are the sources of lost moves that were removed, because their content was deleted after the move.
+	PurgedNames int64 `json:"purged_names"`
 	// AwaitedPeers are known to the catalog, and no run has recorded all their files.
 	AwaitedPeers int64 `json:"awaited_peers"`
 	// IsFinished reports that the recovery has ended, in this run or an earlier one.
@@ -94,9 +98,12 @@ type recovery struct {
 	view       *presence.View
 	// peersByVolume has the peers whose inventories differ from the catalog. It is complete before the first volume is listed.
 	peersByVolume map[uint64][]uint64
+	// allPeersByVolume has every online peer with a copy or a tombstone in the volume.
+	allPeersByVolume map[uint64][]uint64
 
 	mutex    sync.Mutex
 	outcomes map[uint64]peerOutcome
+	listings map[uint64]func() *volumeListing
 	report   RecoveryReport
 }
 
@@ -116,7 +123,7 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	}
 	r := &recovery{
 		Session: s, RecoveryOptions: options, shardCount: directory.Settings.ShardCount, floor: int(directory.Settings.Floor), view: presence.NewView(s.pool, nil),
-		peersByVolume: map[uint64][]uint64{}, outcomes: map[uint64]peerOutcome{},
+		peersByVolume: map[uint64][]uint64{}, allPeersByVolume: map[uint64][]uint64{}, outcomes: map[uint64]peerOutcome{},
 	}
 	defer r.view.Close()
 	peerIDs, err := s.waitForPeers(ctx, r.view, s.timeout, s.client.GetDirectory)
@@ -127,7 +134,10 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 		err = r.recoverFiles(ctx, peerIDs)
 	}
 	if err == nil {
-		r.report.NameReport, err = s.CheckNames(ctx, true, nil)
+		err = r.replaceRefusedFiles(ctx, len(peerIDs))
+	}
+	if err == nil {
+		r.report.NameReport, err = (&nameCheck{Session: s, shouldRepair: true, resolveDanglingName: r.removePurgedName}).run(ctx, nil)
 	}
 	if err == nil {
 		err = r.recordProgress(ctx, statuses, peerIDs)
@@ -156,10 +166,11 @@ func (s *Session) listRecoveryStatuses(ctx context.Context, shardCount uint32) (
 // recoverFiles first adopts the files that many peers agree on. A copy does not authenticate its volume or generation,
 // so a few peers must not decide them by being listed first.
 func (r *recovery) recoverFiles(ctx context.Context, peerIDs []uint64) error {
-	volumeCount, err := r.findDifferingVolumes(ctx, peerIDs)
+	err := r.findDifferingVolumes(ctx, peerIDs)
 	if err != nil {
 		return err
 	}
+	volumeCount := len(r.allPeersByVolume)
 	r.report.PeersListed, r.report.Volumes = int64(len(peerIDs)), int64(volumeCount)
 	r.logger.Info("peers listed", "peers", len(peerIDs), "volumes", volumeCount, "differing_volumes", len(r.peersByVolume))
 	var remainingIDs []uint64
@@ -227,7 +238,7 @@ func (r *recovery) listFiles(ctx context.Context, volumeID uint64) []*wire.Found
 			continue
 		}
 		start := time.Now()
-		claims, isIncomplete, err := listClaims(ctx, r.getPeer(peerID), volumeID)
+		claims, isIncomplete, err := listClaims(ctx, r.getPeer(peerID), volumeID, nil)
 		if isIncomplete {
 			r.recordPeerFailure(peerID, fmt.Errorf("it is repeating a failed read in volume %016x", volumeID))
 		} else if err != nil {

@@ -38,7 +38,7 @@ func (s *Session) RunCheck(ctx context.Context, options client.CheckOptions) (*C
 		return nil, err
 	}
 	if report.Verification = verification; options.ChecksNames {
-		report.NameReport, err = s.CheckNames(ctx, false, report.Findings)
+		report.NameReport, err = s.CheckNames(ctx, report.Findings)
 	}
 	return report, err
 }

@@ -85,7 +85,7 @@ func sampleFiles(ctx context.Context, peer link.Caller) (files []sampledFile, er
 	volumeIDs := volumes.VolumeIds
 	rand.Shuffle(len(volumeIDs), reflect.Swapper(volumeIDs))
 	for _, volumeID := range volumeIDs[:min(len(volumeIDs), maxSampledVolumes)] {
-		claims, _, err := listClaims(ctx, peer, volumeID)
+		claims, _, err := listClaims(ctx, peer, volumeID, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -88,6 +88,7 @@ func (t *shardTransaction) acceptLoss(command *catalogpb.AcceptLoss) Result {
 		return reject(link.CodeInvalid, "%v", err)
 	}
 	t.meta.TrustedBallot = command.Ballot
+	t.forgetUndoneMoves()
 	t.recordLoss(now)
 	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
 	t.fail(err)

@@ -3,6 +3,9 @@ package catalog
 // An accepted loss can take the shards from different times. A move is lost if its source's shard has its delete, and its
 // destination's shard lacks its copy. The source then gets its object back, as if the whole move were in the lost time.
 // If its key has changed since, the object becomes a retained version.
+//
+// The lost time may also have purged the destination. No history need know that, so each such name gets a record of the generation
+// that its content had at the move, whose tombstones holdfast recover looks for.
 
 import (
 	"cmp"
@@ -136,6 +139,7 @@ func ScanSupersededMoves(state *pebble.DB, shardCount int, visit MoveVisitor) er
 // holdfast recover adds to their files, which are pinned.
 func UndoLostMoves(batch *pebble.Batch, ids LastVersionIDs, restoreTime time.Time) error {
 	t := openRestoreTransaction(batch)
+	t.forgetUndoneMoves()
 	// The versions come first, because they need a delete marker while their key has no object.
 	t.scanMoves(skipMove, func(source *wire.FileName, moved *wire.ObjectRecord, destination *wire.VersionName) {
 		if ids.IsLost(destination) && t.readObject(wire.MakeVersionKey(source.Bucket, source.Key, moved.VersionId)) == nil {
@@ -161,6 +165,12 @@ func (t *shardTransaction) restoreMovedObject(name *wire.FileName, moved *wire.O
 	object.Reference = wire.MakeUndoReference(t.meta.Shard, now, version)
 	t.remove(makeDeletedKey(name.Bucket, name.Key))
 	t.replaceObject(name, nil, object, now.UnixMilli())
+	if pending := t.readPendingMove(moved.Reference); pending != nil {
+		t.recordUndoneMove(moved.Reference, pending.Consumption.MovedGeneration)
+		t.recordUndoneMove(object.Reference, pending.Consumption.MovedGeneration)
+	} else {
+		t.recordUndoneMove(object.Reference, moved.Retention.MovedGeneration)
+	}
 	// A later loss must not undo the move again.
 	if historyID := moved.Retention.HistoryId; historyID != 0 {
 		moved.Retention.Successor = version
@@ -179,6 +189,7 @@ func (t *shardTransaction) retainMovedObject(name *wire.FileName, record *wire.O
 	version.Retention = &wire.VersionRetention{EndedMs: retention.EndedMs, IsDeleted: retention.IsDeleted, RetentionMs: retention.RetentionMs, DeleteMarkers: markers}
 	t.addVersion(name.Bucket, name.Key, version)
 	t.write(makeIDKey(prefixNamed, version.Reference), &wire.Empty{})
+	t.recordUndoneMove(version.Reference, retention.MovedGeneration)
 	t.remove(wire.MakeHistoryKey(name.Bucket, name.Key, retention.HistoryId))
 	t.unlistHistory(name.Bucket, name.Key, func(listed *wire.ObjectRecord) bool { return listed.Retention.HistoryId == retention.HistoryId })
 }
@@ -194,4 +205,27 @@ func (t *shardTransaction) takeDeleteMarkers(bucket, key string, versionID uint6
 		t.setDeleteMarkers(bucket, key, earlier, markers)
 	}
 	return taken
+}
+
+// describeFinalGeneration implements wire.NameResult.ReferencedGeneration for a committed file.
+func (t *shardTransaction) describeFinalGeneration(file *catalogpb.FileRecord) *wire.FileGeneration {
+	if volume := t.getVolume(file.VolumeId); volume == nil || ListRestoredFiles(t.meta, volume).Contains(file.Generation) {
+		return nil
+	}
+	return &wire.FileGeneration{VolumeId: file.VolumeId, Generation: file.Generation}
+}
+
+// recordUndoneMove does nothing if generation is nil.
+func (t *shardTransaction) recordUndoneMove(reference []byte, generation *wire.FileGeneration) {
+	if generation != nil {
+		t.write(wire.MakeUndoneMoveKey(reference), generation)
+	}
+}
+
+// forgetUndoneMoves precedes a further loss, whose lost time may have replaced the generations on record.
+func (t *shardTransaction) forgetUndoneMoves() {
+	if t.hasCatalogVersion5() {
+		prefix := wire.MakeUndoneMoveKey(nil)
+		t.fail(t.batch.DeleteRange(prefix, wire.ComputePrefixEnd(prefix), nil))
+	}
 }

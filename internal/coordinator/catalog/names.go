@@ -60,6 +60,7 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		default:
 			t.addReference(fileID, file, reference)
 			t.write(makeFileKey(fileID), file)
+			result.ReferencedGeneration = t.describeFinalGeneration(file)
 		}
 	case *wire.NameCommand_AbortReferences:
 		result.References = t.abortReferences(command.AbortReferences)

@@ -95,7 +95,7 @@ func (t *shardTransaction) consumeVersion(name *wire.VersionName, command *wire.
 	}
 	var record *wire.ObjectRecord
 	if command.Successor != nil {
-		version.Retention.KeepsOrder = command.KeepsOrder
+		version.Retention.KeepsOrder, version.Retention.MovedGeneration = command.KeepsOrder, command.MovedGeneration
 		record = t.writeHistory(name, version, command.Successor)
 	}
 	if t.endVersion(name, version, result); staysListed && record != nil {

@@ -1,15 +1,14 @@
 package shardleader
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -109,16 +108,31 @@ func TestUnrecordedCopyOutlastsIncompleteInventory(t *testing.T) {
 	})
 }
 
-func TestRepairRestoresCopiesOnOnlyPeersThatHaveTombstones(t *testing.T) {
-	var symptom error
+func TestFileThatAllOtherPeersRefuseGetsReplacement(t *testing.T) {
 	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		file := s.uploadFiles(2, smallFileSize)[0]
+		request := &wire.BeginReplacementRequest{VolumeId: file.volumeID, File: &wire.FileEntry{FileId: file.id, Generation: file.generation}}
+		if _, err := s.leader.Load().BeginReplacement(s.t.Context(), request); link.GetCode(err) != link.CodeConflict {
+			s.t.Fatalf("BeginReplacement before the loss returned %v; expected a conflict", err)
+		}
 		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, 2, 3)
 		s.acceptLoss(s.saveShard())
-		time.Sleep(2 * policyDay)
-		if s.requireReadable(1, file); len(s.listReadableCopies(file)) < 3 {
-			symptom = fmt.Errorf("after two days the file is on peers %v; expected all 3", s.listReadableCopies(file))
+		time.Sleep(time.Minute)
+		// The first replacement is abandoned, as by an interrupted recover.
+		for _, uploadDelay := range []time.Duration{policyDay, 0} {
+			_, err := s.leader.Load().BeginReplacement(s.t.Context(), request)
+			s.require(err)
+			time.Sleep(uploadDelay)
+			s.requireReadable(1, file)
 		}
+		response, err := s.leader.Load().BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize})
+		s.require(err)
+		file.volumeID, file.generation, file.placements = response.VolumeId, response.Generation, nil
+		for _, target := range response.Targets {
+			s.withLock(func() { s.appendFile(target.PeerId, file.volumeID, target.Placement, file.generation, false) })
+			file.placements = append(file.placements, target.Placement)
+		}
+		s.require(s.commitFile(file))
+		s.requireReadable(3, file)
 	})
-	testutil.ExpectFailure(t, "peers that removed a file in the lost time refuse a new copy of it", symptom)
 }

@@ -50,25 +50,47 @@ func (u *uploadService) expireRestoredSlots(ctx context.Context, fileID []byte) 
 // loss has undone its delete. So a generation from before the loss gets a replacement, and the result makes the upload start again.
 // No peer's claim is needed: the file keeps its generation until the replacement is acknowledged.
 func (u *uploadService) replaceRefusedGeneration(ctx context.Context, request *wire.BeginUploadRequest, file *catalogpb.FileRecord, cause error) error {
-	if link.GetCode(cause) != link.CodeUnavailable || len(request.FailedPeerIds) == 0 || file.State != catalogpb.FileRecord_STATE_COMMITTED ||
-		!catalog.ListRestoredFiles(u.Shard.GetMeta(), u.getVolume(file.VolumeId)).Contains(file.Generation) {
+	if link.GetCode(cause) != link.CodeUnavailable || len(request.FailedPeerIds) == 0 {
 		return cause
 	}
-	refused, result := &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}, cause
+	if err := u.beginReplacement(ctx, request, file); err != nil {
+		u.Logger.Debug("a refused generation was not replaced", "error", err)
+		return cause
+	}
+	return newDeadGenerationError(file.VolumeId, file.Generation)
+}
+
+// BeginReplacement serves holdfast recover, which then uploads a file that too many peers refuse.
+func (u *uploadService) BeginReplacement(ctx context.Context, request *wire.BeginReplacementRequest) (*wire.Empty, error) {
+	u.term.waitForTerm()
+	fileID, generation := request.File.GetFileId(), request.File.GetGeneration()
+	file, err := u.readFile(fileID)
+	if err != nil {
+		return nil, err
+	}
+	if file.VolumeId != request.VolumeId || file.Generation != generation {
+		return nil, link.Errorf(link.CodeConflict, "generation %d of volume %016x is not that of file %x", generation, request.VolumeId, fileID)
+	}
+	return &wire.Empty{}, u.beginReplacement(ctx, &wire.BeginUploadRequest{Shard: request.Shard, FileId: fileID, SealedSize: file.SealedSize}, file)
+}
+
+// beginReplacement returns nil if file has a pending replacement afterwards.
+func (u *uploadService) beginReplacement(ctx context.Context, request *wire.BeginUploadRequest, file *catalogpb.FileRecord) error {
+	if file.State != catalogpb.FileRecord_STATE_COMMITTED || !catalog.ListRestoredFiles(u.Shard.GetMeta(), u.getVolume(file.VolumeId)).Contains(file.Generation) {
+		return link.Errorf(link.CodeConflict, "file %x has no committed generation from before an accepted loss", request.FileId)
+	}
+	refused := &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}
 	write, err := u.prepareGeneration(request, file, refused, func(next *catalogpb.FileRecord) (*wire.ShardWriteResult, error) {
-		if next.VolumeId != file.VolumeId {
-			u.planIntent(next, nil) // It starts the generation's timeout.
-			result = newDeadGenerationError(file.VolumeId, file.Generation)
+		if next.VolumeId == file.VolumeId {
+			return nil, link.Errorf(link.CodeConflict, "file %x got no new generation in another volume; its offline holders may fill the copy limit", request.FileId)
 		}
+		u.planIntent(next, nil) // It starts the generation's timeout.
 		return nil, nil
 	})
-	if err == nil {
-		err = u.executeWrite(ctx, write)
-	}
 	if err != nil {
-		u.Logger.Debug("a refused generation was not replaced", "error", err)
+		return err
 	}
-	return result
+	return u.executeWrite(ctx, write)
 }
 
 // expireLostHolders expires the holders that have been absent since an accepted loss, of those of files that have an excess. The lost

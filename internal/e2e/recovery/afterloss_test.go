@@ -148,6 +148,34 @@ func TestFileWhoseDeleteWasLostCanBeUploadedToFormerHolders(t *testing.T) {
 	c.WaitForDiskCopies(file, 0)
 }
 
+// Every peer but the remaining holders has removed the file in the lost time. The first case's backup has the file.
+func TestRecoverRestoresCopiesOnOnlyPeersThatHaveTombstones(t *testing.T) {
+	for name, holderCount := range map[string]int{"recorded": 1, "forgotten": 1, "recorded in three groups": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, func(options *localcluster.Options) { options.Settings.Floor = 5 })
+			backupPath := c.TakeBackup()
+			file, holders := c.uploadNewFile()
+			if c.uploadNewFile(); name != "forgotten" {
+				backupPath = c.TakeBackup()
+			}
+			c.ApplyToNodes(c.KillNode, holders[:holderCount]...)
+			c.deleteByHash(file)
+			c.WaitForDiskCopies(file, holderCount)
+			c.loseServers(backupPath, holders[:holderCount]...)
+
+			for _, expectedCount := range []int64{1, 0} {
+				var report operator.RecoveryReport
+				if c.RequireOperatorCommand(cliutil.ExitSuccess, &report, "recover", "--finish"); report.ReplacedFiles != expectedCount {
+					t.Fatalf("recover reported %+v; expected %d replaced files", report, expectedCount)
+				}
+				c.WaitForHolders(file, "online", len(c.peers))
+			}
+			c.requireFiles(file)
+			c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--verify")
+		})
+	}
+}
+
 // The backup has the file, and every peer a tombstone of its generation.
 func TestNamedFileWhoseDeleteWasLostCanBeUploadedBeforeRecover(t *testing.T) {
 	c := startCluster(t, nil)

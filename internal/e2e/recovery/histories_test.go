@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,7 +15,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -214,13 +214,18 @@ func TestRecoverFindsFilesOfUnacceptedLoss(t *testing.T) {
 	c.requireFiles(forgotten)
 }
 
-// loseMove accepts a loss in which the shard of a move's destination is from before the move.
-func loseMove(t *testing.T, afterMove func(c testCluster, source, destination string)) (c testCluster, source string, content []byte) {
+// loseMove accepts a loss in which shard 1, that of a move's destination, is from before the move. The content's file is in fileShard.
+func loseMove(t *testing.T, fileShard uint32, afterMove func(c testCluster, source, destination string)) (c testCluster, source string, content []byte) {
 	c = startCluster(t, func(options *localcluster.Options) {
 		useTwelvePeers(options)
 		options.Settings.ShardCount = 2
 	})
-	source, destination, content := findKey(0).Key, findKey(1).Key, clustertest.MakeContent(1000)
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	for content == nil || wire.GetFileShard(clusterFile.Key.ComputeFileID(sha256.Sum256(content)), 2) != fileShard {
+		content = clustertest.MakeContent(1000)
+	}
+	source, destination := findKey(0).Key, findKey(1).Key
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), content)
 	groupDirectory := filepath.Join(c.GetNode(c.coordinators[0]).DataDirectory, "groups", fmt.Sprintf("group-%d", wire.GetShardGroup(1)))
@@ -241,14 +246,14 @@ func loseMove(t *testing.T, afterMove func(c testCluster, source, destination st
 
 // The coordinator's copy of the destination's shard stands for a server that lagged behind the move.
 func TestAcceptedLossWithoutBackupKeepsOneNameOfMovedObject(t *testing.T) {
-	c, source, content := loseMove(t, func(testCluster, string, string) {})
+	c, source, content := loseMove(t, rand.Uint32N(2), func(testCluster, string, string) {})
 	c.requireContent(getObjectPath(source), content)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--finish")
 	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
 }
 
 func TestLostMoveOfRewrittenSourceCanBeUndeleted(t *testing.T) {
-	c, source, content := loseMove(t, func(c testCluster, source, _ string) {
+	c, source, content := loseMove(t, rand.Uint32N(2), func(c testCluster, source, _ string) {
 		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), clustertest.MakeContent(2000))
 	})
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--forget-lost", "--finish")
@@ -257,26 +262,78 @@ func TestLostMoveOfRewrittenSourceCanBeUndeleted(t *testing.T) {
 	c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
 }
 
-func TestLostMoveOfPurgedContentRestoresNoName(t *testing.T) {
-	c, source, _ := loseMove(t, func(c testCluster, _, destination string) {
-		hash := sha256.Sum256(c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(destination), nil).Body)
-		copies, err := c.API.ListCopies(t.Context(), hex.EncodeToString(hash[:]))
-		c.Require(err)
-		c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath(destination)+"?purge=true", nil)
-		c.WaitForDiskCopies(clustertest.File{FileID: copies.FileID}, 0)
-	})
-	response, err := c.SendRequest(0, http.MethodHead, getObjectPath(source), nil)
+// purgeObject returns once no peer has a copy of the object's content.
+func (c testCluster) purgeObject(key string) {
+	c.T.Helper()
+	hash := sha256.Sum256(c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(key), nil).Body)
+	copies, err := c.API.ListCopies(c.T.Context(), hex.EncodeToString(hash[:]))
 	c.Require(err)
-	if response.StatusCode != http.StatusNotFound {
-		err = fmt.Errorf("HEAD of the former name has status %d; expected 404", response.StatusCode)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath(key)+"?purge=true", nil)
+	c.WaitForDiskCopies(clustertest.File{FileID: copies.FileID}, 0)
+}
+
+// Shard 0 knows of the file's delete, and shard 1 does not.
+func TestLostMoveOfPurgedContentRestoresNoName(t *testing.T) {
+	for fileShard := range uint32(2) {
+		t.Run(fmt.Sprint("file in shard ", fileShard), func(t *testing.T) {
+			c, source, _ := loseMove(t, fileShard, func(c testCluster, _, destination string) { c.purgeObject(destination) })
+			// A file on record is forgotten only once its holders are inventoried.
+			c.WaitUntil(func() error {
+				var report operator.RecoveryReport
+				if c.RequireOperatorCommand(cliutil.ExitSuccess, &report, "recover", "--forget-lost", "--finish"); report.PurgedNames != 1 {
+					return fmt.Errorf("recover reported %+v; expected 1 purged name", report)
+				}
+				return nil
+			})
+			c.RequireStatus(http.StatusNotFound, http.MethodGet, getObjectPath(source), nil)
+			c.waitForExitCode(cliutil.ExitSuccess, "fsck", "--names")
+		})
 	}
-	testutil.ExpectFailure(t, "an accepted loss restores the former name of purged content", err)
+}
+
+func TestLostMoveOfPurgedContentRestoresNoVersion(t *testing.T) {
+	later := clustertest.MakeContent(2000)
+	c, source, _ := loseMove(t, 0, func(c testCluster, source, destination string) {
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), later)
+		c.purgeObject(destination)
+	})
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitSuccess, &report, "recover", "--forget-lost", "--finish"); report.PurgedNames != 1 {
+		t.Errorf("recover reported %+v; expected 1 purged name", report)
+	}
+	c.requireContent(getObjectPath(source), later)
+}
+
+// The tombstones of a delete before the move are no evidence against the generation that was moved.
+func TestRecoveryKeepsSourceOfLostMoveWhoseContentWasDeletedEarlier(t *testing.T) {
+	var content []byte
+	var holders []string
+	c, source, _ := loseMove(t, 1, func(c testCluster, source, destination string) {
+		content = c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(destination), nil).Body
+		file := clustertest.File{Hash: fmt.Sprintf("%x", sha256.Sum256(content)), Content: content}
+		copies, err := c.API.ListCopies(t.Context(), file.Hash)
+		c.Require(err)
+		file.FileID = copies.FileID
+		firstHolders := c.WaitForHolders(file, "online", 6)
+		c.purgeObject(destination)
+		c.ApplyToNodes(c.KillNode, firstHolders...)
+		c.WaitForPeersOnline(len(c.peers) - len(firstHolders))
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), content)
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil, "Idempotency-Key", "second move")
+		holders = slices.DeleteFunc(slices.Clone(c.peers), func(name string) bool { return slices.Contains(firstHolders, name) })
+		c.killHolders(holders...)
+		c.ApplyToNodes(c.StartNode, slices.Concat(firstHolders, c.coordinators)...)
+	})
+	c.waitForExitCode(cliutil.ExitDegraded, "recover", "--forget-lost", "--finish")
+	c.startPeers(holders...)
+	c.waitForExitCode(cliutil.ExitSuccess, "recover")
+	c.requireContent(getObjectPath(source), content)
 }
 
 func TestRecoveryKeepsSourceOfLostMoveWhileItsHoldersAreOffline(t *testing.T) {
 	var file clustertest.File
 	var holders []string
-	c, source, _ := loseMove(t, func(c testCluster, source, destination string) {
+	c, source, _ := loseMove(t, rand.Uint32N(2), func(c testCluster, source, destination string) {
 		// The second move would otherwise delete the first object's content.
 		c.Upload(c.RequireStatus(http.StatusOK, http.MethodGet, getObjectPath(destination), nil).Body)
 		// The file's record must be lost with the destination's shard.

@@ -193,15 +193,15 @@ func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, 
 	return int64(len(entries)), err
 }
 
-// commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last status.
-func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference) (wire.NameResult_Status, error) {
+// commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last result.
+func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference) (*wire.NameResult, error) {
 	for startedAt := time.Now(); ; {
 		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true})
 		if result.GetStatus() != wire.NameResult_STATUS_FILE_DELETING {
-			return result.GetStatus(), err
+			return result, err
 		}
 		if time.Since(startedAt) > callTimeout || !syncutil.Sleep(ctx, deferralPollInterval) {
-			return result.Status, fmt.Errorf("%w: a delete by hash of the content is in progress", gateway.ErrUnavailable)
+			return result, fmt.Errorf("%w: a delete by hash of the content is in progress", gateway.ErrUnavailable)
 		}
 	}
 }
@@ -214,7 +214,7 @@ func (s *Store) holdLatestVersion(ctx context.Context, shard *shard, name Name, 
 		return func() {}, err
 	}
 	held := &Object{FileId: selected.FileId, Sha256: selected.Sha256}
-	if err := s.addReference(ctx, shard, held, nil, nil); err != nil && !errors.Is(err, gateway.ErrNotFound) {
+	if _, err := s.addReference(ctx, shard, held, nil, nil); err != nil && !errors.Is(err, gateway.ErrNotFound) {
 		return nil, err
 	}
 	return func() {

@@ -41,6 +41,8 @@ type transfer struct {
 	TransferOptions
 	source, destination Name
 	requestKey          []byte
+	// movedGeneration is wire.ConsumeVersion.MovedGeneration if this attempt has copied the source, and otherwise nil.
+	movedGeneration *wire.FileGeneration
 }
 
 // Transfer copies or moves an object unchanged. It always commits a new reference for the destination, and deletes
@@ -103,6 +105,7 @@ func (t *transfer) copySource(ctx context.Context) (result *wire.NameResult, err
 			}
 		}
 		_, result, err = t.writeObject(ctx, write)
+		t.movedGeneration = result.GetReferencedGeneration()
 		return err
 	})
 	if errors.Is(err, ErrNoObject) && len(t.MovedSHA256) > 0 && checkAccess(ctx, auth.ActionRead, t.destination) == nil {
@@ -145,7 +148,7 @@ func (t *transfer) endSource(ctx context.Context, copied *Object, reference []by
 		deletion.RetentionMs = new(minMoveRetention.Milliseconds())
 	}
 	successor := &wire.VersionName{Bucket: t.destination.Bucket, Key: t.destination.Key, VersionId: copied.VersionId}
-	command := &wire.ConsumeVersion{FileId: copied.FileId, Reference: reference, Successor: successor}
+	command := &wire.ConsumeVersion{FileId: copied.FileId, Reference: reference, Successor: successor, MovedGeneration: t.movedGeneration}
 	if !keepsVersion && t.hasCatalogVersion5() {
 		deletion.PendingMove = &wire.PendingMove{Destination: successor, Consumption: proto.CloneOf(command)}
 	}

@@ -98,9 +98,10 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 		if attempt == maxKeyedUploads {
 			uploadKey = nil
 		}
+		var generation *wire.FileGeneration
 		change, err := s.planChange(ctx, shard, write)
 		if err == nil {
-			err = s.addReference(ctx, shard, change.Object, write.upload, uploadKey)
+			generation, err = s.addReference(ctx, shard, change.Object, write.upload, uploadKey)
 		}
 		if errors.Is(err, gateway.ErrStoredByEarlierAttempt) {
 			// That attempt has either committed the name, or failed and released its file.
@@ -120,7 +121,9 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
 			}
 			s.removeReplacedReferences(ctx, unused)
-			result.Object = cmp.Or(result.Object, change.Object)
+			if result.Object = cmp.Or(result.Object, change.Object); !result.IsRepeated {
+				result.ReferencedGeneration = generation
+			}
 			return result, nil
 		}
 		if !errors.Is(err, errReferenceAborted) && (write.checkExisting == nil || !errors.Is(err, ErrConditionFailed)) {
@@ -201,28 +204,28 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 }
 
 // addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
-// uploadKey comes from deriveUploadKey.
-func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) error {
+// uploadKey comes from deriveUploadKey. Without an upload, it returns wire.NameResult.ReferencedGeneration.
+func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) (*wire.FileGeneration, error) {
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
 	if upload == nil {
-		status, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
+		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
 		if err != nil {
 			s.cancelChange(nameShard, object.FileId, object.Reference)
-		} else if status == wire.NameResult_STATUS_EXPIRED {
+		} else if result.Status == wire.NameResult_STATUS_EXPIRED {
 			err = fmt.Errorf("%w: the sweep has removed reference %x; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, object.Reference)
-		} else if status != wire.NameResult_STATUS_OK {
+		} else if result.Status != wire.NameResult_STATUS_OK {
 			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
 		}
-		return err
+		return result.GetReferencedGeneration(), err
 	}
 	_, err := s.config.Files.StoreOnce(ctx, upload, object.Reference, uploadKey)
 	if errors.Is(err, gateway.ErrRefused) {
 		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.replaceOldReference(ctx, nameShard, object)
+	return nil, s.replaceOldReference(ctx, nameShard, object)
 }
 
 // replaceOldReference gives object a new reference and releases its present one, if the sweep may soon abort that.
@@ -231,7 +234,7 @@ func (s *Store) replaceOldReference(ctx context.Context, nameShard *shard, objec
 		return nil
 	}
 	defer s.cancelChange(nameShard, object.FileId, object.Reference)
-	err := s.addReference(ctx, nameShard, object, nil, nil)
+	_, err := s.addReference(ctx, nameShard, object, nil, nil)
 	if errors.Is(err, gateway.ErrNotFound) {
 		err = fmt.Errorf("%w: the file was removed before its name was committed", gateway.ErrRefused)
 	}

@@ -13,6 +13,7 @@ var (
 	ClassifyCopies     = link.Method[ClassifyCopiesRequest, ClassifyCopiesResponse]{ID: 360, Name: "ClassifyCopies"}
 	AdoptFiles         = link.Method[AdoptFilesRequest, ChangedGenerations]{ID: 361, Name: "AdoptFiles"}
 	ForgetFiles        = link.Method[ForgetFilesRequest, ChangedGenerations]{ID: 362, Name: "ForgetFiles"}
+	BeginReplacement   = link.Method[BeginReplacementRequest, Empty]{ID: 760, Name: "BeginReplacement"}
 )
 
 // UploadFoundFile is served by gateways.

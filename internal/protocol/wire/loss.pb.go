@@ -572,6 +572,68 @@ func (x *RestoreGroupRequest) GetStoreAddresses() []string {
 	return nil
 }
 
+// BeginReplacementRequest makes the next upload of a file write a new generation in another volume. It fails with CodeConflict
+// unless file is the committed generation, that is from before an accepted loss, and the copy limit permits a replacement.
+type BeginReplacementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	VolumeId      uint64                 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	File          *FileEntry             `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginReplacementRequest) Reset() {
+	*x = BeginReplacementRequest{}
+	mi := &file_wire_loss_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginReplacementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginReplacementRequest) ProtoMessage() {}
+
+func (x *BeginReplacementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_loss_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginReplacementRequest.ProtoReflect.Descriptor instead.
+func (*BeginReplacementRequest) Descriptor() ([]byte, []int) {
+	return file_wire_loss_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BeginReplacementRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BeginReplacementRequest) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *BeginReplacementRequest) GetFile() *FileEntry {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 var File_wire_loss_proto protoreflect.FileDescriptor
 
 const file_wire_loss_proto_rawDesc = "" +
@@ -604,7 +666,11 @@ const file_wire_loss_proto_rawDesc = "" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"Y\n" +
 	"\x13RestoreGroupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses*\xa1\x01\n" +
+	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\"z\n" +
+	"\x17BeginReplacementRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
+	"\x04file\x18\x03 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file*\xa1\x01\n" +
 	"\tCopyClass\x12\x17\n" +
 	"\x13COPY_CLASS_RECORDED\x10\x00\x12\x18\n" +
 	"\x14COPY_CLASS_ADOPTABLE\x10\x01\x12\x18\n" +
@@ -626,7 +692,7 @@ func file_wire_loss_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_loss_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_wire_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_loss_proto_goTypes = []any{
 	(CopyClass)(0),                  // 0: holdfast.wire.CopyClass
 	(*ClassifyCopiesRequest)(nil),   // 1: holdfast.wire.ClassifyCopiesRequest
@@ -638,19 +704,21 @@ var file_wire_loss_proto_goTypes = []any{
 	(*UploadFoundFileRequest)(nil),  // 7: holdfast.wire.UploadFoundFileRequest
 	(*UploadFoundFileResponse)(nil), // 8: holdfast.wire.UploadFoundFileResponse
 	(*RestoreGroupRequest)(nil),     // 9: holdfast.wire.RestoreGroupRequest
-	(*FileEntry)(nil),               // 10: holdfast.wire.FileEntry
+	(*BeginReplacementRequest)(nil), // 10: holdfast.wire.BeginReplacementRequest
+	(*FileEntry)(nil),               // 11: holdfast.wire.FileEntry
 }
 var file_wire_loss_proto_depIdxs = []int32{
-	10, // 0: holdfast.wire.ClassifyCopiesRequest.files:type_name -> holdfast.wire.FileEntry
+	11, // 0: holdfast.wire.ClassifyCopiesRequest.files:type_name -> holdfast.wire.FileEntry
 	0,  // 1: holdfast.wire.ClassifyCopiesResponse.classes:type_name -> holdfast.wire.CopyClass
 	4,  // 2: holdfast.wire.AdoptFilesRequest.files:type_name -> holdfast.wire.FoundFile
-	10, // 3: holdfast.wire.FoundFile.entry:type_name -> holdfast.wire.FileEntry
+	11, // 3: holdfast.wire.FoundFile.entry:type_name -> holdfast.wire.FileEntry
 	4,  // 4: holdfast.wire.UploadFoundFileRequest.file:type_name -> holdfast.wire.FoundFile
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 5: holdfast.wire.BeginReplacementRequest.file:type_name -> holdfast.wire.FileEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_loss_proto_init() }
@@ -665,7 +733,7 @@ func file_wire_loss_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_loss_proto_rawDesc), len(file_wire_loss_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,11 @@ func MakeUndoReference(nameShard uint32, now time.Time, version *VersionName) []
 	return reference
 }
 
+// MakeUndoneMoveKey returns a key of NameTable_NAME_TABLE_UNDONE_MOVES.
+func MakeUndoneMoveKey(reference []byte) []byte {
+	return append(MakeNameKey(NameTable_NAME_TABLE_UNDONE_MOVES), reference...)
+}
+
 func makeReference(nameShard uint32, now time.Time) []byte {
 	reference := make([]byte, ReferenceSize)
 	binary.BigEndian.PutUint64(reference, uint64(now.UnixMilli()))

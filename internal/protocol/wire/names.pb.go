@@ -62,6 +62,8 @@ const (
 	NameTable_NAME_TABLE_INDEX_STATE NameTable = 90
 	// Charge ID, ChargeShare.reference -> Charge.
 	NameTable_NAME_TABLE_CHARGES NameTable = 108
+	// Reference -> FileGeneration: the moved_generation of an object or retained version whose move the last accepted loss has undone.
+	NameTable_NAME_TABLE_UNDONE_MOVES NameTable = 101
 	// Reference -> PendingMove, for the retained sources of the moves that lack their last step.
 	NameTable_NAME_TABLE_PENDING_MOVES NameTable = 115
 )
@@ -87,6 +89,7 @@ var (
 		86:  "NAME_TABLE_UNCONFIRMED",
 		90:  "NAME_TABLE_INDEX_STATE",
 		108: "NAME_TABLE_CHARGES",
+		101: "NAME_TABLE_UNDONE_MOVES",
 		115: "NAME_TABLE_PENDING_MOVES",
 	}
 	NameTable_value = map[string]int32{
@@ -108,6 +111,7 @@ var (
 		"NAME_TABLE_UNCONFIRMED":   86,
 		"NAME_TABLE_INDEX_STATE":   90,
 		"NAME_TABLE_CHARGES":       108,
+		"NAME_TABLE_UNDONE_MOVES":  101,
 		"NAME_TABLE_PENDING_MOVES": 115,
 	}
 )
@@ -2673,8 +2677,11 @@ type NameResult struct {
 	Share *ChargeShare `protobuf:"bytes,521,opt,name=share,proto3" json:"share,omitempty"`
 	// The shares that the command has added to NAME_TABLE_RELEASED. Each file_id is a charge ID.
 	ReleasedShares []*FileReference `protobuf:"bytes,522,rep,name=released_shares,json=releasedShares,proto3" json:"released_shares,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After add_reference: the file's generation, which only the removal of this reference or a takedown can end. Absent for a
+	// generation from before an accepted loss, which an upload can replace.
+	ReferencedGeneration *FileGeneration `protobuf:"bytes,760,opt,name=referenced_generation,json=referencedGeneration,proto3" json:"referenced_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NameResult) Reset() {
@@ -2850,6 +2857,13 @@ func (x *NameResult) GetShare() *ChargeShare {
 func (x *NameResult) GetReleasedShares() []*FileReference {
 	if x != nil {
 		return x.ReleasedShares
+	}
+	return nil
+}
+
+func (x *NameResult) GetReferencedGeneration() *FileGeneration {
+	if x != nil {
+		return x.ReferencedGeneration
 	}
 	return nil
 }
@@ -3607,7 +3621,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x8c\v\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xe1\v\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3636,7 +3650,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
 	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\x121\n" +
 	"\x05share\x18\x89\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x12F\n" +
-	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\"\xb4\x03\n" +
+	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\x12S\n" +
+	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\xb4\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3693,7 +3708,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"NameCursor\x12\x1f\n" +
 	"\vsequence_id\x18\x01 \x01(\x06R\n" +
 	"sequenceId\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\xf7\x03\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\x94\x04\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
@@ -3712,7 +3727,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12NAME_TABLE_UPLOADS\x10U\x12\x1a\n" +
 	"\x16NAME_TABLE_UNCONFIRMED\x10V\x12\x1a\n" +
 	"\x16NAME_TABLE_INDEX_STATE\x10Z\x12\x16\n" +
-	"\x12NAME_TABLE_CHARGES\x10l\x12\x1c\n" +
+	"\x12NAME_TABLE_CHARGES\x10l\x12\x1b\n" +
+	"\x17NAME_TABLE_UNDONE_MOVES\x10e\x12\x1c\n" +
 	"\x18NAME_TABLE_PENDING_MOVES\x10sB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
@@ -3779,6 +3795,7 @@ var file_wire_names_proto_goTypes = []any{
 	(*VersionName)(nil),         // 46: holdfast.wire.VersionName
 	(*RestoredVersion)(nil),     // 47: holdfast.wire.RestoredVersion
 	(*PendingMove)(nil),         // 48: holdfast.wire.PendingMove
+	(*FileGeneration)(nil),      // 49: holdfast.wire.FileGeneration
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3834,14 +3851,15 @@ var file_wire_names_proto_depIdxs = []int32{
 	18, // 50: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
 	37, // 51: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
 	12, // 52: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
-	13, // 53: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	34, // 54: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	21, // 55: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	49, // 53: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
+	13, // 54: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	34, // 55: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	21, // 56: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }

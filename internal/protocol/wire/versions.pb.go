@@ -112,9 +112,11 @@ type VersionRetention struct {
 	HistoryId uint64       `protobuf:"fixed64,500,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	Successor *VersionName `protobuf:"bytes,501,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Set only in a history record, from ConsumeVersion.keeps_order.
-	KeepsOrder    bool `protobuf:"varint,502,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsOrder bool `protobuf:"varint,502,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
+	// Set only in a history record, from ConsumeVersion.moved_generation.
+	MovedGeneration *FileGeneration `protobuf:"bytes,760,opt,name=moved_generation,json=movedGeneration,proto3" json:"moved_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VersionRetention) Reset() {
@@ -210,6 +212,66 @@ func (x *VersionRetention) GetKeepsOrder() bool {
 	return false
 }
 
+func (x *VersionRetention) GetMovedGeneration() *FileGeneration {
+	if x != nil {
+		return x.MovedGeneration
+	}
+	return nil
+}
+
+// FileGeneration identifies the copies of a file.
+type FileGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileGeneration) Reset() {
+	*x = FileGeneration{}
+	mi := &file_wire_versions_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileGeneration) ProtoMessage() {}
+
+func (x *FileGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_versions_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileGeneration.ProtoReflect.Descriptor instead.
+func (*FileGeneration) Descriptor() ([]byte, []int) {
+	return file_wire_versions_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FileGeneration) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *FileGeneration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // DeleteMarker is what S3 clients see of a delete. Its ID is from the sequence of version IDs.
 type DeleteMarker struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +286,7 @@ type DeleteMarker struct {
 
 func (x *DeleteMarker) Reset() {
 	*x = DeleteMarker{}
-	mi := &file_wire_versions_proto_msgTypes[2]
+	mi := &file_wire_versions_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +298,7 @@ func (x *DeleteMarker) String() string {
 func (*DeleteMarker) ProtoMessage() {}
 
 func (x *DeleteMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[2]
+	mi := &file_wire_versions_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +311,7 @@ func (x *DeleteMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteMarker.ProtoReflect.Descriptor instead.
 func (*DeleteMarker) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{2}
+	return file_wire_versions_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeleteMarker) GetVersionId() uint64 {
@@ -294,7 +356,7 @@ type VersionState struct {
 
 func (x *VersionState) Reset() {
 	*x = VersionState{}
-	mi := &file_wire_versions_proto_msgTypes[3]
+	mi := &file_wire_versions_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +368,7 @@ func (x *VersionState) String() string {
 func (*VersionState) ProtoMessage() {}
 
 func (x *VersionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[3]
+	mi := &file_wire_versions_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +381,7 @@ func (x *VersionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionState.ProtoReflect.Descriptor instead.
 func (*VersionState) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{3}
+	return file_wire_versions_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionState) GetClockMs() int64 {
@@ -389,7 +451,7 @@ type RestoredVersion struct {
 
 func (x *RestoredVersion) Reset() {
 	*x = RestoredVersion{}
-	mi := &file_wire_versions_proto_msgTypes[4]
+	mi := &file_wire_versions_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +463,7 @@ func (x *RestoredVersion) String() string {
 func (*RestoredVersion) ProtoMessage() {}
 
 func (x *RestoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[4]
+	mi := &file_wire_versions_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +476,7 @@ func (x *RestoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredVersion.ProtoReflect.Descriptor instead.
 func (*RestoredVersion) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{4}
+	return file_wire_versions_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoredVersion) GetVersionId() uint64 {
@@ -466,14 +528,16 @@ type ConsumeVersion struct {
 	KeepsOrder bool `protobuf:"varint,5,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
 	// An ID that the shard had issued when the sender read or deleted the version, and at least its ObjectRecord.restoration_id at that
 	// time. A version that was restored since is not consumed, even if it is retained again.
-	ObservedId    uint64 `protobuf:"fixed64,7,opt,name=observed_id,json=observedId,proto3" json:"observed_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ObservedId uint64 `protobuf:"fixed64,7,opt,name=observed_id,json=observedId,proto3" json:"observed_id,omitempty"`
+	// For a move: NameResult.referenced_generation of the destination's reference, if the sender has it.
+	MovedGeneration *FileGeneration `protobuf:"bytes,760,opt,name=moved_generation,json=movedGeneration,proto3" json:"moved_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConsumeVersion) Reset() {
 	*x = ConsumeVersion{}
-	mi := &file_wire_versions_proto_msgTypes[5]
+	mi := &file_wire_versions_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +549,7 @@ func (x *ConsumeVersion) String() string {
 func (*ConsumeVersion) ProtoMessage() {}
 
 func (x *ConsumeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[5]
+	mi := &file_wire_versions_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +562,7 @@ func (x *ConsumeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeVersion.ProtoReflect.Descriptor instead.
 func (*ConsumeVersion) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{5}
+	return file_wire_versions_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConsumeVersion) GetFileId() []byte {
@@ -543,6 +607,13 @@ func (x *ConsumeVersion) GetObservedId() uint64 {
 	return 0
 }
 
+func (x *ConsumeVersion) GetMovedGeneration() *FileGeneration {
+	if x != nil {
+		return x.MovedGeneration
+	}
+	return nil
+}
+
 // PendingMove lets any gateway take the last step of a move. It ends with the retained version of the move's source.
 type PendingMove struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +626,7 @@ type PendingMove struct {
 
 func (x *PendingMove) Reset() {
 	*x = PendingMove{}
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +638,7 @@ func (x *PendingMove) String() string {
 func (*PendingMove) ProtoMessage() {}
 
 func (x *PendingMove) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[6]
+	mi := &file_wire_versions_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +651,7 @@ func (x *PendingMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMove.ProtoReflect.Descriptor instead.
 func (*PendingMove) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{6}
+	return file_wire_versions_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingMove) GetDestination() *VersionName {
@@ -611,7 +682,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +694,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[7]
+	mi := &file_wire_versions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +707,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{7}
+	return file_wire_versions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinishMove) GetReference() []byte {
@@ -670,7 +741,7 @@ type PurgeVersions struct {
 
 func (x *PurgeVersions) Reset() {
 	*x = PurgeVersions{}
-	mi := &file_wire_versions_proto_msgTypes[8]
+	mi := &file_wire_versions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +753,7 @@ func (x *PurgeVersions) String() string {
 func (*PurgeVersions) ProtoMessage() {}
 
 func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[8]
+	mi := &file_wire_versions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +766,7 @@ func (x *PurgeVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVersions.ProtoReflect.Descriptor instead.
 func (*PurgeVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{8}
+	return file_wire_versions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PurgeVersions) GetVersions() []*VersionName {
@@ -715,7 +786,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_wire_versions_proto_msgTypes[9]
+	mi := &file_wire_versions_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +798,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[9]
+	mi := &file_wire_versions_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +811,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{9}
+	return file_wire_versions_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExpireVersions) GetClockMs() int64 {
@@ -763,7 +834,7 @@ type InspectDeleteRequest struct {
 
 func (x *InspectDeleteRequest) Reset() {
 	*x = InspectDeleteRequest{}
-	mi := &file_wire_versions_proto_msgTypes[10]
+	mi := &file_wire_versions_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +846,7 @@ func (x *InspectDeleteRequest) String() string {
 func (*InspectDeleteRequest) ProtoMessage() {}
 
 func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[10]
+	mi := &file_wire_versions_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +859,7 @@ func (x *InspectDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteRequest.ProtoReflect.Descriptor instead.
 func (*InspectDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{10}
+	return file_wire_versions_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectDeleteRequest) GetShard() uint32 {
@@ -828,7 +899,7 @@ type InspectDeleteResponse struct {
 
 func (x *InspectDeleteResponse) Reset() {
 	*x = InspectDeleteResponse{}
-	mi := &file_wire_versions_proto_msgTypes[11]
+	mi := &file_wire_versions_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +911,7 @@ func (x *InspectDeleteResponse) String() string {
 func (*InspectDeleteResponse) ProtoMessage() {}
 
 func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_versions_proto_msgTypes[11]
+	mi := &file_wire_versions_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +924,7 @@ func (x *InspectDeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectDeleteResponse.ProtoReflect.Descriptor instead.
 func (*InspectDeleteResponse) Descriptor() ([]byte, []int) {
-	return file_wire_versions_proto_rawDescGZIP(), []int{11}
+	return file_wire_versions_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InspectDeleteResponse) GetReferenceCount() uint64 {
@@ -902,7 +973,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x03 \x01(\x06R\tversionId\x12\x1d\n" +
 	"\n" +
-	"is_history\x18\x04 \x01(\bR\tisHistory\"\xfb\x02\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\"\xc6\x03\n" +
 	"\x10VersionRetention\x12\x19\n" +
 	"\bended_ms\x18\x01 \x01(\x03R\aendedMs\x12\x1d\n" +
 	"\n" +
@@ -916,7 +987,13 @@ const file_wire_versions_proto_rawDesc = "" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x129\n" +
 	"\tsuccessor\x18\xf5\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12 \n" +
 	"\vkeeps_order\x18\xf6\x03 \x01(\bR\n" +
-	"keepsOrder\"m\n" +
+	"keepsOrder\x12I\n" +
+	"\x10moved_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x0fmovedGeneration\"M\n" +
+	"\x0eFileGeneration\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"m\n" +
 	"\fDeleteMarker\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1d\n" +
@@ -940,7 +1017,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
 	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
-	"isConsumed\"\xea\x01\n" +
+	"isConsumed\"\xb5\x02\n" +
 	"\x0eConsumeVersion\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
@@ -950,7 +1027,8 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\vkeeps_order\x18\x05 \x01(\bR\n" +
 	"keepsOrder\x12\x1f\n" +
 	"\vobserved_id\x18\a \x01(\x06R\n" +
-	"observedIdJ\x04\b\x06\x10\a\"\x8c\x01\n" +
+	"observedId\x12I\n" +
+	"\x10moved_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x0fmovedGenerationJ\x04\b\x06\x10\a\"\x8c\x01\n" +
 	"\vPendingMove\x12<\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\vdestination\x12?\n" +
 	"\vconsumption\x18\x02 \x01(\v2\x1d.holdfast.wire.ConsumeVersionR\vconsumption\"y\n" +
@@ -991,33 +1069,36 @@ func file_wire_versions_proto_rawDescGZIP() []byte {
 	return file_wire_versions_proto_rawDescData
 }
 
-var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_versions_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_versions_proto_goTypes = []any{
 	(*VersionName)(nil),           // 0: holdfast.wire.VersionName
 	(*VersionRetention)(nil),      // 1: holdfast.wire.VersionRetention
-	(*DeleteMarker)(nil),          // 2: holdfast.wire.DeleteMarker
-	(*VersionState)(nil),          // 3: holdfast.wire.VersionState
-	(*RestoredVersion)(nil),       // 4: holdfast.wire.RestoredVersion
-	(*ConsumeVersion)(nil),        // 5: holdfast.wire.ConsumeVersion
-	(*PendingMove)(nil),           // 6: holdfast.wire.PendingMove
-	(*FinishMove)(nil),            // 7: holdfast.wire.FinishMove
-	(*PurgeVersions)(nil),         // 8: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),        // 9: holdfast.wire.ExpireVersions
-	(*InspectDeleteRequest)(nil),  // 10: holdfast.wire.InspectDeleteRequest
-	(*InspectDeleteResponse)(nil), // 11: holdfast.wire.InspectDeleteResponse
+	(*FileGeneration)(nil),        // 2: holdfast.wire.FileGeneration
+	(*DeleteMarker)(nil),          // 3: holdfast.wire.DeleteMarker
+	(*VersionState)(nil),          // 4: holdfast.wire.VersionState
+	(*RestoredVersion)(nil),       // 5: holdfast.wire.RestoredVersion
+	(*ConsumeVersion)(nil),        // 6: holdfast.wire.ConsumeVersion
+	(*PendingMove)(nil),           // 7: holdfast.wire.PendingMove
+	(*FinishMove)(nil),            // 8: holdfast.wire.FinishMove
+	(*PurgeVersions)(nil),         // 9: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 10: holdfast.wire.ExpireVersions
+	(*InspectDeleteRequest)(nil),  // 11: holdfast.wire.InspectDeleteRequest
+	(*InspectDeleteResponse)(nil), // 12: holdfast.wire.InspectDeleteResponse
 }
 var file_wire_versions_proto_depIdxs = []int32{
-	2, // 0: holdfast.wire.VersionRetention.delete_markers:type_name -> holdfast.wire.DeleteMarker
+	3, // 0: holdfast.wire.VersionRetention.delete_markers:type_name -> holdfast.wire.DeleteMarker
 	0, // 1: holdfast.wire.VersionRetention.successor:type_name -> holdfast.wire.VersionName
-	0, // 2: holdfast.wire.ConsumeVersion.successor:type_name -> holdfast.wire.VersionName
-	0, // 3: holdfast.wire.PendingMove.destination:type_name -> holdfast.wire.VersionName
-	5, // 4: holdfast.wire.PendingMove.consumption:type_name -> holdfast.wire.ConsumeVersion
-	0, // 5: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 2: holdfast.wire.VersionRetention.moved_generation:type_name -> holdfast.wire.FileGeneration
+	0, // 3: holdfast.wire.ConsumeVersion.successor:type_name -> holdfast.wire.VersionName
+	2, // 4: holdfast.wire.ConsumeVersion.moved_generation:type_name -> holdfast.wire.FileGeneration
+	0, // 5: holdfast.wire.PendingMove.destination:type_name -> holdfast.wire.VersionName
+	6, // 6: holdfast.wire.PendingMove.consumption:type_name -> holdfast.wire.ConsumeVersion
+	0, // 7: holdfast.wire.PurgeVersions.versions:type_name -> holdfast.wire.VersionName
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_versions_proto_init() }
@@ -1031,7 +1112,7 @@ func file_wire_versions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_versions_proto_rawDesc), len(file_wire_versions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
