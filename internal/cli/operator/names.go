@@ -154,7 +154,7 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 				// A completion after the backup deleted it. No object lacks it, and the sweep aborts its upload.
 				c.logger.Warn("a multipart upload lacks a part, and cannot be completed unless that is sent again", "part", describeName(key))
 			case !missing.HasFile:
-				err = c.handleDanglingName(ctx, nameShard, key, entry)
+				err = c.handleDanglingName(ctx, nameShard, shard, key, entry)
 			default:
 				err = c.addUnreferencedName(ctx, shard, entry)
 			}
@@ -166,9 +166,15 @@ func (c *nameCheck) checkPage(ctx context.Context, nameShard uint32, page *wire.
 	return nil
 }
 
-func (c *nameCheck) handleDanglingName(ctx context.Context, nameShard uint32, key []byte, entry *wire.FileReference) error {
+func (c *nameCheck) handleDanglingName(ctx context.Context, nameShard, fileShard uint32, key []byte, entry *wire.FileReference) error {
 	if c.resolveDanglingName != nil {
 		if isRemoved, err := c.resolveDanglingName(ctx, nameShard, key, entry); isRemoved || err != nil {
+			return err
+		}
+	}
+	if c.shouldRepair && c.directory.CatalogVersion >= wire.CatalogVersion5 {
+		command := &wire.NameCommand{Command: &wire.NameCommand_AddDanglingReference{AddDanglingReference: entry}}
+		if _, err := wire.ApplyName.Call(ctx, c.getShardLeader(fileShard), &wire.ApplyNameRequest{Shard: fileShard, Command: command}); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func TestListingContinuesAfterPageOfTombstones(t *testing.T) {
 		}
 		return &wire.ListFilesResponse{Files: []*wire.FileEntry{makeEntry(2, 6)}}
 	})
-	if claims, _, err := listClaims(t.Context(), peer, 1); err != nil || len(claims) != 1 || claims[crypt.FileID{2}].generation != 6 {
+	if claims, _, err := listClaims(t.Context(), peer, 1, nil); err != nil || len(claims) != 1 || claims[crypt.FileID{2}].generation != 6 {
 		t.Errorf("listClaims returned %v and %v; expected only generation 6", claims, err)
 	}
 }
@@ -43,7 +43,7 @@ func TestInvalidListingsAreRefused(t *testing.T) {
 		"short file ID":   {Files: []*wire.FileEntry{{FileId: []byte{1}, Generation: 1, SealedSize: 100}}},
 		"negative size":   {Files: []*wire.FileEntry{{FileId: makeEntry(1, 1).FileId, Generation: 1, SealedSize: -1}}},
 	} {
-		if _, _, err := listClaims(t.Context(), newListingPeer(func(uint64) *wire.ListFilesResponse { return page }), 1); err == nil {
+		if _, _, err := listClaims(t.Context(), newListingPeer(func(uint64) *wire.ListFilesResponse { return page }), 1, nil); err == nil {
 			t.Errorf("listClaims accepted the listing %q", name)
 		}
 	}

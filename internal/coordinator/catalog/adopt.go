@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -113,9 +112,11 @@ func (t *shardTransaction) adoptFile(volume *Volume, found *wire.FoundFile) {
 	}
 	t.write(makeKey(prefixManifest, volume.ID, entry.Generation), &wire.FileEntry{FileId: entry.FileId, Generation: entry.Generation, SealedSize: entry.SealedSize})
 	// Packs have no names, so the hash reference is what keeps the file.
-	t.write(makeFileKey(entry.FileId), &catalogpb.FileRecord{
+	file := &catalogpb.FileRecord{
 		State: catalogpb.FileRecord_STATE_COMMITTED, VolumeId: volume.ID, Generation: entry.Generation, SealedSize: entry.SealedSize, HasHashReference: true,
-	})
+	}
+	t.attachDanglingReferences(entry.FileId, file)
+	t.write(makeFileKey(entry.FileId), file)
 	t.recordRecoveredHash(entry, found.Sha256)
 }
 
@@ -143,15 +144,8 @@ func (t *shardTransaction) forgetFiles(command *wire.ForgetFilesRequest) (result
 }
 
 func (t *shardTransaction) listReferenceKeys(fileID []byte) (keys [][]byte) {
-	prefix := makeReferenceKey(fileID, nil)
-	iterator, err := pebbleutil.NewIterator(t.batch, &pebble.IterOptions{LowerBound: prefix, UpperBound: wire.ComputePrefixEnd(prefix)})
-	if err != nil {
-		t.fail(err)
-		return nil
+	for _, reference := range t.listAllKeySuffixes(makeReferenceKey(fileID, nil)) {
+		keys = append(keys, makeReferenceKey(fileID, reference))
 	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		keys = append(keys, slices.Clone(iterator.Key()))
-	}
-	t.fail(iterator.Close())
 	return keys
 }

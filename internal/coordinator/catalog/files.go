@@ -231,6 +231,9 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	if created && replaced == nil && t.hasCatalogVersion5() {
 		t.recordRecoveredHash(&wire.FileEntry{FileId: command.FileId, SealedSize: file.SealedSize}, command.FoundSha256)
 	}
+	if created {
+		t.attachDanglingReferences(command.FileId, file)
+	}
 	file.DeleteBegunMs = 0
 	t.markAcknowledged(file)
 	// A new file needs a reference, or nothing would ever delete it.
@@ -283,6 +286,7 @@ func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) R
 	}
 	t.recordRemovedReference(command.Reference)
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
+		t.removeDanglingReference(command.FileId, command.Reference)
 		t.recordAbsentDelete(command, file)
 		return Result{}
 	}

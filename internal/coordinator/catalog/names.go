@@ -105,6 +105,10 @@ func (t *shardTransaction) applyVersion5Command(command any) Result {
 			return t.addShare(command.AddShare)
 		case *wire.NameCommand_RecordClock:
 			return Result{Name: t.recordClock(command.RecordClock)}
+		case *wire.NameCommand_ReleaseLostReferences:
+			return t.releaseLostReferences(command.ReleaseLostReferences)
+		case *wire.NameCommand_AddDanglingReference:
+			return t.addDanglingReference(command.AddDanglingReference)
 		case *wire.NameCommand_GrantCredit:
 			t.grantCredit(command.GrantCredit)
 			return Result{Name: &wire.NameResult{}}

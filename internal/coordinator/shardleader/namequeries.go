@@ -38,6 +38,10 @@ func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDe
 		if file.State == catalogpb.FileRecord_STATE_COMMITTED {
 			response.VolumeId, response.Generation, response.ReferenceVersion = file.VolumeId, file.Generation, file.ReferenceVersion
 		}
+		if lossTimeMs := n.Shard.GetMeta().History.GetRollbackTimeMs(); lossTimeMs != 0 && err == nil {
+			response.HasLoss = true
+			response.ReferencesBeforeLoss, err = catalog.ListReferencesBefore(reader, request.FileId, lossTimeMs)
+		}
 		return response, err
 	})
 }

@@ -5,7 +5,6 @@ package recovery
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -220,27 +219,13 @@ func loseMove(t *testing.T, fileShard uint32, afterMove func(c testCluster, sour
 		useTwelvePeers(options)
 		options.Settings.ShardCount = 2
 	})
-	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
-	c.Require(err)
-	for content == nil || wire.GetFileShard(clusterFile.Key.ComputeFileID(sha256.Sum256(content)), 2) != fileShard {
-		content = clustertest.MakeContent(1000)
-	}
-	source, destination := findKey(0).Key, findKey(1).Key
+	source, destination, content := findKey(0).Key, findKey(1).Key, c.makeFile(fileShard).Content
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(source), content)
-	groupDirectory := filepath.Join(c.GetNode(c.coordinators[0]).DataDirectory, "groups", fmt.Sprintf("group-%d", wire.GetShardGroup(1)))
-	laggingDirectory := filepath.Join(t.TempDir(), "group")
-	c.ApplyToNodes(c.KillNode, c.coordinators...)
-	c.Require(os.CopyFS(laggingDirectory, os.DirFS(groupDirectory)))
-	c.startPeers(c.coordinators...)
-	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil, "Idempotency-Key", "move")
-	afterMove(c, source, destination)
-	c.ApplyToNodes(c.KillNode, c.coordinators...)
-	c.Require(errors.Join(os.RemoveAll(groupDirectory), os.CopyFS(groupDirectory, os.DirFS(laggingDirectory))))
-	c.loseLogStores()
-
-	c.requireSources(c.AcceptLoss(), operator.SourceCoordinator)
-	c.startPeers()
+	c.loseChangesOfShard(func() {
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil, "Idempotency-Key", "move")
+		afterMove(c, source, destination)
+	})
 	return c, source, content
 }
 

@@ -59,12 +59,17 @@ func (s *Store) DeleteFile(ctx context.Context, sha256 [32]byte) error {
 
 // beginDelete reports whether the file's shard has decided the delete. That needs a file whose references are all retained versions.
 func (d *fileDelete) beginDelete(ctx context.Context) (isBegun bool, err error) {
-	for range maxAttempts {
+	for attempt := range maxAttempts {
 		file, err := d.inspectUsedReferences(ctx)
+		if err == nil && attempt == 0 && file.HasLoss && !file.IsRepeated {
+			if err = d.correctReferences(ctx, file); err == nil {
+				file, err = d.inspectUsedReferences(ctx)
+			}
+		}
 		if err != nil || file.IsRepeated || file.ReferenceCount == 0 {
 			return false, err
 		}
-		versionCount, err := d.listVersions(ctx)
+		versionCount, _, err := d.listVersions(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -82,12 +87,53 @@ func (d *fileDelete) beginDelete(ctx context.Context) (isBegun bool, err error) 
 // isNamed reports whether a file with more references than versions has an object, a part or a write in progress. Otherwise a
 // version has ended since file was read.
 func (d *fileDelete) isNamed(ctx context.Context, file *wire.InspectDeleteResponse) (bool, error) {
-	rows, _, err := scanShards(ctx, d.shards, &wire.ScanNamesRequest{Prefix: wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_NAMES, d.fileID)}, 1)
-	if err != nil || len(rows) > 0 {
+	if hasName, err := d.hasIndexedName(ctx); hasName || err != nil {
 		return true, err
 	}
 	current, err := d.inspectUsedReferences(ctx)
 	return current.GetReferenceVersion() == file.ReferenceVersion, err
+}
+
+// hasIndexedName reports whether the name index has an object or a part with the file's content.
+func (d *fileDelete) hasIndexedName(ctx context.Context) (bool, error) {
+	rows, _, err := scanShards(ctx, d.shards, &wire.ScanNamesRequest{Prefix: wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_NAMES, d.fileID)}, 1)
+	return len(rows) > 0, err
+}
+
+// correctReferences makes the references of a file agree with the name index, after an accepted loss has taken them from different
+// times. It fails with gateway.ErrReferenced if the file has an object or a part, even if its shard does not know the file.
+func (d *fileDelete) correctReferences(ctx context.Context, file *wire.InspectDeleteResponse) error {
+	if err := d.store.checkNameIndex(ctx); err != nil {
+		return err
+	}
+	// The versions come first, because one that becomes the object again keeps its reference.
+	_, missing, err := d.listVersions(ctx)
+	if err != nil {
+		return err
+	}
+	if hasName, err := d.hasIndexedName(ctx); hasName || err != nil {
+		return cmp.Or(err, fmt.Errorf("%w: a name refers to the file; delete it first", gateway.ErrReferenced))
+	}
+	if !d.store.hasCatalogVersion5() || file.Generation == 0 {
+		return nil
+	}
+	for _, entry := range missing {
+		if _, err := d.fileShard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}}); err != nil {
+			return err
+		}
+	}
+	return visitShards(ctx, d.shards, func(ctx context.Context, shard *shard) error {
+		unused := slices.DeleteFunc(slices.Clone(file.ReferencesBeforeLoss), func(reference []byte) bool {
+			return wire.GetReferenceShard(reference) != shard.index || d.versions[string(reference)]
+		})
+		for page := range slices.Chunk(unused, MaxListEntries) {
+			release := &wire.ReleaseLostReferences{FileId: d.fileID, References: page}
+			if _, err := shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ReleaseLostReferences{ReleaseLostReferences: release}}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // inspectUsedReferences first removes the references that shards have released already.
@@ -128,11 +174,11 @@ func listVersionReferences(ctx context.Context, shards []*shard, fileID []byte) 
 	return slices.Concat(entries...), err
 }
 
-// listVersions sets d.versions, and counts those whose references the file has. After an accepted loss it can lack some.
-func (d *fileDelete) listVersions(ctx context.Context) (count uint64, err error) {
+// listVersions sets d.versions, and counts those whose references the file has. After an accepted loss it can lack some, which are missing.
+func (d *fileDelete) listVersions(ctx context.Context) (count uint64, missing []*wire.FileReference, err error) {
 	entries, err := listVersionReferences(ctx, d.shards, d.fileID)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	d.versions = make(map[string]bool, len(entries))
 	for _, entry := range entries {
@@ -141,11 +187,14 @@ func (d *fileDelete) listVersions(ctx context.Context) (count uint64, err error)
 	for page := range slices.Chunk(entries, MaxListEntries) {
 		response, err := callShard(ctx, d.fileShard, wire.CheckReferences, &wire.CheckReferencesRequest{Shard: d.fileShard.index, References: page})
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		count += uint64(len(page) - len(response.Missing))
+		for _, absent := range response.Missing {
+			missing = append(missing, page[absent.Index])
+		}
 	}
-	return count, nil
+	return count, missing, nil
 }
 
 // commitDecision has the guards of gateway.Gateway.Delete.

@@ -1186,6 +1186,8 @@ type NameCommand struct {
 	//	*NameCommand_FinishMove
 	//	*NameCommand_GrantCredit
 	//	*NameCommand_AddShare
+	//	*NameCommand_ReleaseLostReferences
+	//	*NameCommand_AddDanglingReference
 	Command isNameCommand_Command `protobuf_oneof:"command"`
 	// With catalog version 5, add_reference then fails with STATUS_EXPIRED if the shard has recently removed the reference.
 	// The repair of an existing name's reference leaves it unset.
@@ -1384,6 +1386,24 @@ func (x *NameCommand) GetAddShare() *AddShare {
 	return nil
 }
 
+func (x *NameCommand) GetReleaseLostReferences() *ReleaseLostReferences {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_ReleaseLostReferences); ok {
+			return x.ReleaseLostReferences
+		}
+	}
+	return nil
+}
+
+func (x *NameCommand) GetAddDanglingReference() *FileReference {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_AddDanglingReference); ok {
+			return x.AddDanglingReference
+		}
+	}
+	return nil
+}
+
 func (x *NameCommand) GetIsNewReference() bool {
 	if x != nil {
 		return x.IsNewReference
@@ -1467,6 +1487,15 @@ type NameCommand_AddShare struct {
 	AddShare *AddShare `protobuf:"bytes,521,opt,name=add_share,json=addShare,proto3,oneof"`
 }
 
+type NameCommand_ReleaseLostReferences struct {
+	ReleaseLostReferences *ReleaseLostReferences `protobuf:"bytes,760,opt,name=release_lost_references,json=releaseLostReferences,proto3,oneof"`
+}
+
+type NameCommand_AddDanglingReference struct {
+	// Records the reference of a name whose file is absent after an accepted loss. An upload of that content then gets it.
+	AddDanglingReference *FileReference `protobuf:"bytes,761,opt,name=add_dangling_reference,json=addDanglingReference,proto3,oneof"`
+}
+
 func (*NameCommand_SetBucket) isNameCommand_Command() {}
 
 func (*NameCommand_ChangeName) isNameCommand_Command() {}
@@ -1500,6 +1529,10 @@ func (*NameCommand_FinishMove) isNameCommand_Command() {}
 func (*NameCommand_GrantCredit) isNameCommand_Command() {}
 
 func (*NameCommand_AddShare) isNameCommand_Command() {}
+
+func (*NameCommand_ReleaseLostReferences) isNameCommand_Command() {}
+
+func (*NameCommand_AddDanglingReference) isNameCommand_Command() {}
 
 // AddShare adds a reference to a charge of this shard, and returns it in NameResult.share. It fails with STATUS_NO_VERSION if the
 // charge does not exist and cannot be created.
@@ -3337,6 +3370,59 @@ func (x *NameCursor) GetRevocationCount() uint64 {
 	return 0
 }
 
+// ReleaseLostReferences releases those of a file's references that no name of the shard uses, and refuses their changes.
+type ReleaseLostReferences struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileId        []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	References    [][]byte               `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseLostReferences) Reset() {
+	*x = ReleaseLostReferences{}
+	mi := &file_wire_names_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseLostReferences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseLostReferences) ProtoMessage() {}
+
+func (x *ReleaseLostReferences) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseLostReferences.ProtoReflect.Descriptor instead.
+func (*ReleaseLostReferences) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ReleaseLostReferences) GetFileId() []byte {
+	if x != nil {
+		return x.FileId
+	}
+	return nil
+}
+
+func (x *ReleaseLostReferences) GetReferences() [][]byte {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 // Since start_clock_ms, no reading has had a lower offset.
 type ClockHistory_Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3348,7 +3434,7 @@ type ClockHistory_Period struct {
 
 func (x *ClockHistory_Period) Reset() {
 	*x = ClockHistory_Period{}
-	mi := &file_wire_names_proto_msgTypes[31]
+	mi := &file_wire_names_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3446,7 @@ func (x *ClockHistory_Period) String() string {
 func (*ClockHistory_Period) ProtoMessage() {}
 
 func (x *ClockHistory_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[31]
+	mi := &file_wire_names_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3564,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xf5\t\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xad\v\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3499,7 +3585,9 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vfinish_move\x18\xf8\x03 \x01(\v2\x19.holdfast.wire.FinishMoveH\x00R\n" +
 	"finishMove\x12@\n" +
 	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCredit\x127\n" +
-	"\tadd_share\x18\x89\x04 \x01(\v2\x17.holdfast.wire.AddShareH\x00R\baddShare\x12)\n" +
+	"\tadd_share\x18\x89\x04 \x01(\v2\x17.holdfast.wire.AddShareH\x00R\baddShare\x12_\n" +
+	"\x17release_lost_references\x18\xf8\x05 \x01(\v2$.holdfast.wire.ReleaseLostReferencesH\x00R\x15releaseLostReferences\x12U\n" +
+	"\x16add_dangling_reference\x18\xf9\x05 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\x14addDanglingReference\x12)\n" +
 	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReferenceB\t\n" +
 	"\acommand\"\xa8\x01\n" +
 	"\bAddShare\x12\x1b\n" +
@@ -3708,7 +3796,12 @@ const file_wire_names_proto_rawDesc = "" +
 	"NameCursor\x12\x1f\n" +
 	"\vsequence_id\x18\x01 \x01(\x06R\n" +
 	"sequenceId\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount*\x94\x04\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"P\n" +
+	"\x15ReleaseLostReferences\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1e\n" +
+	"\n" +
+	"references\x18\x02 \x03(\fR\n" +
+	"references*\x94\x04\n" +
 	"\tNameTable\x12\x1a\n" +
 	"\x16NAME_TABLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NAME_TABLE_FILE_NAMES\x10A\x12\x16\n" +
@@ -3744,58 +3837,59 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_wire_names_proto_goTypes = []any{
-	(NameTable)(0),              // 0: holdfast.wire.NameTable
-	(BucketRecord_State)(0),     // 1: holdfast.wire.BucketRecord.State
-	(ChangeName_Kind)(0),        // 2: holdfast.wire.ChangeName.Kind
-	(NameResult_Status)(0),      // 3: holdfast.wire.NameResult.Status
-	(*BucketRecord)(nil),        // 4: holdfast.wire.BucketRecord
-	(*BucketSettings)(nil),      // 5: holdfast.wire.BucketSettings
-	(*CorsRule)(nil),            // 6: holdfast.wire.CorsRule
-	(*Tag)(nil),                 // 7: holdfast.wire.Tag
-	(*ObjectRecord)(nil),        // 8: holdfast.wire.ObjectRecord
-	(*ObjectHeader)(nil),        // 9: holdfast.wire.ObjectHeader
-	(*ObjectChecksum)(nil),      // 10: holdfast.wire.ObjectChecksum
-	(*MultipartRecord)(nil),     // 11: holdfast.wire.MultipartRecord
-	(*FileReference)(nil),       // 12: holdfast.wire.FileReference
-	(*NameCommand)(nil),         // 13: holdfast.wire.NameCommand
-	(*AddShare)(nil),            // 14: holdfast.wire.AddShare
-	(*BeginFileDelete)(nil),     // 15: holdfast.wire.BeginFileDelete
-	(*RecordClock)(nil),         // 16: holdfast.wire.RecordClock
-	(*ClockHistory)(nil),        // 17: holdfast.wire.ClockHistory
-	(*SweepCutoffs)(nil),        // 18: holdfast.wire.SweepCutoffs
-	(*SetBucket)(nil),           // 19: holdfast.wire.SetBucket
-	(*ChangeName)(nil),          // 20: holdfast.wire.ChangeName
-	(*LeaderTime)(nil),          // 21: holdfast.wire.LeaderTime
-	(*ChangeLog)(nil),           // 22: holdfast.wire.ChangeLog
-	(*RecentChange)(nil),        // 23: holdfast.wire.RecentChange
-	(*NameCondition)(nil),       // 24: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),     // 25: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),    // 26: holdfast.wire.SettleReferences
-	(*NameResult)(nil),          // 27: holdfast.wire.NameResult
-	(*FindRequestRequest)(nil),  // 28: holdfast.wire.FindRequestRequest
-	(*ApplyNameRequest)(nil),    // 29: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),     // 30: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),    // 31: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),    // 32: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),   // 33: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),          // 34: holdfast.wire.NameCursor
-	(*ClockHistory_Period)(nil), // 35: holdfast.wire.ClockHistory.Period
-	(*VersionRetention)(nil),    // 36: holdfast.wire.VersionRetention
-	(*ChargeShare)(nil),         // 37: holdfast.wire.ChargeShare
-	(*PurgeVersions)(nil),       // 38: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),      // 39: holdfast.wire.ExpireVersions
-	(*ExtendNameIndex)(nil),     // 40: holdfast.wire.ExtendNameIndex
-	(*SetTakedown)(nil),         // 41: holdfast.wire.SetTakedown
-	(*RemoveBlockedNames)(nil),  // 42: holdfast.wire.RemoveBlockedNames
-	(*ConsumeVersion)(nil),      // 43: holdfast.wire.ConsumeVersion
-	(*FinishMove)(nil),          // 44: holdfast.wire.FinishMove
-	(*GrantCredit)(nil),         // 45: holdfast.wire.GrantCredit
-	(*VersionName)(nil),         // 46: holdfast.wire.VersionName
-	(*RestoredVersion)(nil),     // 47: holdfast.wire.RestoredVersion
-	(*PendingMove)(nil),         // 48: holdfast.wire.PendingMove
-	(*FileGeneration)(nil),      // 49: holdfast.wire.FileGeneration
+	(NameTable)(0),                // 0: holdfast.wire.NameTable
+	(BucketRecord_State)(0),       // 1: holdfast.wire.BucketRecord.State
+	(ChangeName_Kind)(0),          // 2: holdfast.wire.ChangeName.Kind
+	(NameResult_Status)(0),        // 3: holdfast.wire.NameResult.Status
+	(*BucketRecord)(nil),          // 4: holdfast.wire.BucketRecord
+	(*BucketSettings)(nil),        // 5: holdfast.wire.BucketSettings
+	(*CorsRule)(nil),              // 6: holdfast.wire.CorsRule
+	(*Tag)(nil),                   // 7: holdfast.wire.Tag
+	(*ObjectRecord)(nil),          // 8: holdfast.wire.ObjectRecord
+	(*ObjectHeader)(nil),          // 9: holdfast.wire.ObjectHeader
+	(*ObjectChecksum)(nil),        // 10: holdfast.wire.ObjectChecksum
+	(*MultipartRecord)(nil),       // 11: holdfast.wire.MultipartRecord
+	(*FileReference)(nil),         // 12: holdfast.wire.FileReference
+	(*NameCommand)(nil),           // 13: holdfast.wire.NameCommand
+	(*AddShare)(nil),              // 14: holdfast.wire.AddShare
+	(*BeginFileDelete)(nil),       // 15: holdfast.wire.BeginFileDelete
+	(*RecordClock)(nil),           // 16: holdfast.wire.RecordClock
+	(*ClockHistory)(nil),          // 17: holdfast.wire.ClockHistory
+	(*SweepCutoffs)(nil),          // 18: holdfast.wire.SweepCutoffs
+	(*SetBucket)(nil),             // 19: holdfast.wire.SetBucket
+	(*ChangeName)(nil),            // 20: holdfast.wire.ChangeName
+	(*LeaderTime)(nil),            // 21: holdfast.wire.LeaderTime
+	(*ChangeLog)(nil),             // 22: holdfast.wire.ChangeLog
+	(*RecentChange)(nil),          // 23: holdfast.wire.RecentChange
+	(*NameCondition)(nil),         // 24: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),       // 25: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),      // 26: holdfast.wire.SettleReferences
+	(*NameResult)(nil),            // 27: holdfast.wire.NameResult
+	(*FindRequestRequest)(nil),    // 28: holdfast.wire.FindRequestRequest
+	(*ApplyNameRequest)(nil),      // 29: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),       // 30: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),      // 31: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),      // 32: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),     // 33: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),            // 34: holdfast.wire.NameCursor
+	(*ReleaseLostReferences)(nil), // 35: holdfast.wire.ReleaseLostReferences
+	(*ClockHistory_Period)(nil),   // 36: holdfast.wire.ClockHistory.Period
+	(*VersionRetention)(nil),      // 37: holdfast.wire.VersionRetention
+	(*ChargeShare)(nil),           // 38: holdfast.wire.ChargeShare
+	(*PurgeVersions)(nil),         // 39: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 40: holdfast.wire.ExpireVersions
+	(*ExtendNameIndex)(nil),       // 41: holdfast.wire.ExtendNameIndex
+	(*SetTakedown)(nil),           // 42: holdfast.wire.SetTakedown
+	(*RemoveBlockedNames)(nil),    // 43: holdfast.wire.RemoveBlockedNames
+	(*ConsumeVersion)(nil),        // 44: holdfast.wire.ConsumeVersion
+	(*FinishMove)(nil),            // 45: holdfast.wire.FinishMove
+	(*GrantCredit)(nil),           // 46: holdfast.wire.GrantCredit
+	(*VersionName)(nil),           // 47: holdfast.wire.VersionName
+	(*RestoredVersion)(nil),       // 48: holdfast.wire.RestoredVersion
+	(*PendingMove)(nil),           // 49: holdfast.wire.PendingMove
+	(*FileGeneration)(nil),        // 50: holdfast.wire.FileGeneration
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3804,8 +3898,8 @@ var file_wire_names_proto_depIdxs = []int32{
 	7,  // 3: holdfast.wire.BucketSettings.tags:type_name -> holdfast.wire.Tag
 	9,  // 4: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 5: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	36, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
-	37, // 7: holdfast.wire.ObjectRecord.share:type_name -> holdfast.wire.ChargeShare
+	37, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	38, // 7: holdfast.wire.ObjectRecord.share:type_name -> holdfast.wire.ChargeShare
 	7,  // 8: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
 	9,  // 9: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 10: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
@@ -3816,50 +3910,52 @@ var file_wire_names_proto_depIdxs = []int32{
 	25, // 15: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
 	26, // 16: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
 	12, // 17: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	38, // 18: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
-	39, // 19: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	40, // 20: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
-	41, // 21: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
-	42, // 22: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
+	39, // 18: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	40, // 19: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	41, // 20: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
+	42, // 21: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
+	43, // 22: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
 	15, // 23: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
-	43, // 24: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
+	44, // 24: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
 	16, // 25: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
-	44, // 26: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
-	45, // 27: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
+	45, // 26: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
+	46, // 27: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
 	14, // 28: holdfast.wire.NameCommand.add_share:type_name -> holdfast.wire.AddShare
-	46, // 29: holdfast.wire.AddShare.version:type_name -> holdfast.wire.VersionName
-	21, // 30: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
-	35, // 31: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
-	4,  // 32: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	21, // 33: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 34: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 35: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 36: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	24, // 37: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	21, // 38: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	47, // 39: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	48, // 40: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
-	37, // 41: holdfast.wire.ChangeName.share:type_name -> holdfast.wire.ChargeShare
-	12, // 42: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 43: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 44: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 45: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 46: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 47: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 48: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 49: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	18, // 50: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
-	37, // 51: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
-	12, // 52: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
-	49, // 53: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
-	13, // 54: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	34, // 55: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	21, // 56: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	35, // 29: holdfast.wire.NameCommand.release_lost_references:type_name -> holdfast.wire.ReleaseLostReferences
+	12, // 30: holdfast.wire.NameCommand.add_dangling_reference:type_name -> holdfast.wire.FileReference
+	47, // 31: holdfast.wire.AddShare.version:type_name -> holdfast.wire.VersionName
+	21, // 32: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
+	36, // 33: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
+	4,  // 34: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	21, // 35: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 36: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 37: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 38: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	24, // 39: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	21, // 40: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	48, // 41: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	49, // 42: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
+	38, // 43: holdfast.wire.ChangeName.share:type_name -> holdfast.wire.ChargeShare
+	12, // 44: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 45: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 46: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 47: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 48: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 49: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 50: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 51: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	18, // 52: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	38, // 53: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
+	12, // 54: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
+	50, // 55: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
+	13, // 56: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	34, // 57: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	21, // 58: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -3889,6 +3985,8 @@ func file_wire_names_proto_init() {
 		(*NameCommand_FinishMove)(nil),
 		(*NameCommand_GrantCredit)(nil),
 		(*NameCommand_AddShare)(nil),
+		(*NameCommand_ReleaseLostReferences)(nil),
+		(*NameCommand_AddDanglingReference)(nil),
 	}
 	file_wire_names_proto_msgTypes[16].OneofWrappers = []any{}
 	file_wire_names_proto_msgTypes[23].OneofWrappers = []any{}
@@ -3898,7 +3996,7 @@ func file_wire_names_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

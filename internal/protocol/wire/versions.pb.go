@@ -893,8 +893,12 @@ type InspectDeleteResponse struct {
 	VolumeId         uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Generation       uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReferenceVersion uint64 `protobuf:"varint,5,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True if the shard has had an accepted loss. The file can then lack the references of names, and have those of lost names.
+	HasLoss bool `protobuf:"varint,760,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
+	// A bounded number of the file's references from before that loss.
+	ReferencesBeforeLoss [][]byte `protobuf:"bytes,761,rep,name=references_before_loss,json=referencesBeforeLoss,proto3" json:"references_before_loss,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *InspectDeleteResponse) Reset() {
@@ -960,6 +964,20 @@ func (x *InspectDeleteResponse) GetReferenceVersion() uint64 {
 		return x.ReferenceVersion
 	}
 	return 0
+}
+
+func (x *InspectDeleteResponse) GetHasLoss() bool {
+	if x != nil {
+		return x.HasLoss
+	}
+	return false
+}
+
+func (x *InspectDeleteResponse) GetReferencesBeforeLoss() [][]byte {
+	if x != nil {
+		return x.ReferencesBeforeLoss
+	}
+	return nil
 }
 
 var File_wire_versions_proto protoreflect.FileDescriptor
@@ -1046,7 +1064,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
-	"requestKey\"\xcb\x01\n" +
+	"requestKey\"\x9e\x02\n" +
 	"\x15InspectDeleteResponse\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vis_repeated\x18\x02 \x01(\bR\n" +
@@ -1055,7 +1073,9 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11reference_version\x18\x05 \x01(\x04R\x10referenceVersionB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x11reference_version\x18\x05 \x01(\x04R\x10referenceVersion\x12\x1a\n" +
+	"\bhas_loss\x18\xf8\x05 \x01(\bR\ahasLoss\x125\n" +
+	"\x16references_before_loss\x18\xf9\x05 \x03(\fR\x14referencesBeforeLossB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_versions_proto_rawDescOnce sync.Once
