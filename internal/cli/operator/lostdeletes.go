@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -115,14 +116,13 @@ func (r *recovery) replaceRefusedFiles(ctx context.Context, onlineCount int) err
 	})
 }
 
-// replaceFile does nothing unless file is the recorded generation. That stays live until the upload is acknowledged.
+// replaceFile does nothing unless file is the recorded generation, and from before the loss. That stays live until the upload is acknowledged.
 func (r *recovery) replaceFile(ctx context.Context, volumeID uint64, file *wire.FoundFile) error {
 	shard := wire.GetFileShard(crypt.FileID(file.Entry.FileId), r.shardCount)
-	recorded, err := wire.Lookup.Call(ctx, r.getShardLeader(shard), &wire.LookupRequest{Shard: shard, FileId: file.Entry.FileId, Linearizable: true})
-	if err != nil || !recorded.Found || recorded.VolumeId != volumeID || !proto.Equal(recorded.File, file.Entry) {
-		return err
+	_, err := wire.BeginReplacement.Call(ctx, r.getShardLeader(shard), &wire.BeginReplacementRequest{Shard: shard, VolumeId: volumeID, File: file.Entry})
+	if link.GetCode(err) == link.CodeNotFound {
+		return nil
 	}
-	_, err = wire.BeginReplacement.Call(ctx, r.getShardLeader(shard), &wire.BeginReplacementRequest{Shard: shard, VolumeId: volumeID, File: file.Entry})
 	if err == nil {
 		_, err = wire.UploadFoundFile.Call(ctx, r.getGateway(file.PeerIds[0], file.Entry), &wire.UploadFoundFileRequest{VolumeId: volumeID, File: file})
 	}

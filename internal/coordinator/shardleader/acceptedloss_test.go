@@ -112,8 +112,8 @@ func TestFileThatAllOtherPeersRefuseGetsReplacement(t *testing.T) {
 	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
 		file := s.uploadFiles(2, smallFileSize)[0]
 		request := &wire.BeginReplacementRequest{VolumeId: file.volumeID, File: &wire.FileEntry{FileId: file.id, Generation: file.generation}}
-		if _, err := s.leader.Load().BeginReplacement(s.t.Context(), request); link.GetCode(err) != link.CodeConflict {
-			s.t.Fatalf("BeginReplacement before the loss returned %v; expected a conflict", err)
+		if _, err := s.leader.Load().BeginReplacement(s.t.Context(), request); link.GetCode(err) != link.CodeNotFound {
+			s.t.Fatalf("BeginReplacement before the loss returned %v; expected CodeNotFound", err)
 		}
 		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, 2, 3)
 		s.acceptLoss(s.saveShard())

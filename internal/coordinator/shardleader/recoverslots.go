@@ -69,7 +69,7 @@ func (u *uploadService) BeginReplacement(ctx context.Context, request *wire.Begi
 		return nil, err
 	}
 	if file.VolumeId != request.VolumeId || file.Generation != generation {
-		return nil, link.Errorf(link.CodeConflict, "generation %d of volume %016x is not that of file %x", generation, request.VolumeId, fileID)
+		return nil, link.Errorf(link.CodeNotFound, "generation %d of volume %016x is not that of file %x", generation, request.VolumeId, fileID)
 	}
 	return &wire.Empty{}, u.beginReplacement(ctx, &wire.BeginUploadRequest{Shard: request.Shard, FileId: fileID, SealedSize: file.SealedSize}, file)
 }
@@ -77,7 +77,7 @@ func (u *uploadService) BeginReplacement(ctx context.Context, request *wire.Begi
 // beginReplacement returns nil if file has a pending replacement afterwards.
 func (u *uploadService) beginReplacement(ctx context.Context, request *wire.BeginUploadRequest, file *catalogpb.FileRecord) error {
 	if file.State != catalogpb.FileRecord_STATE_COMMITTED || !catalog.ListRestoredFiles(u.Shard.GetMeta(), u.getVolume(file.VolumeId)).Contains(file.Generation) {
-		return link.Errorf(link.CodeConflict, "file %x has no committed generation from before an accepted loss", request.FileId)
+		return link.Errorf(link.CodeNotFound, "file %x has no committed generation from before an accepted loss", request.FileId)
 	}
 	refused := &wire.FileVersion{VolumeId: file.VolumeId, Generation: file.Generation}
 	write, err := u.prepareGeneration(request, file, refused, func(next *catalogpb.FileRecord) (*wire.ShardWriteResult, error) {

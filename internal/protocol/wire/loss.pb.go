@@ -572,8 +572,8 @@ func (x *RestoreGroupRequest) GetStoreAddresses() []string {
 	return nil
 }
 
-// BeginReplacementRequest makes the next upload of a file write a new generation in another volume. It fails with CodeConflict
-// unless file is the committed generation, that is from before an accepted loss, and the copy limit permits a replacement.
+// BeginReplacementRequest makes the next upload of a file write a new generation in another volume. It fails with CodeNotFound
+// unless file is the committed generation and from before an accepted loss, and with CodeConflict if the copy limit permits no replacement.
 type BeginReplacementRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
