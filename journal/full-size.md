@@ -95,7 +95,7 @@ Three builds ran once each, in this order, on one set of machines with eight gat
 | Gateways' CPU time for each read | 580 µs | 531 µs | 554 µs | 290: missed |
 | Coordinators' | 265 µs | 203 µs | 204 µs | 133: missed |
 
-**So with eight gateways, these runs do not show fewer misses in the evening than `f7709667` had, and may show more.** A gateway that loses a third of its CPU time is past its network's limit. It then refuses a large share for the 5 to 15 s until it leaves the pool.
+**So with eight gateways, these runs do not show fewer misses in the evening than `f7709667` had, and may show more.** [Alternating runs](#alternating-runs-and-the-faults-that-were-not-run) later showed fewer. A gateway that loses a third of its CPU time is past its network's limit. It then refuses a large share for the 5 to 15 s until it leaves the pool.
 
 ## With twice the gateways
 
@@ -129,8 +129,29 @@ Of a read's time, 42% was for holders, 43% for its owner gateway and that one's 
 | Half of the coordinators' | Uploads and idle groups, not reads, take most of it. | A coordinator used 1.0 core with almost no lookups, and 1.4 in the evening. |
 | A faster preload | An upload is about four Raft entries. | The coordinators were 10 to 15% idle at 4,600 to 6,500 uploads a second. |
 
-Not run: 64 gateways, a third of the peers returning at once, and a flash crowd or a catalog outage after the changes.
-
 ## Alternating runs, and the faults that were not run
 
 **Questions.** With eight gateways, does `b7445b89` miss more reads than `f7709667`, in the evening and with one gateway's link below its load? Does it keep its promises at this size through a flash crowd, a catalog outage, the return of a third of the peers, and with 64 gateways?
+
+The builds alternated on one set of machines, twice each, in the order of the columns. A third pair was not run, because all six comparisons agreed. The cells are misses in 10,000.
+
+| | `b7445b89` | `f7709667` | `b7445b89` | `f7709667` |
+| --- | --- | --- | --- | --- |
+| CPU time withheld in the evening, from the median gateway and the worst | 9, 32% | 13, 22% | 10, 24% | 4, 11% |
+| Cold caches, 20 s | 143 | 1,121 | 229 | 464 |
+| Evening, 60 s | 162 | 202 | 86 | 218 |
+| Share of those that were a 503 | 80% | 18% | 39% | 23% |
+| One gateway's link capped at 400 Mbit/s, 70% of its load, for 30 s | 142 | 673 | 105 | 237 |
+
+**So these runs show no regression.** `f7709667` missed 2.6 in 10,000 on other machines and over 200 here, so the machines decide more than the build does. Neither meets the target with eight gateways.
+
+The second run of `b7445b89` continued with these phases. No answer was wrong, and the audit read all 452,812 files.
+
+| Phase | Result |
+| --- | --- |
+| A flash crowd: 60,000 reads a second with a Zipf exponent of 2, for 15 s | No miss; 4 and 26 ms |
+| All coordinators pause for 20 s, at 30,000 reads a second | 48% got 503, which is about the half that is by name. 10,200 missed in the next 10 s, and none in the 20 s after that. |
+| 5 of the 16 peer machines are cut off for 45 s, at 30,000 reads a second | 4,100 of 1.35 million reads missed meanwhile, mostly late. Their return made 6,300 late within about 20 s, and none afterwards. No upload was refused. Repair copied 122 MB, 0.4% of the stored bytes. |
+| 56 more gateways of 2 cores, 64 in all, at 40,000 reads a second | All were ready after 30 s. 24 misses in 10,000 with cold caches, and then 0.55 in 40 s, with no refusal. A read took 20 and 594 ms. The coordinators used 1.8 cores each, against 1.3 with eight gateways. |
+
+A coordinator's resident memory grew from 3.5 to 5 GB. Three quarters of its live heap were Pebble's memtables. The runs took 141 core-hours.
