@@ -200,6 +200,8 @@ type mockCluster struct {
 	key              crypt.Key
 	peers            []*mockPeer
 	leader, follower mockNode
+	// hasNoSocketSamples models gateways that do not run on Linux.
+	hasNoSocketSamples bool
 	// lookupDelay holds a leader's answer back after it was computed.
 	lookupDelay, lookupCount, renewCount, abortedCommits atomic.Int64
 	isWatchStopped                                       atomic.Bool
@@ -293,6 +295,11 @@ func (c *mockCluster) RouteData(peerID uint64) link.Caller { return c.Route(peer
 func (c *mockCluster) IsLocal(uint64) bool                 { return true }
 
 func (c *mockCluster) GetIdleTime(uint64) (time.Duration, bool) { return 0, false }
+
+// ConfirmSilence takes as long as link.Conn.ConfirmSilence. TCP's round trip explains a peer's latency, but not its pause.
+func (c *mockCluster) ConfirmSilence(ctx context.Context, peerID uint64) bool {
+	return syncutil.Sleep(ctx, 2250*time.Millisecond) && c.peers[peerID-1].isPaused.Load() && !c.hasNoSocketSamples
+}
 
 func (c *mockCluster) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence) {
 	if c.peers[peerID-1].isOffline.Load() {

@@ -1,20 +1,19 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // measureFailedRead returns the time after which a read fails if all holders pause with their connections open.
-func measureFailedRead(t *testing.T, heartbeatInterval time.Duration) (elapsed time.Duration) {
+func measureFailedRead(t *testing.T, heartbeatInterval time.Duration, hasNoSocketSamples bool) (elapsed time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newMockCluster(12)
+		c.hasNoSocketSamples = hasNoSocketSamples
 		g := c.startGateway(t, withCache)
 		file := c.addFile(1, 5*peerwrite.PartBytes, c.ListOnlinePeers()...)
 		for _, peer := range c.peers {
@@ -35,7 +34,7 @@ func measureFailedRead(t *testing.T, heartbeatInterval time.Duration) (elapsed t
 func TestReadFailsWhenSessionsOfSilentHoldersEnd(t *testing.T) {
 	t.Parallel()
 	for _, interval := range []time.Duration{time.Second, wire.NewDefaultSettings().GetHeartbeatInterval()} {
-		if elapsed, limit := measureFailedRead(t, interval), wire.SilenceIntervals*interval+2*time.Second; elapsed > limit {
+		if elapsed, limit := measureFailedRead(t, interval, true), wire.SilenceIntervals*interval+2*time.Second; elapsed > limit {
 			t.Errorf("with a heartbeat interval of %v, the read failed after %v; expected at most %v", interval, elapsed, limit)
 		}
 	}
@@ -43,9 +42,18 @@ func TestReadFailsWhenSessionsOfSilentHoldersEnd(t *testing.T) {
 
 func TestUnreachableHoldersFailWithinSeconds(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	if elapsed := measureFailedRead(t, wire.NewDefaultSettings().GetHeartbeatInterval()); elapsed > 5*time.Second {
-		symptom = fmt.Errorf("the read failed after %v; expected at most 5s", elapsed)
+	if elapsed := measureFailedRead(t, wire.NewDefaultSettings().GetHeartbeatInterval(), false); elapsed > 5*time.Second {
+		t.Errorf("the read failed after %v; expected at most 5s", elapsed)
 	}
-	testutil.ExpectFailure(t, "a read of silent holders fails only when their sessions end", symptom)
+}
+
+func TestEarlierSilenceFailsNoReadOfHolderBehindLongQueue(t *testing.T) {
+	runSimulation(t, 1, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		file := c.addFile(1, 100_000, 1)
+		c.peers[0].isPaused.Store(true)
+		expectRead(t, g, file, ErrUnavailable)
+		c.peers[0].latency.Store(int64(12 * time.Second))
+		c.peers[0].isPaused.Store(false)
+		expectRead(t, g, file, nil)
+	})
 }

@@ -4,7 +4,7 @@
 
 | Test | Had lost | Now |
 | --- | --- | --- |
-| `TestUnreachableHoldersFailWithinSeconds` | The default heartbeat: its mock ended sessions after 3 s instead of 15 s | An expected failure at the default. `TestReadFailsWhenSessionsOfSilentHoldersEnd` bounds the wait for both intervals. |
+| `TestUnreachableHoldersFailWithinSeconds` | The default heartbeat: its mock ended sessions after 3 s instead of 15 s | Runs at the default. `TestReadFailsWhenSessionsOfSilentHoldersEnd` bounds the wait for both intervals. |
 | `TestHitsAreServedWhileUplinksAreOverloaded` | A hit during the saturation | Requires one within 1 ms of a dropped read |
 | `TestParallelTransfersOfOneClientAreNeverRefused` | An active limit | Requires that the limit was reached, and that twice as many workers get refusals |
 | `TestThreeTimesTheCapacityKeepsGoodputAndRefusesQuickly` | Reads on a saturated link | Has that case, with its load and limits |
@@ -12,6 +12,6 @@
 
 The cases of a link now report its delay to the controller, which no longer infers it from the reads' durations.
 
-**Open.** A read waits for a silent holder while it has a session, because that holder may be behind a long queue. With real processes, the 503 for paused holders so came after 14.4 s instead of 4.1 s.
+The first of them showed [a regression](silent-holders-delay-503.md).
 
 A tester also found that no test failed if `putObject` of the name cache ignored an expired lease. `TestLookupThatOutlastsItsLeaseIsConfirmed` does.

@@ -18,5 +18,5 @@
 **Tests.** `TestReadWaitsForOnlineHolderBehindLongQueue`, `TestSilenceEndsOnlyWithProgressOfACongestedSocket` and `TestSampleCountsSegmentsThatWereNotRead`.
 `TestUnreachableHoldersFailWithinSeconds` had paused holders that stayed online forever. Their sessions now end after 3 s, and its limit of 5 s is unchanged.
 
-**Cost.** When all online holders of a file lose power, its 503 comes with the end of their sessions: after up to 15 s with the default heartbeats, instead of 3 s. A departure is noticed a few round trips later.
+**Cost.** When all online holders of a file lose power, its 503 came with the end of their sessions, until [a later fix](silent-holders-delay-503.md). A departure is noticed a few round trips later.
 A peer on Windows or macOS has no samples of its socket, so it still closes a link behind a queue of over three intervals.

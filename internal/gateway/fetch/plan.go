@@ -69,8 +69,9 @@ func (t *transfer) refreshHolders(now time.Time) {
 			continue
 		}
 		silence, duration := h.peer.CheckSilence(now, oldest.read.StartedAt), health.ConvertSeconds(h.LatencySeconds+float64(oldest.message.Length)/h.Rate)
-		// A retransmission behind a modem's queue can take longer than any fixed silence, so the session's heartbeats decide.
-		h.isExpired = silence > health.SilenceTimeout && !h.IsOnline || h.overdue > responseTimeout
+		// A retransmission behind a modem's queue can take longer than any fixed silence, so the holder's session decides.
+		hasVanished := !h.IsOnline || h.peer.IsSilenceConfirmed(now, silence)
+		h.isExpired = silence > health.SilenceTimeout && hasVanished || h.overdue > responseTimeout
 		h.isStalled = h.isExpired || silence > max(h.peer.GetProbeDelay(), t.graceTime) || h.overdue > 2*duration+stallDelay
 		oldest.wasStalled = oldest.wasStalled || h.isStalled
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -23,6 +24,9 @@ const (
 	guardInterval = 50 * time.Millisecond
 	// SilenceTimeout is the silence after which a call fails.
 	SilenceTimeout = 3 * time.Second
+	// Peers.ConfirmSilence is called after a silence of confirmationDelay, and then at most that often.
+	confirmationDelay   = time.Second
+	confirmationTimeout = 30 * time.Second
 )
 
 // RecordResult updates the peer's liveness from a call that the gateway did not cancel.
@@ -64,6 +68,37 @@ func (p *Peer) CheckSilence(now, startedAt time.Time) time.Duration {
 		p.probeIfQuiet(now)
 	}
 	return min(p.getSilence(now), now.Sub(startedAt))
+}
+
+// IsSilenceConfirmed reports whether the connection of a peer whose probes have gone unanswered for silence was found to make
+// no progress in that time. It starts that check if necessary. A peer behind a long queue answers no probe either.
+func (p *Peer) IsSilenceConfirmed(now time.Time, silence time.Duration) bool {
+	if silence < confirmationDelay {
+		return false
+	}
+	p.mutex.Lock()
+	isConfirmed := p.silenceConfirmedAt.After(now.Add(-silence))
+	shouldConfirm := !isConfirmed && !p.isConfirmingSilence
+	p.isConfirmingSilence = p.isConfirmingSilence || shouldConfirm
+	p.mutex.Unlock()
+	if shouldConfirm {
+		p.table.config.StartGoroutine(p.confirmSilence)
+	}
+	return isConfirmed
+}
+
+func (p *Peer) confirmSilence() {
+	ctx, cancel := context.WithTimeout(p.table.config.Context, confirmationTimeout)
+	defer cancel()
+	isConfirmed := p.table.config.Peers.ConfirmSilence(ctx, p.ID)
+	if !isConfirmed {
+		syncutil.Sleep(ctx, confirmationDelay)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isConfirmingSilence = false; isConfirmed {
+		p.silenceConfirmedAt = time.Now()
+	}
 }
 
 // getSilence returns for how long probes have gone unanswered, or 0 if none has.

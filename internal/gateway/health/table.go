@@ -31,6 +31,8 @@ type Peers interface {
 	IsLocal(peerID uint64) bool
 	// GetIdleTime returns the time since this gateway last received a byte from the peer; ok is false without a link.
 	GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool)
+	// ConfirmSilence reports whether the peer's TCP connection makes no progress for some seconds, beyond what its round trip explains.
+	ConfirmSilence(ctx context.Context, peerID uint64) bool
 }
 
 // Config is what a Table depends on.
@@ -131,5 +133,7 @@ type Peer struct {
 	writes                               writeState
 	answeredAt, probedAt, penalizedUntil time.Time
 	servedAt                             time.Time
-	isProbing                            bool
+	// silenceConfirmedAt is the end of the last successful Peers.ConfirmSilence.
+	silenceConfirmedAt             time.Time
+	isProbing, isConfirmingSilence bool
 }

@@ -47,6 +47,16 @@ func (h *Hub) IsSlow() bool {
 	return h.view.IsSlow()
 }
 
+// ConfirmSilence reports whether the peer's session, here or at another gateway, passes link.Conn.ConfirmSilence. A data
+// link is not asked, because without heartbeats TCP's estimate of its round trip can be old.
+func (h *Hub) ConfirmSilence(ctx context.Context, peerID uint64) bool {
+	if s := h.getSession(peerID); s != nil {
+		return s.conn.ConfirmSilence(ctx)
+	}
+	_, err := wire.ConfirmSilence.Call(ctx, h.view.RouteThroughAllRelays(peerID), nil)
+	return err == nil
+}
+
 func (h *Hub) getDirectRoute(peerID uint64) (route *presence.RouteMonitor, isOverdue bool) {
 	if s := h.getSession(peerID); s != nil {
 		return s.route, s.isOverdue.Load()
@@ -70,6 +80,12 @@ func (h *Hub) forwardRequest(ctx context.Context, request link.Request) (link.Re
 	s := h.getSession(request.Target)
 	if s == nil {
 		return link.Response{}, presence.NewNoSessionError(request.Target, h.config.AdvertiseAddress)
+	}
+	if request.Method == wire.ConfirmSilence.ID {
+		if !s.conn.ConfirmSilence(ctx) {
+			return link.Response{}, link.Errorf(link.CodeConflict, "the session of peer %016x is not silent", request.Target)
+		}
+		return link.Response{}, nil
 	}
 	response, err := s.Call(ctx, request)
 	h.metrics.relayedBytes.Add(float64(len(request.Payload) + len(response.Payload)))

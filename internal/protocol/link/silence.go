@@ -1,9 +1,17 @@
 package link
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
-// maxRoundTripAllowance bounds the silence that a long round trip excuses.
-const maxRoundTripAllowance = 10 * time.Second
+const (
+	// maxRoundTripAllowance bounds the silence that a long round trip excuses.
+	maxRoundTripAllowance = 10 * time.Second
+	// ConfirmSilence needs a silence of confirmedSilenceTime, and samples the socket every silenceSampleInterval.
+	confirmedSilenceTime  = 2 * time.Second
+	silenceSampleInterval = 250 * time.Millisecond
+)
 
 // socketProgress is a sample of the kernel's counters for a TCP connection.
 type socketProgress struct {
@@ -49,4 +57,25 @@ func (m *SilenceMeter) addSample(now time.Time, idleTime time.Duration, sample s
 	}
 	m.sample, m.sampledAt = sample, now
 	return max(min(idleTime, now.Sub(m.busyAt))-min(2*sample.roundTrip, maxRoundTripAllowance), 0)
+}
+
+// ConfirmSilence pings the remote side, and reports whether a SilenceMeter then measures confirmedSilenceTime. It returns
+// false as soon as a byte arrives, and if the socket provides no samples.
+func (c *Conn) ConfirmSilence(ctx context.Context) bool {
+	meter := SilenceMeter{busyAt: time.Now()}
+	for receivedBytes := c.GetReceivedBytes(); ; {
+		sample, ok := sampleProgress(c.transport.Conn)
+		if !ok || c.GetReceivedBytes() != receivedBytes {
+			return false
+		}
+		if meter.addSample(time.Now(), c.GetIdleTime(), sample) >= confirmedSilenceTime {
+			return true
+		}
+		pingContext, cancel := context.WithTimeout(ctx, silenceSampleInterval)
+		_ = c.Ping(pingContext) // Only its timeout continues the loop.
+		hasTimedOut := pingContext.Err() != nil
+		if cancel(); !hasTimedOut || ctx.Err() != nil {
+			return false
+		}
+	}
 }

@@ -40,6 +40,9 @@ var (
 // Probe checks that a server is running. Any response counts, so a server needs no handler for it.
 var Probe = link.Method[Empty, Empty]{ID: 60, Name: "Probe"}
 
+// ConfirmSilence succeeds if link.ConfirmSilence does for the session of the target peer. That peer's gateway answers it.
+var ConfirmSilence = link.Method[Empty, Empty]{ID: 63, Name: "ConfirmSilence"}
+
 // Methods that every coordinator serves.
 var (
 	Bootstrap      = link.Method[BootstrapRequest, Empty]{ID: 70, Name: "Bootstrap"}

@@ -1,0 +1,14 @@
+# A read of silent holders got its 503 only after 15 seconds
+
+**Found by** a model tester, who paused all holders of a file. The 503 came after 14.4 s, and with the fourth release after 4.1 s.
+
+**Cause.** Since [a fix for holders behind long queues](slow-queued-holder-gets-503.md), a read waited for a silent holder while that had a session. The evidence that tells a queue from a departure is in the
+session's socket, but only the heartbeats consulted it, after three intervals.
+
+**Fix.** After 1 s without an answer to a probe, the read has the session's gateway ping the peer and sample the socket (`ConfirmSilence`). A holder is given up once nothing has moved for 2 s
+plus twice TCP's estimate of the round trip. Any received segment, a draining send queue or a long round trip keeps the read waiting. The session itself is not closed sooner.
+
+**Tests.** `TestUnreachableHoldersFailWithinSeconds`, whose mock now answers that check, `TestSilenceIsConfirmedOnlyForPausedPeer` on real sockets, and `TestEarlierSilenceFailsNoReadOfHolderBehindLongQueue`.
+
+**Cost.** One new call between gateways. Where the session's gateway is of an earlier release or not on Linux, the read waits for the session's end, as before.
+A queue that jumps from nothing to over 3 s between two heartbeats looks like a departure until TCP has measured it, so a read that has no other holder can get 503 in those seconds.
