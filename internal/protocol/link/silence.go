@@ -8,9 +8,11 @@ import (
 const (
 	// maxRoundTripAllowance bounds the silence that a long round trip excuses.
 	maxRoundTripAllowance = 10 * time.Second
-	// ConfirmSilence needs a silence of confirmedSilenceTime, and samples the socket every silenceSampleInterval.
-	confirmedSilenceTime  = 2 * time.Second
-	silenceSampleInterval = 250 * time.Millisecond
+	// ConfirmSilence needs acknowledgedSilenceTime if the remote kernel has acknowledged every byte, which rules out a queue.
+	// Otherwise it needs unacknowledgedSilenceTime, because a queue can form before TCP has measured it.
+	acknowledgedSilenceTime   = 2 * time.Second
+	unacknowledgedSilenceTime = 5 * time.Second
+	silenceSampleInterval     = 250 * time.Millisecond
 )
 
 // socketProgress is a sample of the kernel's counters for a TCP connection.
@@ -28,6 +30,13 @@ type socketProgress struct {
 func (p socketProgress) isBusySince(previous socketProgress) bool {
 	drainedBytes := p.acknowledgedBytes - previous.acknowledgedBytes
 	return p.receivedSegmentCount != previous.receivedSegmentCount || drainedBytes > 0 && drainedBytes < previous.pendingBytes
+}
+
+func (p socketProgress) getMinSilence() time.Duration {
+	if p.pendingBytes == 0 {
+		return acknowledgedSilenceTime
+	}
+	return unacknowledgedSilenceTime
 }
 
 // SilenceMeter tells a vanished remote side from one whose bytes wait for a modem's queue, behind a retransmission or a
@@ -59,7 +68,7 @@ func (m *SilenceMeter) addSample(now time.Time, idleTime time.Duration, sample s
 	return max(min(idleTime, now.Sub(m.busyAt))-min(2*sample.roundTrip, maxRoundTripAllowance), 0)
 }
 
-// ConfirmSilence pings the remote side, and reports whether a SilenceMeter then measures confirmedSilenceTime. It returns
+// ConfirmSilence pings the remote side, and reports whether a SilenceMeter then finds it paused or gone. It returns
 // false as soon as a byte arrives, and if the socket provides no samples.
 func (c *Conn) ConfirmSilence(ctx context.Context) bool {
 	meter := SilenceMeter{busyAt: time.Now()}
@@ -68,7 +77,7 @@ func (c *Conn) ConfirmSilence(ctx context.Context) bool {
 		if !ok || c.GetReceivedBytes() != receivedBytes {
 			return false
 		}
-		if meter.addSample(time.Now(), c.GetIdleTime(), sample) >= confirmedSilenceTime {
+		if meter.addSample(time.Now(), c.GetIdleTime(), sample) >= sample.getMinSilence() {
 			return true
 		}
 		pingContext, cancel := context.WithTimeout(ctx, silenceSampleInterval)
