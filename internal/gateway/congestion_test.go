@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -13,8 +15,27 @@ import (
 )
 
 func TestCongestedGatewayRepeatsFewRequests(t *testing.T) {
-	const peerCount, holderCount, readCount = 400, 8, 300
-	runSimulation(t, peerCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+	t.Parallel()
+	const readCount = 300
+	// The choice of holders is random, so a single round exceeds the limit in rare runs.
+	var firstCounts []int64
+	for _, roundCount := range []int64{1, 1, 5} {
+		firstCount, totalCount := countCongestedRequests(t, readCount, roundCount)
+		if firstCounts = append(firstCounts, firstCount); roundCount > 1 && totalCount > roundCount*readCount*106/100 {
+			t.Errorf("%d reads sent %d requests, although all holders were late", roundCount*readCount, totalCount)
+		}
+	}
+	if slices.Sort(firstCounts); firstCounts[1] > readCount*106/100 {
+		t.Errorf("the first %d reads after the onset sent %v requests; expected a median of at most 6%% more", readCount, firstCounts)
+	}
+}
+
+// countCongestedRequests returns the requests of the first round after a congestion's onset, and of all roundCount rounds.
+func countCongestedRequests(t *testing.T, readCount, roundCount int64) (firstCount, totalCount int64) {
+	const peerCount, holderCount = 400, 8
+	synctest.Test(t, func(t *testing.T) {
+		c := newMockCluster(peerCount)
+		g := c.startGateway(t, withoutCache)
 		var meanDelay, requestCount atomic.Int64
 		for _, peer := range c.peers {
 			peer.mux.WrapHandler(wire.Read.ID, func(handler link.Caller) link.CallerFunc {
@@ -41,14 +62,11 @@ func TestCongestedGatewayRepeatsFewRequests(t *testing.T) {
 		}
 		countRequests(20 * time.Millisecond)
 		countRequests(800 * time.Millisecond)
-		// The choice of holders is random, so the share of one round varies by about a percent.
-		const roundCount = 5
-		var count int64
-		for range roundCount {
-			count += countRequests(800 * time.Millisecond)
-		}
-		if count > roundCount*readCount*106/100 {
-			t.Errorf("%d reads sent %d requests, although all holders were late", roundCount*readCount, count)
+		firstCount = countRequests(800 * time.Millisecond)
+		totalCount = firstCount
+		for range roundCount - 1 {
+			totalCount += countRequests(800 * time.Millisecond)
 		}
 	})
+	return firstCount, totalCount
 }

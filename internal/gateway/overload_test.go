@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -212,6 +213,9 @@ func TestSlowHolderGetsNoReadDroppedAtBusyGateway(t *testing.T) {
 		}
 		if _, err := readRange(ctx, g, c.addFile(200, 100_000, 1), 0, -1); !errors.Is(err, ErrOverloaded) {
 			t.Errorf("a read of the saturated holder returned %v; expected %v", err, ErrOverloaded)
+		} else if message := err.Error(); !strings.Contains(message, "holders have queued") || strings.Contains(message, "uplink") {
+			// A starved gateway causes the same queue.
+			t.Errorf("the error is %q; expected it to name the holders' queues, and not their uplinks", message)
 		}
 		expectRead(t, g, c.addFile(201, 1000_000, 2), nil)
 		expectRead(t, g, c.addFile(202, 1000_000, 1, 3), nil)

@@ -22,4 +22,4 @@ The gate that made these refusals was later [replaced](../admission.md). A gatew
 ## Its return
 
 The [admission by queue](../admission-by-queue.md) named the uplinks again, and a model tester's script showed the fault in 6 of 6 runs. A holder reports its queue whether its uplink or a starved gateway causes it.
-The refusal now names that queue, which is what was measured. The same reads are refused as before, and the gateway still cannot tell the two causes apart. No Go test covers the wording.
+The refusal now names that queue, which is what was measured. The same reads are refused as before, and the gateway still cannot tell the two causes apart. `TestSlowHolderGetsNoReadDroppedAtBusyGateway` checks the wording.

@@ -15,3 +15,12 @@ The cases of a link now report its delay to the controller, which no longer infe
 The first of them showed [a regression](silent-holders-delay-503.md).
 
 A tester also found that no test failed if `putObject` of the name cache ignored an expired lease. `TestLookupThatOutlastsItsLeaseIsConfirmed` does.
+
+## A second review
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| `TestCongestedGatewayRepeatsFewRequests` summed five rounds | Less strict. Each round sends about 310 requests for 300 reads, so the first could have repeated a sixth of its reads unnoticed. | The sum stays. The first round has its limit of 6% again, for the median of three clusters. |
+| The queue on 100 Mbit/s in `TestSnapshotsFillTheLinkAndDelayNoHeartbeat` went from 300 to 400 ms | Less strict. It is 250 ms in 280 of 300 runs, so a rise by half would have passed. | `TestFastLinkUsuallyHasShortQueue` bounds the median of five runs by 300 ms. |
+| `TestFailedRequestsLowerNoLimit` was removed | The property still applies. | `TestFailedRequestsGetNoOtherRefused` |
+| `TestLateReadIsDroppedOnlyInAnOverload` was removed | A read that has begun is no longer dropped, but an idle gateway must still drop none. | `TestLateReadIsDroppedOnlyAtBusyGateway` |

@@ -232,6 +232,49 @@ func TestSlowBodiesHoldNoPartOfTheLimit(t *testing.T) {
 	})
 }
 
+func TestFailedRequestsGetNoOtherRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController(func() {})
+		var requests sync.WaitGroup
+		// Each read fails after its timeout, and each upload at once.
+		for class, failureTime := range map[Class]time.Duration{ClassRead: 5 * time.Second, ClassUpload: 100 * time.Millisecond} {
+			offerRequests(&requests, 100, 10*time.Second, func() {
+				permit, startedAt := c.NewPermit(photoBytes), time.Now()
+				defer permit.Close()
+				if err := permit.Admit(t.Context(), class, false); err != nil || time.Since(startedAt) > 0 {
+					t.Errorf("a request of class %v returned %v after %v; expected no wait", class, err, time.Since(startedAt))
+				} else if class == ClassUpload {
+					permit.BeginStore(photoBytes)
+				}
+				time.Sleep(failureTime)
+			})
+			if requests.Wait(); c.GetStatus(class) != (Status{}) || c.GetUploadLimit() < minOverloadCount {
+				t.Errorf("class %v has status %+v, and the upload limit is %d; expected no request, and at least %d", class, c.GetStatus(class), c.GetUploadLimit(), minOverloadCount)
+			}
+		}
+	})
+}
+
+func TestLateReadIsDroppedOnlyAtBusyGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController(func() {})
+		permits := make([]Permit, minOverloadCount+1)
+		for index := range permits {
+			permits[index] = c.NewPermit(photoBytes)
+			defer permits[index].Close()
+			testutil.RequireNoError(t, permits[index].Admit(t.Context(), ClassRead, false))
+			time.Sleep(time.Minute)
+			if isRefused, _ := permits[0].ConfirmDrop(); isRefused != (index == minOverloadCount) {
+				t.Fatalf("with %d reads in progress, ConfirmDrop returned %t; expected true only above %d", index+1, isRefused, minOverloadCount)
+			}
+		}
+		permits[1].Close()
+		if isRefused, _ := permits[0].ConfirmDrop(); isRefused {
+			t.Error("a late read was dropped after the overload")
+		}
+	})
+}
+
 func TestCancelledRequestsLeaveNoState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		marker := make(chan struct{})

@@ -3,6 +3,7 @@ package flowcontrol
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 const (
 	groupCount  = 85
 	callTimeout = 10 * time.Second
+	groupBytes  = 3 << 20
 	pingBytes   = 100
 )
 
@@ -80,11 +82,25 @@ func (l *testLink) sendSnapshot(t *testing.T, window *Window, snapshotBytes int,
 	}
 }
 
+// sendSnapshots divides the groups among hostCount hosts.
+func (l *testLink) sendSnapshots(t *testing.T, hostCount int) {
+	var windows []*Window
+	for range hostCount {
+		windows = append(windows, l.newWindow(t))
+	}
+	openCounts := make([]atomic.Int64, hostCount)
+	var senders sync.WaitGroup
+	for groupID := range groupCount {
+		host := groupID % hostCount
+		senders.Go(func() { l.sendSnapshot(t, windows[host], groupBytes, &openCounts[host]) })
+	}
+	senders.Wait()
+}
+
 var zeroBytes = make([]byte, MaxTurnBytes)
 
 func TestSnapshotsFillTheLinkAndDelayNoHeartbeat(t *testing.T) {
 	// The order of simultaneous events varies, and the longest queue with it.
-	const snapshotBytes = 3 << 20
 	for name, scenario := range map[string]struct {
 		link          *testLink
 		hostCount     int
@@ -100,23 +116,29 @@ func TestSnapshotsFillTheLinkAndDelayNoHeartbeat(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				l, startTime := scenario.link, time.Now()
-				var windows []*Window
-				for range scenario.hostCount {
-					windows = append(windows, l.newWindow(t))
-				}
-				openCounts := make([]atomic.Int64, scenario.hostCount)
-				var senders sync.WaitGroup
-				for groupID := range groupCount {
-					host := groupID % scenario.hostCount
-					senders.Go(func() { l.sendSnapshot(t, windows[host], snapshotBytes, &openCounts[host]) })
-				}
-				senders.Wait()
-				ratio := float64(time.Since(startTime)) / float64(l.computeTransferTime(groupCount*snapshotBytes))
+				l.sendSnapshots(t, scenario.hostCount)
+				ratio := float64(time.Since(startTime)) / float64(l.computeTransferTime(groupCount*groupBytes))
 				if t.Logf("%.2f times the least time, and a queue of %v", ratio, l.maxQueueDelay); ratio > 1.5 || l.maxQueueDelay > scenario.maxQueueDelay {
 					t.Errorf("expected at most 1.5 times the least time, and a queue of %v", scenario.maxQueueDelay)
 				}
 			})
 		})
+	}
+}
+
+// The scenario of 100 Mbit/s exceeds 300 ms in rare orders of events, so that bound applies to the median.
+func TestFastLinkUsuallyHasShortQueue(t *testing.T) {
+	const maxQueueDelay = 300 * time.Millisecond
+	var delays []time.Duration
+	for range 5 {
+		synctest.Test(t, func(t *testing.T) {
+			l := &testLink{megabitsPerSecond: 100, roundTrip: time.Millisecond}
+			l.sendSnapshots(t, 2)
+			delays = append(delays, l.maxQueueDelay)
+		})
+	}
+	if slices.Sort(delays); delays[len(delays)/2] > maxQueueDelay {
+		t.Errorf("the longest queues are %v; expected a median of at most %v", delays, maxQueueDelay)
 	}
 }
 
