@@ -24,7 +24,7 @@ along any chain of comparisons, and each step needs a margin, so there is no cyc
 
 A gateway that is out of the pool reports itself as delayed, so that it is no reason for a slow one to leave too.
 
-**Limit.** A gateway with no route at all to the others, not even through a peer, has no evidence and stays. Its clients probably have no such route either.
+**Limit.** A gateway with no route at all to the others, not even through a peer, has no evidence and stays, [unless it has also lost nearly all peers](bugs/cut-off-gateway-stays-healthy.md). Its clients probably have no such route either.
 
 ## The drain period
 

@@ -36,3 +36,9 @@ Three gateways have the same ambiguity if two of them share a site.
 Their modems' queues are independent, and one that delays both gateways makes both *delayed* and neither slow. A lying peer is one vote of nine. `TestSlowGatewayOfTwoReportsIt` has seven cases with a fake clock; it was not run on real links.
 
 **Limit.** A gateway with fewer than three peers, or whose link was already slow when they connected, does not report it.
+
+## Slow from its start
+
+`TestGatewayOfTwoThatWasSlowFromItsStartReportsIt` adds a constant 50 ms to every link of one gateway. The gateways could find that by comparing their shortest round trips to the same peers.
+But a healthy gateway at a site 50 ms away has exactly those measurements. Any rule that passes the test therefore keeps such a gateway out of the pool for good, and halves the capacity of that
+cluster, although 50 ms makes no read late. We built no such rule. A queue differs from a distance only once it has been shorter, and from then on the existing rule has its baseline.

@@ -37,7 +37,7 @@ func (d *daemon) checkHealth() error {
 	case d.reachability.GetDeficit() == reachability.DeficitRoutes:
 		return newError(owner.CodeCutOff, "this gateway has no route to peers that another gateway reaches")
 	case d.reachability.IsIsolated():
-		return newError(owner.CodeCutOff, "this gateway reaches no coordinator, no peer and no other gateway")
+		return newError(owner.CodeCutOff, "this gateway reaches no coordinator, no other gateway and almost no peer")
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package reachability decides whether a gateway that is cut off should leave a load balancer's pool.
 //
-// A gateway cannot tell its own isolation from an outage that all gateways share. So it leaves only on evidence: the
+// A gateway cannot tell its own isolation from an outage that all gateways share. So unless it is isolated, it leaves only on evidence: the
 // answer of a gateway that is serving and reaches more. That relation has no cycle, so the best gateway always stays. If the
 // other gateway cannot be called, a peer passes the question on. The answer has a MAC, so a peer can only withhold it.
 //
@@ -31,6 +31,10 @@ const (
 	evidenceLifetime = 2*roundInterval + directTimeout + relayTimeout
 	// A gateway lacks routes if another one's score exceeds its own by more than one part in scoreMarginDivisor.
 	scoreMarginDivisor = 16
+	// With one peer in isolationDivisor, most files of eight copies have no reachable holder.
+	isolationDivisor = 16
+	// The usual number of peers is sampled every usualPeerInterval, and falls by at most half each time.
+	usualPeerInterval = 10 * time.Second
 )
 
 // Deficit is what a gateway lacks, compared with another one.
@@ -69,6 +73,8 @@ type Monitor struct {
 	evidence atomic.Pointer[evidence]
 	// relayPeerID is the last peer that passed a request on, or 0.
 	relayPeerID atomic.Uint64
+	// usualPeerCount is from the time in which this gateway reached another server.
+	usualPeerCount atomic.Int64
 
 	// mutex guards peerCount, which is cached because every peer may ask for it.
 	mutex           sync.Mutex
@@ -101,15 +107,25 @@ func (m *Monitor) getCurrentEvidence() *evidence {
 	return nil
 }
 
-// IsIsolated reports whether this gateway is one of several, and reaches no shard, no peer and no other gateway.
+// IsIsolated reports whether this gateway is one of several, and reaches no other server and almost none of its usual peers.
+// That needs no evidence, because it would fail most requests even as the last gateway.
 func (m *Monitor) IsIsolated() bool {
+	return m.lacksAllServers() && m.countPeers() <= m.usualPeerCount.Load()/isolationDivisor
+}
+
+func (m *Monitor) lacksAllServers() bool {
 	otherCount := len(m.config.GetDirectory().GetGatewayAddresses()) - 1
-	return otherCount > 0 && m.config.CountUnreachableGateways() >= otherCount && m.config.CountShards() == 0 && m.countPeers() == 0
+	return otherCount > 0 && m.config.CountUnreachableGateways() >= otherCount && m.config.CountShards() == 0
 }
 
 // Run updates GetDeficit until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	var sampledAt time.Time
 	for previous := DeficitNone; syncutil.Sleep(ctx, syncutil.GetTimeToTick(roundInterval)); {
+		if time.Since(sampledAt) >= usualPeerInterval && m.config.IsReady() && !m.lacksAllServers() {
+			sampledAt = time.Now()
+			m.usualPeerCount.Store(max(m.countPeers(), m.usualPeerCount.Load()/2))
+		}
 		directory := m.config.GetDirectory()
 		lacksShard := m.config.CountShards() < int64(directory.GetSettings().GetShardCount())
 		if m.config.IsReady() && (lacksShard || m.config.CountUnreachableGateways() > 0) {

@@ -2,7 +2,6 @@ package reachability
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -152,14 +150,35 @@ func TestSomeGatewayAlwaysStays(t *testing.T) {
 	}
 }
 
-// The second gateway has peers, of which none forwards its question.
+// The gateway loses all other servers, and none of its remaining peers forwards its question.
 func TestGatewayThatReachesOnlyPeersReportsIt(t *testing.T) {
-	rounds := findDeficits(t, []gatewayState{{shardCount: testShardCount, peerCount: 100}, {side: 1, peerCount: 3}}, peerIsOutdated, peerIsOutdated, peerIsOutdated)
-	var symptom error
-	if deficits := rounds[len(rounds)-1]; deficits[0] != DeficitNone {
-		t.Fatalf("the deficits are %v; expected none of the first gateway", deficits)
-	} else if deficits[1] == DeficitNone {
-		symptom = errors.New("a gateway with no shard and 3 of 100 peers has no deficit")
+	// With a quarter of the peers, it may be the last of eight gateways, and can still serve most files.
+	for peerCount, expected := range map[int64]bool{0: true, 3: true, 25: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cutAt := time.Now().Add(time.Minute)
+			selectCount := func(before, after int64) int64 {
+				if time.Now().Before(cutAt) {
+					return before
+				}
+				return after
+			}
+			directory := &wire.Directory{Settings: &wire.Settings{ShardCount: testShardCount}, GatewayAddresses: []string{"0", "1"}}
+			m := NewMonitor(Config{
+				Address: "1", GetDirectory: func() *wire.Directory { return directory }, GetGateway: func(string) link.Caller { return silentCaller },
+				IsReady: func() bool { return true }, CountShards: func() int64 { return selectCount(testShardCount, 0) },
+				CountPeers: func() int64 { return selectCount(100, peerCount) }, CountUnreachableGateways: func() int { return int(selectCount(0, 1)) },
+				ListLocalPeers: func() []uint64 { return []uint64{1, 2, 3} }, GetPeer: func(uint64) link.Caller { return link.NewMux() },
+				Logger: slog.New(slog.DiscardHandler),
+			})
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			running.Go(func() { m.Run(t.Context()) })
+			for _, delay := range []time.Duration{-time.Second, time.Second, 10 * time.Minute} {
+				time.Sleep(time.Until(cutAt.Add(delay)))
+				if isUnhealthy := m.IsIsolated() || m.GetDeficit() != DeficitNone; isUnhealthy != (expected && delay > 0) {
+					t.Errorf("at %v from a cut that leaves %d of 100 peers, the gateway is unhealthy: %t", delay, peerCount, isUnhealthy)
+				}
+			}
+		})
 	}
-	testutil.ExpectFailure(t, "a cut-off gateway stays healthy unless it reaches a healthier one", symptom)
 }
