@@ -8,4 +8,4 @@
 
 **Test.** `TestOnlyStalledReadsAreReplaced`, now with the real deadlines.
 
-**Cost.** One reading of the clock for each write. For their first 30 seconds, clients that never read cannot be told from paused ones, and keep the budget. Other connections then have only their reserve; `TestClientWithinStallTimeoutGetsNoOtherRequestsRefused` shows that. A client that sends pings renews its credit, so only its streams' own timeouts end them.
+**Cost.** One reading of the clock for each write. For their first 30 seconds, clients that never read cannot be told from paused ones, which caused [the next bug](paused-http2-clients-keep-the-budget.md). A client that sends pings renews its credit, so only its streams' own timeouts end them.
