@@ -12,9 +12,9 @@ Real processes, with three gateways and four holders; one run of each:
 
 | Holders | Before | 2 s in every case | Kept |
 | --- | --- | --- | --- |
-| Paused | 503 after 16.2 s | 4.5 s | PAUSED |
-| All packets dropped | 503 after 15.2 s | 4.3 s | DROPPED |
-| One, on 64 kbit/s, whose queue has just grown to 4 s | Served | **One read of three got 503** | QUEUE |
+| Paused | 503 after 16.2 s | 4.5 s | 4.5 s |
+| All packets dropped | 503 after 15.2 s | 4.3 s | 7.2 s |
+| One, on 64 kbit/s, whose queue has just grown to 4 s | Served | **One read of three got 503** | 15 of 15 served |
 
 A holder without power and one behind a new queue look alike until the first acknowledgement, so the former stays slower than in the fourth release, which failed both.
 
