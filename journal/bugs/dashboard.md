@@ -14,6 +14,8 @@
 | Repair traffic was too low. | The chart ended at the last sample. | It includes the current totals. |
 | No reason for a refused or revoked token; a hint that did not run | | The server's message is shown, and the hint has `--cluster-file`. |
 
+The tester also saw a repair bar 3 to 15 minutes before its traffic. By the code, that is the chart's resolution: a bar begins at a multiple of 30 minutes, and sums what follows. Nothing was changed, and the dashboard's README now states it.
+
 **Tests.** `internal/e2e/dashboardpage`, `TestFailedSearchForNamesIsRepeatedSoon` and `TestRepairChartIncludesTheTimeSinceTheLastSample`.
 
 **Cost.** Each refresh of the overview reads one more page of the roster from every coordinator, and waits 3 s for a paused one.
