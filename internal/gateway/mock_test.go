@@ -25,6 +25,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/upload"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/pendingcopy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -77,6 +78,7 @@ type mockPeer struct {
 	secondVolumeID atomic.Uint64
 	// appendedGenerations maps a crypt.FileID to the generation of its copy, if an append has written that.
 	appendedGenerations sync.Map
+	pendingCopies       pendingcopy.Table
 
 	mutex              sync.Mutex
 	files              map[crypt.FileID][]byte
@@ -92,6 +94,7 @@ func newMockPeer(id uint64) *mockPeer {
 	wire.Prove.Handle(p.mux, p.handleProve)
 	wire.Append.HandleWithPayload(p.mux, p.handleAppend)
 	p.registerResumeWrite()
+	wire.AnnounceCommits.Handle(p.mux, p.pendingCopies.HandleAnnouncement)
 	wire.AppendFiles.HandleWithPayload(p.mux, p.handleAppendFiles)
 	wire.Locate.Handle(p.mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 		p.locateCount.Add(1)
@@ -106,6 +109,7 @@ func newMockPeer(id uint64) *mockPeer {
 				}
 			}
 		}
+		p.pendingCopies.MarkFiles(response.Files)
 		return response, nil
 	})
 	return p
@@ -162,6 +166,7 @@ func (p *mockPeer) handleAppend(ctx context.Context, request *wire.AppendRequest
 		return nil, nil, ctx.Err()
 	}
 	p.appendCount.Add(1)
+	p.pendingCopies.RecordAppend(request.VolumeId, request.IsPending, request.File)
 	if crc32.Checksum(payload, peerwrite.CastagnoliTable) != request.PayloadCrc32C || int64(len(payload)) != min(wire.PartSize, request.File.SealedSize-request.Offset) {
 		return nil, nil, link.Errorf(link.CodeInvalid, "invalid part at offset %d", request.Offset)
 	}

@@ -24,7 +24,9 @@ func (p *mockPeer) handleAppendFiles(ctx context.Context, request *wire.AppendFi
 	response := &wire.AppendFilesResponse{}
 	for _, file := range request.Files {
 		data := payload[:file.SealedSize]
-		_, _, err := p.handleAppend(ctx, &wire.AppendRequest{File: file, WriterId: rand.Uint64(), PayloadCrc32C: crc32.Checksum(data, peerwrite.CastagnoliTable)}, data)
+		_, _, err := p.handleAppend(ctx, &wire.AppendRequest{
+			VolumeId: request.VolumeId, File: file, WriterId: rand.Uint64(), PayloadCrc32C: crc32.Checksum(data, peerwrite.CastagnoliTable), IsPending: request.IsPending,
+		}, data)
 		response.Statuses, payload = append(response.Statuses, wire.EncodeStatus(err)), payload[len(data):]
 	}
 	return response, nil, nil
@@ -122,7 +124,7 @@ func TestNameChangeWithInvalidUTF8FailsNoOtherWrite(t *testing.T) {
 func TestSlowPeersDelayOtherWritesBriefly(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		const peerLatency = 200 * time.Millisecond
-		const maxDuration = 2*peerLatency + upload.MaxCommitDelay // One append and one proof.
+		const maxDuration = 3*peerLatency + upload.MaxCommitDelay // One append, one proof and one announcement.
 		for _, peer := range c.peers {
 			peer.latency.Store(int64(peerLatency))
 		}

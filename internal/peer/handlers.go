@@ -32,6 +32,7 @@ func (d *daemon) newMux() *link.Mux {
 		return &wire.ResumeWriteResponse{ReceivedParts: []byte(parts)}, err
 	})
 	wire.AppendFiles.HandleWithPayload(mux, d.handleAppendFiles)
+	wire.AnnounceCommits.Handle(mux, d.pendingCopies.HandleAnnouncement)
 	wire.Remove.Handle(mux, func(_ context.Context, request *wire.RemoveRequest) (*wire.Empty, error) {
 		return nil, d.removals.runRemoval(d.bootID, request.VolumeId, request.FencingToken, func() error { return d.store.Remove(request) })
 	})
@@ -69,6 +70,7 @@ func (d *daemon) newMux() *link.Mux {
 	})
 	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 		files, err := d.store.Locate(request.FileIds)
+		d.pendingCopies.MarkFiles(files)
 		return &wire.LocateResponse{Files: files}, err
 	})
 	wire.Locate.HandleInline(mux, func(request *wire.LocateRequest) (*wire.LocateResponse, []byte, error) {
@@ -130,6 +132,7 @@ func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, pa
 	if err := d.admitAppend(request.VolumeId); err != nil {
 		return nil, nil, err
 	}
+	d.pendingCopies.RecordAppend(request.VolumeId, request.IsPending, request.File)
 	isComplete, err := d.store.Append(request, payload)
 	bufferpool.Put(payload)
 	response := &wire.AppendResponse{Complete: isComplete}
@@ -149,6 +152,7 @@ func (d *daemon) handleAppendFiles(_ context.Context, request *wire.AppendFilesR
 	if err := d.admitAppend(request.VolumeId); err != nil {
 		return nil, nil, err
 	}
+	d.pendingCopies.RecordAppend(request.VolumeId, request.IsPending, request.Files...)
 	fileErrors, err := d.store.AppendFiles(request, payload)
 	bufferpool.Put(payload)
 	response := &wire.AppendFilesResponse{Statuses: make([]*wire.ItemStatus, len(fileErrors))}
@@ -169,7 +173,7 @@ func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryReque
 	// A pack can fail or recover during the listing.
 	wasIncomplete := d.store.HasUnavailablePack(request.Shard)
 	response := &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard), DamagedVolumes: d.store.ListDamagedVolumes(request.Shard)}
-	response.StagedPlacements = d.store.ListStagedPlacements(request.Shard)
+	response.StagedPlacements, response.PendingVolumes = d.store.ListStagedPlacements(request.Shard), d.pendingCopies.ListVolumes(response.Volumes)
 	response.IsIncomplete = wasIncomplete || d.store.HasUnavailablePack(request.Shard)
 	return response, nil
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/pendingcopy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -76,6 +77,7 @@ type daemon struct {
 	traffic                      trafficLimiter
 	updater                      updater
 	positions                    positionBuffer
+	pendingCopies                pendingcopy.Table
 	isOnTrial                    bool
 	startTotals                  Totals
 	stop                         context.CancelCauseFunc

@@ -1,14 +1,33 @@
-# A refused upload is served by hash during a catalog outage
+# A refused upload was served by hash during a catalog outage
 
-**Open.** Found by a model tester. An upload wrote two copies and got 503, and the coordinator was killed. `HEAD` and `GET` by hash then answered 200, with the right bytes, and 404 after the coordinator's return. The fourth release does the same.
+**Partly fixed.** Found by a model tester. An upload wrote two copies and got 503, and the coordinator was killed. `HEAD` and `GET` by hash then answered 200, with the right bytes, and 404 after the coordinator's return. The fourth release does the same.
 
-**Cause.** Without the catalog, a gateway searches the peers, and a peer cannot tell a pending generation from a committed one.
+**Cause.** Without the catalog, a gateway searches the peers, and a peer could not tell a pending generation from a committed one.
 
-**Why no gateway can decide.** Uploads of one content share its pending generation. Take two histories in which gateway A writes to peers 1 and 2, and refuses the upload. In the second, the client retries at gateway B, which adds peer 3, commits and acknowledges. Then the coordinators, B and peer 3 fail, before A's index has the file. A and the reachable peers have the same state in both, but only in the second must A serve the file.
+**A failed attempt.** A gateway listed each generation whose upload had failed before it sent a commit, and its searches ignored claims of those. But uploads of one content share its pending generation, so a retry at another gateway can commit it.
+The first gateway then refused an acknowledged file (`TestRetryAtAnotherGatewayIsReadableInCatalogOutage`), and the others still answered 200.
 
-**The attempt.** A gateway listed each generation whose upload had failed before it sent a commit, and its searches ignored claims of those. That ended the test's wrong answer, but refused the acknowledged file of the second history, so it was undone.
-`TestRetryAtAnotherGatewayIsReadableInCatalogOutage` fails with it. Other gateways would also still answer 200.
+**Fix.** An upload's appends mark their copies as [pending](../../internal/protocol/README.md#pending-copies), and a search takes no pending copy for evidence. After the commit the gateway announces it to every target, and acknowledges only once synced ones in three churn groups have answered.
+So the gateway may die right after the acknowledgement. The leader's inventory repeats a lost announcement. The mark is on the pending copies, not on the committed ones, so every copy of an earlier release, or on a peer of one, counts as before.
 
-**Left to try.** A fix needs a synced commit mark on every holder before the acknowledgement: a change of the peers' protocol and format, and one more round of syncs for each upload.
+**Tests.** `TestRefusedUploadIsNotServedDuringCatalogOutage` fails without the fix, and so does `TestOutageServesAcknowledgedUploadAndNotRefusedOne` with real processes. `TestAcknowledgedFileIsFoundOnEachHolderInCatalogOutage`,
+`TestAcknowledgementNeedsAnnouncementsInThreeGroups` and `TestInventoryAnnouncesMissedCommit` have the other side.
 
-**Test.** `TestRefusedUploadIsNotServedDuringCatalogOutage`, which is expected to fail.
+**Cost.** One method and four fields. Each upload takes one more round trip to its third-fastest holder, and a call to each target, which concurrent uploads share. It needs no sync. `TestSlowPeersDelayOtherWritesBriefly` now allows that round trip.
+With `holdfast-lab throughput --systems holdfast --apis native --workloads put-small --duration 3s`, in three alternating runs at a load average of about 100, an upload took 687 to 725 µs of gateway CPU instead of 507 to 544, and 1,119 to 1,168 µs of peer CPU instead of 965 to 1,107. The rates were too noisy to compare.
+An upload whose holders fail between their sync and the announcement is committed, but gets 503 unless others replace them.
+
+## Why no rule is exact
+
+Take a gateway that reaches only one peer. That peer has synced a copy, and lost its connection before the commit was decided. In one history the other targets succeed, and the upload is acknowledged. In the other they fail, and it is refused.
+The peer and the gateway have the same state in both, so they either serve the refused upload or withhold the acknowledged one. The only way out is to acknowledge no upload while a peer that may have its bytes is silent.
+Then any volunteer who switches off during a write blocks that content for up to the departure timeout, and a retry as well.
+
+The fix withholds, because a wrong answer is worse than a 503. That takes all of these: the catalog is down, no location index has the file, and every holder that got the announcement is offline.
+`TestFileIsFoundOnHolderThatMissedItsAnnouncement` is the expected failure.
+
+## What remains
+
+A peer of an earlier release has no marks, and one that restarts loses them (`TestRefusedUploadIsNotServedAfterItsHolderRestarts`). Both answer as before the fix.
+
+**Left to try.** A copy's record has three unused bytes, which could hold the mark. The announcement must then be synced too, or a power loss would hide acknowledged files. That is a second record and a second sync on a volunteer's disk before each acknowledgement.

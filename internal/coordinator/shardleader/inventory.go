@@ -83,6 +83,7 @@ func (r *reconciler) recordInventory(ctx context.Context, peerID uint64, volumeI
 			}
 		}
 	}
+	r.announceCommits(ctx, peerID, response.PendingVolumes)
 	stored := addDamagedCopies(listed, response.DamagedVolumes)
 	r.history.noteInventory(peerID, listed, !response.IsIncomplete && !r.history.hasUnrecordedCopy(stored))
 	var losses, claims []*catalogpb.CopyUpdate

@@ -17,6 +17,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/pendingcopy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -98,6 +99,8 @@ func (p *mockPack) dropPlacement(placement uint32, expectedAbsent seqset.Set) er
 
 // mockPeer is a peer's disk and connection. The fields are guarded by mockNetwork.mutex.
 type mockPeer struct {
+	pendingCopies pendingcopy.Table
+
 	// freeBytes is nil unless the peer reports it.
 	freeBytes *int64
 	usedBytes int64
@@ -544,6 +547,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		}
 		return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
 	})
+	wire.AnnounceCommits.Handle(mux, peer.pendingCopies.HandleAnnouncement)
 	wire.Inventory.Handle(mux, func(context.Context, *wire.InventoryRequest) (*wire.InventoryResponse, error) {
 		response := &wire.InventoryResponse{IsIncomplete: peer.hasReadErrors}
 		for volumeID := range peer.claims {
@@ -557,6 +561,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 				response.StagedPlacements = append(response.StagedPlacements, &wire.PlacementRequest{VolumeId: volumeID, Placement: placement})
 			}
 		}
+		response.PendingVolumes = peer.pendingCopies.ListVolumes(response.Volumes)
 		if n.onInventory != nil {
 			n.onInventory(peer)
 		}

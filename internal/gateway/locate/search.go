@@ -94,6 +94,7 @@ func (s *search) isReceiving() bool {
 type claim struct {
 	peerID, volumeID, generation uint64
 	size                         int64
+	isPending                    bool
 }
 
 // startLocator returns a locator that runs until the Resolver closes.
@@ -207,6 +208,8 @@ func (l *locator) locateFile(shard *shard, key lookupKey, hasTimeout *atomic.Boo
 		case next, ok := <-arrivals:
 			if !ok {
 				arrivals = nil
+			} else if next.isPending && key.mode != lookupPeers {
+				continue // Its upload may never be committed. In lookupPeers, the file is known to exist.
 			} else if len(claims) < maxClaims && !slices.Contains(claims, next) && !shard.tombstones.covers(key.id, next.volumeID, next.generation) {
 				claims = append(claims, next)
 			}
@@ -376,7 +379,7 @@ func (l *locator) askPeer(peerID uint64, request *wire.LocateRequest, batch map[
 		isClaimed[id] = true
 		for _, pending := range batch[id] {
 			select {
-			case pending.claims <- claim{peerID: peerID, volumeID: located.VolumeId, generation: located.GetFile().GetGeneration(), size: size}:
+			case pending.claims <- claim{peerID: peerID, volumeID: located.VolumeId, generation: located.GetFile().GetGeneration(), size: size, isPending: located.IsPending}:
 			default:
 			}
 		}

@@ -81,6 +81,7 @@ func (u *Uploader) Confirm(ctx context.Context, hash [32]byte) error {
 	s.transferContext, cancel = context.WithCancel(ctx)
 	defer s.transfers.Wait()
 	defer cancel()
+	s.announceCommit()
 	if _, err := s.awaitRule(ctx); err != nil {
 		return fmt.Errorf("%w: %s", ErrRefused, err.Error())
 	}

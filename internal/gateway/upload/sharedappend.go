@@ -96,7 +96,7 @@ func (a *sharedAppend) sendFiles(ctx context.Context, u *Uploader) {
 	a.callCount.Store(int64(len(a.targets)))
 	send := func(targets []*uploadTarget) {
 		a.callPeer(ctx, targets, &wire.AppendFilesRequest{
-			VolumeId: a.intent.VolumeId, Placement: targets[0].placement, Files: files, PayloadCrc32C: checksum,
+			VolumeId: a.intent.VolumeId, Placement: targets[0].placement, Files: files, PayloadCrc32C: checksum, IsPending: true,
 		}, payload)
 		if a.callCount.Add(-1) > 0 {
 			return

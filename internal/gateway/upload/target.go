@@ -31,13 +31,33 @@ type uploadTarget struct {
 
 	state atomic.Int32
 	// err is set before state becomes targetFailed.
-	err              error
+	err error
+	// announcement is the state of the call that tells the peer of the commit. announcementErr is set before it fails.
+	announcement     atomic.Int32
+	announcementErr  error
 	progressDeadline atomic.Pointer[time.Time]
 	writtenPartCount atomic.Int64
 	// verifyOnly is set while the copy limit forbids replacing a damaged copy.
 	verifyOnly atomic.Bool
 	// isYielding is set while the acknowledgement waits for other targets, which are further ahead.
 	isYielding atomic.Bool
+}
+
+// getState combines the copy's state with that of its announcement, once that has started.
+func (t *uploadTarget) getState() targetState {
+	state, announcement := t.state.Load(), t.announcement.Load()
+	if state == targetSynced && announcement != targetIdle {
+		return announcement
+	}
+	return state
+}
+
+// getError requires that getState has returned targetFailed.
+func (t *uploadTarget) getError() error {
+	if t.state.Load() == targetFailed {
+		return t.err
+	}
+	return t.announcementErr
 }
 
 func (t *uploadTarget) markRunning() {

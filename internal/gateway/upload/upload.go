@@ -119,6 +119,8 @@ type uploadSession struct {
 	targets          []*uploadTarget
 	// hasMetRule is set before the commit, which a later attempt must not share.
 	hasMetRule bool
+	// isCommitted is set by announceCommit.
+	isCommitted bool
 	// failedPeerIDs lists the targets that the leader was told to replace.
 	failedPeerIDs []uint64
 	// sharedAppend, if set, writes to the first targets. batchNumber then names the batch that had the intent.
@@ -168,9 +170,11 @@ func (s *uploadSession) run(ctx context.Context, key sessionKey, reference []byt
 		}
 		return false, err
 	}
+	s.announceCommit()
+	_, err = s.awaitRule(ctx)
 	if !s.reportSyncedTargets() {
 		s.finish()
-		return created, nil
+		return created, err
 	}
 	remove, hasCancelled := u.backgroundUploads.addOperation(s.cancelTransfers)
 	if hasCancelled {
@@ -181,7 +185,7 @@ func (s *uploadSession) run(ctx context.Context, key sessionKey, reference []byt
 		s.finish()
 		remove()
 	})
-	return created, nil
+	return created, err
 }
 
 func (s *uploadSession) writeAndCommit(ctx context.Context, reference []byte) (created bool, err error) {
@@ -336,6 +340,9 @@ func (s *uploadSession) addTargets(answer *wire.BeginUploadResponse) error {
 		target.verifyOnly.Store(offered.VerifyOnly)
 		target.group = offered.Group
 	}
+	if s.isCommitted {
+		s.announceCommit()
+	}
 	return nil
 }
 
@@ -364,7 +371,7 @@ type targetStatus struct{ synced, healthy, stalled, failed []*uploadTarget }
 // undoes a delete. The next request would be offered the same targets, so replacing them does not count toward maxTargetRounds.
 func (s targetStatus) countFenced() (count int) {
 	for _, target := range s.failed {
-		if link.GetCode(target.err) == link.CodeFenced {
+		if link.GetCode(target.getError()) == link.CodeFenced {
 			count++
 		}
 	}
@@ -374,7 +381,7 @@ func (s targetStatus) countFenced() (count int) {
 func (s *uploadSession) classifyTargets() (status targetStatus) {
 	now := time.Now()
 	for _, target := range s.targets {
-		switch state := target.state.Load(); {
+		switch state := target.getState(); {
 		case state == targetSynced:
 			status.synced = append(status.synced, target)
 		case state == targetFailed:
@@ -419,7 +426,7 @@ func (s *uploadSession) awaitRule(ctx context.Context) ([]*uploadTarget, error) 
 				return nil, s.describeRefusal(status, slices.Concat(expected, status.stalled), refusal)
 			}
 		}
-		if s.sealer != nil && s.size > MaxBufferedBytes {
+		if s.sealer != nil && s.size > MaxBufferedBytes && !s.isCommitted {
 			prioritizeFastest(slices.Concat(status.synced, status.healthy))
 		}
 		s.renewIfDue()
@@ -478,7 +485,7 @@ func (s *uploadSession) addFailedPeers(targets []*uploadTarget) bool {
 func (s *uploadSession) describeRefusal(status targetStatus, remaining []*uploadTarget, refusal error) error {
 	message := fmt.Sprintf("the remaining targets span %d churn groups; expected %d", countGroups(remaining), wire.AcknowledgementGroups)
 	if len(status.failed) > 0 {
-		message += fmt.Sprintf("; %d targets failed, such as %v", len(status.failed), status.failed[0].err)
+		message += fmt.Sprintf("; %d targets failed, such as %v", len(status.failed), status.failed[0].getError())
 	}
 	if refusal != nil {
 		message += "; " + refusal.Error()
@@ -508,7 +515,7 @@ func (s *uploadSession) isGenerationDead(ctx context.Context) bool {
 // reportSyncedTargets reports the copies that were synced after the commit, and returns whether any write remains.
 func (s *uploadSession) reportSyncedTargets() (isWriting bool) {
 	for _, target := range s.targets {
-		switch state := target.state.Load(); {
+		switch state := target.getState(); {
 		case state == targetSynced && !target.isRecorded:
 			target.isRecorded = true
 			s.shard.ReportStored(s.volumeID, s.file.Generation, target.peer.ID, target.placement)

@@ -78,6 +78,8 @@ type Uploader struct {
 	detached          detachedTable
 	// writeQueues maps a *shardclient.Shard to its *writeQueue.
 	writeQueues sync.Map
+	// announcers maps a peer's ID to its *announcer.
+	announcers sync.Map
 }
 
 // New returns an Uploader.

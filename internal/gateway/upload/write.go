@@ -63,7 +63,7 @@ func (s *sealer) usePart(ctx context.Context, index int64, use func(peerwrite.Pa
 // writeCopy sends the upload to a target and returns once the target has synced it. challenge and its digest may be nil.
 func (s *uploadSession) writeCopy(ctx context.Context, target *uploadTarget, challenge *wire.Challenge) (digest []byte, err error) {
 	writer := peerwrite.NewWriter(target.peer, s.volumeID, target.placement, s.file)
-	writer.Challenge = challenge
+	writer.Challenge, writer.IsPending = challenge, !s.isKnown
 	target.expectProgress(writeStallTimeout)
 	err = peerwrite.TransferParts(ctx, s.size, &target.isYielding, func(ctx context.Context, index int64) error {
 		// The peer's window comes first, so that the parts which wait for a slow peer hold none of the shared buffers.

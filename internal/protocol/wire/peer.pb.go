@@ -918,7 +918,9 @@ type AppendRequest struct {
 	// The peer refuses the file as full if less than this share of its space would stay free. The first four releases ignore it.
 	KeptFreeShare float64 `protobuf:"fixed64,8,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
 	// If set, the response that completes the file has its proof.
-	Challenge     *Challenge `protobuf:"bytes,400,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge *Challenge `protobuf:"bytes,400,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The generation may be uncommitted, so its copy is pending until an AnnounceCommitsRequest, or an append without this field.
+	IsPending     bool `protobuf:"varint,700,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1016,13 @@ func (x *AppendRequest) GetChallenge() *Challenge {
 		return x.Challenge
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 // Challenge asks for the proof of a range of a file's sealed bytes, read from the synced copy, as ProveRequest does.
@@ -1416,8 +1425,10 @@ type InventoryResponse struct {
 	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The shard's placements that have staged files.
 	StagedPlacements []*PlacementRequest `protobuf:"bytes,620,rep,name=staged_placements,json=stagedPlacements,proto3" json:"staged_placements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The pending copies among volumes. The leader announces those that are committed.
+	PendingVolumes []*VolumeInventory `protobuf:"bytes,700,rep,name=pending_volumes,json=pendingVolumes,proto3" json:"pending_volumes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InventoryResponse) Reset() {
@@ -1474,6 +1485,13 @@ func (x *InventoryResponse) GetIsIncomplete() bool {
 func (x *InventoryResponse) GetStagedPlacements() []*PlacementRequest {
 	if x != nil {
 		return x.StagedPlacements
+	}
+	return nil
+}
+
+func (x *InventoryResponse) GetPendingVolumes() []*VolumeInventory {
+	if x != nil {
+		return x.PendingVolumes
 	}
 	return nil
 }
@@ -1760,9 +1778,11 @@ func (x *LocateResponse) GetFiles() []*LocatedFile {
 }
 
 type LocatedFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	File          *FileEntry             `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	File     *FileEntry             `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// In a LocateResponse: the copy is no evidence that its file exists. See AppendRequest.is_pending.
+	IsPending     bool `protobuf:"varint,700,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1811,6 +1831,58 @@ func (x *LocatedFile) GetFile() *FileEntry {
 	return nil
 }
 
+func (x *LocatedFile) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+// AnnounceCommitsRequest names generations that the catalog has committed. It may precede their appends.
+type AnnounceCommitsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volumes       []*VolumeInventory     `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceCommitsRequest) Reset() {
+	*x = AnnounceCommitsRequest{}
+	mi := &file_wire_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceCommitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceCommitsRequest) ProtoMessage() {}
+
+func (x *AnnounceCommitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceCommitsRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceCommitsRequest) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *AnnounceCommitsRequest) GetVolumes() []*VolumeInventory {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
 // PollReleasesRequest reports a shard's progress to a peer whose health has releasing set.
 type PollReleasesRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1826,7 +1898,7 @@ type PollReleasesRequest struct {
 
 func (x *PollReleasesRequest) Reset() {
 	*x = PollReleasesRequest{}
-	mi := &file_wire_peer_proto_msgTypes[25]
+	mi := &file_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1910,7 @@ func (x *PollReleasesRequest) String() string {
 func (*PollReleasesRequest) ProtoMessage() {}
 
 func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[25]
+	mi := &file_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1923,7 @@ func (x *PollReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReleasesRequest.ProtoReflect.Descriptor instead.
 func (*PollReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PollReleasesRequest) GetShard() uint32 {
@@ -1893,7 +1965,7 @@ type PollReleasesResponse struct {
 
 func (x *PollReleasesResponse) Reset() {
 	*x = PollReleasesResponse{}
-	mi := &file_wire_peer_proto_msgTypes[26]
+	mi := &file_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1977,7 @@ func (x *PollReleasesResponse) String() string {
 func (*PollReleasesResponse) ProtoMessage() {}
 
 func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[26]
+	mi := &file_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1990,7 @@ func (x *PollReleasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReleasesResponse.ProtoReflect.Descriptor instead.
 func (*PollReleasesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PollReleasesResponse) GetAllVolumes() bool {
@@ -2024,7 +2096,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0fis_verification\x18\xec\x04 \x01(\bR\x0eisVerification\"X\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
-	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xcd\x02\n" +
+	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xed\x02\n" +
 	"\rAppendRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12,\n" +
@@ -2034,7 +2106,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\x12&\n" +
 	"\x0fkept_free_share\x18\b \x01(\x01R\rkeptFreeShare\x127\n" +
-	"\tchallenge\x18\x90\x03 \x01(\v2\x18.holdfast.wire.ChallengeR\tchallenge\"Q\n" +
+	"\tchallenge\x18\x90\x03 \x01(\v2\x18.holdfast.wire.ChallengeR\tchallenge\x12\x1e\n" +
+	"\n" +
+	"is_pending\x18\xbc\x05 \x01(\bR\tisPending\"Q\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x14\n" +
@@ -2060,12 +2134,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0fexpected_absent\x18\x03 \x01(\fR\x0eexpectedAbsent\x12#\n" +
 	"\rfencing_token\x18\x04 \x01(\x10R\ffencingToken\"(\n" +
 	"\x10InventoryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x8a\x02\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xd4\x02\n" +
 	"\x11InventoryResponse\x128\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\avolumes\x12G\n" +
 	"\x0fdamaged_volumes\x18\x02 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\x0edamagedVolumes\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12M\n" +
-	"\x11staged_placements\x18\xec\x04 \x03(\v2\x1f.holdfast.wire.PlacementRequestR\x10stagedPlacements\"n\n" +
+	"\x11staged_placements\x18\xec\x04 \x03(\v2\x1f.holdfast.wire.PlacementRequestR\x10stagedPlacements\x12H\n" +
+	"\x0fpending_volumes\x18\xbc\x05 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\x0ependingVolumes\"n\n" +
 	"\x0fVolumeInventory\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12 \n" +
@@ -2082,10 +2157,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\rLocateRequest\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\fR\afileIds\"B\n" +
 	"\x0eLocateResponse\x120\n" +
-	"\x05files\x18\x01 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\"X\n" +
+	"\x05files\x18\x01 \x03(\v2\x1a.holdfast.wire.LocatedFileR\x05files\"x\n" +
 	"\vLocatedFile\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12,\n" +
-	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\"\x99\x01\n" +
+	"\x04file\x18\x02 \x01(\v2\x18.holdfast.wire.FileEntryR\x04file\x12\x1e\n" +
+	"\n" +
+	"is_pending\x18\xbc\x05 \x01(\bR\tisPending\"R\n" +
+	"\x16AnnounceCommitsRequest\x128\n" +
+	"\avolumes\x18\x01 \x03(\v2\x1e.holdfast.wire.VolumeInventoryR\avolumes\"\x99\x01\n" +
 	"\x13PollReleasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2111,35 +2190,36 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_peer_proto_goTypes = []any{
-	(*Empty)(nil),                // 0: holdfast.wire.Empty
-	(*PeerSpec)(nil),             // 1: holdfast.wire.PeerSpec
-	(*EnrollRequest)(nil),        // 2: holdfast.wire.EnrollRequest
-	(*EnrollResponse)(nil),       // 3: holdfast.wire.EnrollResponse
-	(*HelloRequest)(nil),         // 4: holdfast.wire.HelloRequest
-	(*HelloResponse)(nil),        // 5: holdfast.wire.HelloResponse
-	(*PeerHealth)(nil),           // 6: holdfast.wire.PeerHealth
-	(*PingRequest)(nil),          // 7: holdfast.wire.PingRequest
-	(*FileEntry)(nil),            // 8: holdfast.wire.FileEntry
-	(*ReadRequest)(nil),          // 9: holdfast.wire.ReadRequest
-	(*ReadResponse)(nil),         // 10: holdfast.wire.ReadResponse
-	(*AppendRequest)(nil),        // 11: holdfast.wire.AppendRequest
-	(*Challenge)(nil),            // 12: holdfast.wire.Challenge
-	(*AppendResponse)(nil),       // 13: holdfast.wire.AppendResponse
-	(*RemoveRequest)(nil),        // 14: holdfast.wire.RemoveRequest
-	(*PlacementRequest)(nil),     // 15: holdfast.wire.PlacementRequest
-	(*DropVolumeRequest)(nil),    // 16: holdfast.wire.DropVolumeRequest
-	(*InventoryRequest)(nil),     // 17: holdfast.wire.InventoryRequest
-	(*InventoryResponse)(nil),    // 18: holdfast.wire.InventoryResponse
-	(*VolumeInventory)(nil),      // 19: holdfast.wire.VolumeInventory
-	(*ListFilesRequest)(nil),     // 20: holdfast.wire.ListFilesRequest
-	(*ListFilesResponse)(nil),    // 21: holdfast.wire.ListFilesResponse
-	(*LocateRequest)(nil),        // 22: holdfast.wire.LocateRequest
-	(*LocateResponse)(nil),       // 23: holdfast.wire.LocateResponse
-	(*LocatedFile)(nil),          // 24: holdfast.wire.LocatedFile
-	(*PollReleasesRequest)(nil),  // 25: holdfast.wire.PollReleasesRequest
-	(*PollReleasesResponse)(nil), // 26: holdfast.wire.PollReleasesResponse
+	(*Empty)(nil),                  // 0: holdfast.wire.Empty
+	(*PeerSpec)(nil),               // 1: holdfast.wire.PeerSpec
+	(*EnrollRequest)(nil),          // 2: holdfast.wire.EnrollRequest
+	(*EnrollResponse)(nil),         // 3: holdfast.wire.EnrollResponse
+	(*HelloRequest)(nil),           // 4: holdfast.wire.HelloRequest
+	(*HelloResponse)(nil),          // 5: holdfast.wire.HelloResponse
+	(*PeerHealth)(nil),             // 6: holdfast.wire.PeerHealth
+	(*PingRequest)(nil),            // 7: holdfast.wire.PingRequest
+	(*FileEntry)(nil),              // 8: holdfast.wire.FileEntry
+	(*ReadRequest)(nil),            // 9: holdfast.wire.ReadRequest
+	(*ReadResponse)(nil),           // 10: holdfast.wire.ReadResponse
+	(*AppendRequest)(nil),          // 11: holdfast.wire.AppendRequest
+	(*Challenge)(nil),              // 12: holdfast.wire.Challenge
+	(*AppendResponse)(nil),         // 13: holdfast.wire.AppendResponse
+	(*RemoveRequest)(nil),          // 14: holdfast.wire.RemoveRequest
+	(*PlacementRequest)(nil),       // 15: holdfast.wire.PlacementRequest
+	(*DropVolumeRequest)(nil),      // 16: holdfast.wire.DropVolumeRequest
+	(*InventoryRequest)(nil),       // 17: holdfast.wire.InventoryRequest
+	(*InventoryResponse)(nil),      // 18: holdfast.wire.InventoryResponse
+	(*VolumeInventory)(nil),        // 19: holdfast.wire.VolumeInventory
+	(*ListFilesRequest)(nil),       // 20: holdfast.wire.ListFilesRequest
+	(*ListFilesResponse)(nil),      // 21: holdfast.wire.ListFilesResponse
+	(*LocateRequest)(nil),          // 22: holdfast.wire.LocateRequest
+	(*LocateResponse)(nil),         // 23: holdfast.wire.LocateResponse
+	(*LocatedFile)(nil),            // 24: holdfast.wire.LocatedFile
+	(*AnnounceCommitsRequest)(nil), // 25: holdfast.wire.AnnounceCommitsRequest
+	(*PollReleasesRequest)(nil),    // 26: holdfast.wire.PollReleasesRequest
+	(*PollReleasesResponse)(nil),   // 27: holdfast.wire.PollReleasesResponse
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.HelloRequest.spec:type_name -> holdfast.wire.PeerSpec
@@ -2151,15 +2231,17 @@ var file_wire_peer_proto_depIdxs = []int32{
 	19, // 6: holdfast.wire.InventoryResponse.volumes:type_name -> holdfast.wire.VolumeInventory
 	19, // 7: holdfast.wire.InventoryResponse.damaged_volumes:type_name -> holdfast.wire.VolumeInventory
 	15, // 8: holdfast.wire.InventoryResponse.staged_placements:type_name -> holdfast.wire.PlacementRequest
-	8,  // 9: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
-	8,  // 10: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
-	24, // 11: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
-	8,  // 12: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 9: holdfast.wire.InventoryResponse.pending_volumes:type_name -> holdfast.wire.VolumeInventory
+	8,  // 10: holdfast.wire.ListFilesResponse.files:type_name -> holdfast.wire.FileEntry
+	8,  // 11: holdfast.wire.ListFilesResponse.removed_files:type_name -> holdfast.wire.FileEntry
+	24, // 12: holdfast.wire.LocateResponse.files:type_name -> holdfast.wire.LocatedFile
+	8,  // 13: holdfast.wire.LocatedFile.file:type_name -> holdfast.wire.FileEntry
+	19, // 14: holdfast.wire.AnnounceCommitsRequest.volumes:type_name -> holdfast.wire.VolumeInventory
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2175,7 +2257,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

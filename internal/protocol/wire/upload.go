@@ -7,6 +7,9 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
+// AnnounceCommits is served by a peer. Those of the first four releases have no pending copies, and answer with link.CodeInvalid.
+var AnnounceCommits = link.Method[AnnounceCommitsRequest, Empty]{ID: 441, Name: "AnnounceCommits"}
+
 // MaxBatchItems is the largest number of files in AppendFiles, and of writes in WriteBatch.
 const MaxBatchItems = 512
 

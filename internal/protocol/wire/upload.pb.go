@@ -86,7 +86,9 @@ type AppendFilesRequest struct {
 	Files         []*FileEntry           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	PayloadCrc32C uint32                 `protobuf:"fixed32,4,opt,name=payload_crc32c,json=payloadCrc32c,proto3" json:"payload_crc32c,omitempty"`
 	// One for each file.
-	Challenges    []*Challenge `protobuf:"bytes,400,rep,name=challenges,proto3" json:"challenges,omitempty"`
+	Challenges []*Challenge `protobuf:"bytes,400,rep,name=challenges,proto3" json:"challenges,omitempty"`
+	// As in AppendRequest.
+	IsPending     bool `protobuf:"varint,700,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *AppendFilesRequest) GetChallenges() []*Challenge {
 		return x.Challenges
 	}
 	return nil
+}
+
+func (x *AppendFilesRequest) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 // AppendFilesResponse has one status per file. Success means that the file is synced.
@@ -608,7 +617,7 @@ const file_wire_upload_proto_rawDesc = "" +
 	"\n" +
 	"ItemStatus\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe1\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x81\x02\n" +
 	"\x12AppendFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12.\n" +
@@ -616,7 +625,9 @@ const file_wire_upload_proto_rawDesc = "" +
 	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c\x129\n" +
 	"\n" +
 	"challenges\x18\x90\x03 \x03(\v2\x18.holdfast.wire.ChallengeR\n" +
-	"challenges\"g\n" +
+	"challenges\x12\x1e\n" +
+	"\n" +
+	"is_pending\x18\xbc\x05 \x01(\bR\tisPending\"g\n" +
 	"\x13AppendFilesResponse\x125\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x19.holdfast.wire.ItemStatusR\bstatuses\x12\x19\n" +
 	"\adigests\x18\x90\x03 \x03(\fR\adigests\"\\\n" +
