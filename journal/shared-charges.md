@@ -32,7 +32,8 @@ This replaced the exempt writes, the locks between moves and readings, the memor
 - The quota counts less than before: both names of an undone or interrupted move count once. They are one file on the peers. A credential can make any number of such names, as it can of empty objects.
 - Under a quota, a move within a bucket has one more commit, and each later move of that object two. Those need the shard of its first name. No move reads all shards any longer, and a refused write reads them once instead of three times.
 - Each moved object keeps two small rows.
-- A gateway that is killed between a share and its version leaves the share for the sweep. A purge of that object then frees its space up to an hour late.
+- A gateway that is killed between a share and its version leaves the share behind. So a command that ends a share for good also aborts the charge's unnamed ones, which costs it one read, and a commit if other shares remain
+  (`TestPurgeFreesSpaceAfterMoveThatCommittedNoName`). After an expiry, a takedown or a second failure, the sweep removes them within about an hour.
 - A restore drops all charges, because a charge and its shares could be from different times. Each name then counts by itself.
 - Without a retention, an overwrite frees a moved object's bytes only if it has the last share. The gateway reads that before its commit, so a concurrent move of that key can exceed the quota by one object. It could before, too.
   A bucket above its quota gets no such allowance, so the excess cannot be repeated.

@@ -15,7 +15,7 @@
 **Rejected.** Consuming the version in every bucket would let a purge of the restored object destroy the only version, and S3 clients expect a restored version to stay. A version with a longer retention than its
 bucket's present one is not consumed, because an undelete and a delete would then end it early.
 
-**Tests.** `TestRandomChangesApplyOnceAndCanAllBeUndone` is the seeded model. `TestDeletesAndMovesAreUndoneInFullBucket`, `TestUndeleteAsOfNamesKeysThatItCannotRestore`, `TestDeletedKeyStaysListedWithEarlierVersion`,
+**Tests.** `TestRandomChangesApplyOnceAndCanAllBeUndone` is the seeded model. With its files copied into f7709667, it fails for each of the seeds 0 to 3, at a repetition that is refused or applied again. `TestDeletesAndMovesAreUndoneInFullBucket`, `TestUndeleteAsOfNamesKeysThatItCannotRestore`, `TestDeletedKeyStaysListedWithEarlierVersion`,
 `TestUncoveredVersionWasNotCurrentWhileDeleted` and `TestRerunOfInterruptedMoveKeepsLookAlikesApart` have the cases. `TestQuotaCountsEveryRouteAtEveryGateway` expected an undelete to be refused, and now expects it to add no bytes.
 
 **Cost.** A move takes a third commit and one more read, and leaves two rows for the retention. `mv -r` of 5,000 keys took 1.5 to 2.3 s instead of 1.0 to 1.4 s, in six alternating runs each on a busy machine. `undelete -r --as-of` reads the bucket's whole change feed after its work.

@@ -103,7 +103,7 @@ func (t *shardTransaction) removeShare(chargeID, reference []byte) bool {
 	return true
 }
 
-// isShareAborted reports whether a cancellation or a sweep may have removed the share of change.
+// isShareAborted reports whether a cancellation, a purge or a sweep may have removed the share of change.
 func (t *shardTransaction) isShareAborted(change *wire.ChangeName) bool {
 	return change.Share != nil && (wire.GetReferenceTime(change.Share.Reference) < t.readAbortTime() ||
 		t.read(makeIDKey(prefixOutcome, change.Share.Reference), &wire.NameResult{}))
@@ -144,6 +144,9 @@ func (t *shardTransaction) releaseOfferedShare(share *wire.ChargeShare) {
 func (t *shardTransaction) finishShareUses(result *wire.NameResult) {
 	for _, reference := range slices.Sorted(maps.Keys(t.shareUses)) {
 		use := t.shareUses[reference]
+		if use.count < 0 {
+			result.ChargeIds = append(result.ChargeIds, use.share.ChargeId)
+		}
 		switch entry := (&wire.FileReference{FileId: use.share.ChargeId, Reference: use.share.Reference}); {
 		case use.count > 0:
 			t.write(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{})

@@ -45,7 +45,7 @@ func TestChargeEndsWithItsLastShareAndRefusesLateCommands(t *testing.T) {
 	repeated := shard.execute(&wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: &wire.AddShare{ChargeId: share.ChargeId, Reference: share.Reference}}})
 	put := shard.newChange(wire.ChangeName_KIND_PUT)
 	put.Share, put.RetentionMs = share, new(int64)
-	if shard.requireStatus(put, wire.NameResult_STATUS_EXPIRED); repeated.Name.Status != wire.NameResult_STATUS_EXPIRED {
+	if shard.requireStatus(put, wire.NameResult_STATUS_SHARE_ABORTED); repeated.Name.Status != wire.NameResult_STATUS_EXPIRED {
 		t.Errorf("the repeated AddShare returned {%v}; expected STATUS_EXPIRED", repeated.Name)
 	}
 }

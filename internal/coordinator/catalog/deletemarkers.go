@@ -28,13 +28,10 @@ func (t *shardTransaction) computeMarkerDate(ended *wire.ObjectRecord, timeMs in
 	return timeMs
 }
 
-// listDeletedKey lists a key without an object among the deleted keys, if its latest entry is the marker of a client's delete, or a
-// consumed version that keeps its position.
+// listDeletedKey lists a key without an object among the deleted keys, if its latest entry is the marker of a client's delete.
 func (t *shardTransaction) listDeletedKey(bucket, key string) {
 	latest := t.findVersion(bucket, key, math.MaxUint64)
-	if consumed := t.findLatestHistory(bucket, key, latest, func(record *wire.ObjectRecord) bool { return record.Retention.KeepsOrder }); consumed != nil {
-		t.write(makeDeletedKey(bucket, key), consumed)
-	} else if markers := latest.GetRetention().GetDeleteMarkers(); len(markers) > 0 && markers[0].IsDeletion {
+	if markers := latest.GetRetention().GetDeleteMarkers(); len(markers) > 0 && markers[0].IsDeletion {
 		t.write(makeDeletedKey(bucket, key), latest)
 	}
 }
@@ -107,11 +104,9 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
 	switch version := t.findVersion(change.Bucket, change.Key, math.MaxUint64); {
 	case version == nil:
-		t.listDeletedKey(change.Bucket, change.Key)
 	case len(version.Retention.DeleteMarkers) == 0:
 		name := &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
 		if t.dropVersion(name, version); t.hasCatalogVersion5() {
-			t.remove(makeDeletedKey(change.Bucket, change.Key)) // The row may be a later history record.
 			// The version was not current in between.
 			version.RestorationId = t.writeHistory(name, version, name).Retention.HistoryId
 			version.CurrentSinceMs = change.ProposedMs

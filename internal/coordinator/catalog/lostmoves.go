@@ -68,10 +68,8 @@ func (t *shardTransaction) findUndoableMove(bucket, key string) (moved *wire.Obj
 	if moved = t.findVersion(bucket, key, math.MaxUint64); moved != nil {
 		destination = t.readPendingMove(moved.Reference).GetDestination()
 	}
-	if record := t.findLatestHistory(bucket, key, moved, func(*wire.ObjectRecord) bool { return true }); record != nil {
-		if moved, destination = record, record.Retention.Successor; record.Retention.KeepsOrder {
-			destination = nil
-		}
+	if record := t.findLatestHistory(bucket, key, moved); record != nil {
+		moved, destination = record, record.Retention.Successor
 	}
 	if destination == nil || t.wasTakenDown(moved) {
 		return nil, nil
@@ -184,14 +182,13 @@ func (t *shardTransaction) retainMovedObject(name *wire.FileName, record *wire.O
 	version.Reference = wire.MakeUndoReference(t.meta.Shard, now, &wire.VersionName{Bucket: name.Bucket, Key: name.Key, VersionId: version.VersionId})
 	markers := t.takeDeleteMarkers(name.Bucket, name.Key, version.VersionId)
 	if len(markers) == 0 && (retention.IsDeleted || t.readObject(name.MakeRecordKey()) == nil) {
-		markers = []*wire.DeleteMarker{{VersionId: version.VersionId + 1, CreatedMs: t.computeMarkerDate(version, retention.EndedMs), IsDeletion: retention.KeepsOrder}}
+		markers = []*wire.DeleteMarker{{VersionId: version.VersionId + 1, CreatedMs: t.computeMarkerDate(version, retention.EndedMs)}}
 	}
 	version.Retention = &wire.VersionRetention{EndedMs: retention.EndedMs, IsDeleted: retention.IsDeleted, RetentionMs: retention.RetentionMs, DeleteMarkers: markers}
 	t.addVersion(name.Bucket, name.Key, version)
 	t.write(makeIDKey(prefixNamed, version.Reference), &wire.Empty{})
 	t.recordUndoneMove(version.Reference, retention.MovedGeneration)
 	t.remove(wire.MakeHistoryKey(name.Bucket, name.Key, retention.HistoryId))
-	t.unlistHistory(name.Bucket, name.Key, func(listed *wire.ObjectRecord) bool { return listed.Retention.HistoryId == retention.HistoryId })
 }
 
 // takeDeleteMarkers is the inverse of passDeleteMarkers for a version that is not retained.

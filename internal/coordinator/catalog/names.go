@@ -296,7 +296,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		return status
 	}
 	if t.isShareAborted(change) {
-		return wire.NameResult_STATUS_EXPIRED
+		return wire.NameResult_STATUS_SHARE_ABORTED
 	}
 	if !t.hasRestoredVersion(change) {
 		return wire.NameResult_STATUS_NO_VERSION

@@ -24,20 +24,10 @@ func (t *shardTransaction) writeHistory(name *wire.VersionName, version *wire.Ob
 	return record
 }
 
-// unlistHistory removes a key's row among the deleted keys if that is a history record which hasEnded accepts. The row passes to an
-// earlier version with the delete marker.
-func (t *shardTransaction) unlistHistory(bucket, key string, hasEnded func(*wire.ObjectRecord) bool) {
-	if deleted := t.readObject(makeDeletedKey(bucket, key)); deleted.GetRetention().GetHistoryId() != 0 && hasEnded(deleted) {
-		t.remove(makeDeletedKey(bucket, key))
-		t.listDeletedKey(bucket, key)
-	}
-}
-
 // expireHistory takes an entry of the index by expiry, whose record may have been purged.
 func (t *shardTransaction) expireHistory(expiryKey []byte, name *wire.VersionName) {
 	t.remove(expiryKey)
 	t.remove(wire.MakeHistoryKey(name.Bucket, name.Key, name.VersionId))
-	t.unlistHistory(name.Bucket, name.Key, func(record *wire.ObjectRecord) bool { return record.Retention.HistoryId == name.VersionId })
 	t.meta.Versions.HistoryCount--
 }
 
@@ -57,10 +47,10 @@ func (t *shardTransaction) visitHistory(bucket, key string, visit func(recordKey
 	}
 }
 
-// findLatestHistory returns the selected history record of a key's latest version after earlier, or nil. earlier may be nil.
-func (t *shardTransaction) findLatestHistory(bucket, key string, earlier *wire.ObjectRecord, isSelected func(*wire.ObjectRecord) bool) (latest *wire.ObjectRecord) {
+// findLatestHistory returns the history record of a key's latest version after earlier, or nil. earlier may be nil.
+func (t *shardTransaction) findLatestHistory(bucket, key string, earlier *wire.ObjectRecord) (latest *wire.ObjectRecord) {
 	t.visitHistory(bucket, key, func(_ []byte, record *wire.ObjectRecord) {
-		if isSelected(record) && (earlier == nil || record.VersionId > earlier.VersionId) {
+		if earlier == nil || record.VersionId > earlier.VersionId {
 			earlier, latest = record, record
 		}
 	})
@@ -82,28 +72,18 @@ func (t *shardTransaction) purgeHistory(bucket, key string, versionID *uint64) {
 			}
 		})
 	}
-	t.unlistHistory(bucket, key, isPurged)
 }
 
 // consumeVersion replaces an existing retained version by a history record, or by nothing if command.Successor is nil.
 func (t *shardTransaction) consumeVersion(name *wire.VersionName, command *wire.ConsumeVersion, result *wire.NameResult) {
-	version, deletedKey := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId)), makeDeletedKey(name.Bucket, name.Key)
-	deleted := t.readObject(deletedKey)
-	staysListed := command.KeepsOrder && deleted != nil && deleted.VersionId == version.VersionId
-	if markers := version.Retention.DeleteMarkers; staysListed && len(markers) > 0 {
-		markers[0].IsDeletion = true // An earlier release has not set it.
-	}
-	var record *wire.ObjectRecord
+	version := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	if command.Successor != nil {
-		version.Retention.KeepsOrder, version.Retention.MovedGeneration = command.KeepsOrder, command.MovedGeneration
-		record = t.writeHistory(name, version, command.Successor)
+		t.writeHistory(name, version, command.Successor)
 	}
-	if t.endVersion(name, version, result); staysListed && record != nil {
-		t.write(deletedKey, record)
-	}
+	t.endVersion(name, version, result)
 }
 
-// consumeVersionOnce is the only way in which a later step of a move or an undelete ends a version.
+// consumeVersionOnce is the only way in which a later step of a move ends a version.
 func (t *shardTransaction) consumeVersionOnce(command *wire.ConsumeVersion) *wire.NameResult {
 	log := t.openChangeLog(true)
 	if first := log.findRequest(command.RequestKey); first != nil {

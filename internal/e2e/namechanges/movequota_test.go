@@ -68,6 +68,25 @@ func TestInterruptedMoveStaysWithinQuota(t *testing.T) {
 	c.putObject("other", makeContent())
 }
 
+func TestPurgeFreesSpaceAfterMoveThatCommittedNoName(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	c.Upload(content) // The file outlasts the purge, so only its share stops the move.
+	source := names.Name(c.putObject("source", content).Name)
+	c.setQuotaOfOneObject()
+	isPurged := false
+	// The move stalls with its share, like one whose gateway was killed.
+	mover := c.openStore(delayCommand(c.Client(), func(command *wire.NameCommand) bool { return command.GetAddReference() != nil }, func() {
+		c.Require(c.openStore(c.Client()).Purge(t.Context(), source))
+		c.requireUsage(0)
+		c.putObject("other", makeContent())
+		isPurged = true
+	}))
+	if _, err := mover.Transfer(t.Context(), source, movedName, moveOptions); !errors.Is(err, names.ErrNoObject) || !isPurged {
+		t.Fatalf("the move returned %v, and its source was purged: %v; expected names.ErrNoObject after the purge", err, isPurged)
+	}
+	c.requireUsage(1000)
+}
+
 func TestCreditsStayExactAfterInterruptedMove(t *testing.T) {
 	c := startCluster(t)
 	source := names.Name(c.putObject("source", clustertest.MakeContent(499)).Name)

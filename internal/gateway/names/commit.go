@@ -65,7 +65,7 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 	if err != nil {
 		return nil, err
 	}
-	if s.removeReplacedReferences(ctx, result.ReleasedShares); result.HasReleased {
+	if s.removeShares(ctx, result); result.HasReleased {
 		syncutil.Notify(shard.released)
 	}
 	switch result.Status {
@@ -87,6 +87,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		return nil, s.describeExcess(change, result.GrowthBytes)
 	case wire.NameResult_STATUS_REFERENCE_ABORTED:
 		return nil, errReferenceAborted
+	case wire.NameResult_STATUS_SHARE_ABORTED:
+		return nil, errObjectChanged
 	case wire.NameResult_STATUS_CREDIT_CHANGED:
 		return nil, errCreditChanged
 	case wire.NameResult_STATUS_CONDITION_FAILED:

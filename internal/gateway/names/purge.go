@@ -126,7 +126,7 @@ func (p *versionPurge) commitBatch(ctx context.Context) error {
 		actor.LogChange(logger, "purge", err, describeSubject(version)...)
 	}
 	defer syncutil.Notify(p.shard.released)
-	p.store.removeReplacedReferences(ctx, result.GetReleasedShares())
+	p.store.removeShares(ctx, result)
 	return cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()))
 }
 

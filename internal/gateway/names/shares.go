@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -77,28 +78,59 @@ func (s *Store) isCharged(ctx context.Context, name Name, version *Object) (bool
 	if version.Retention.HistoryId == 0 {
 		return true, nil
 	}
-	if keys, err := s.listShareKeys(ctx, version.Share, 1); len(keys) > 0 || err != nil {
+	if shares, err := s.listShares(ctx, version.Share.GetChargeId(), 1); len(shares) > 0 || err != nil {
 		return err == nil, err
 	}
 	holderName, holder, err := s.findContentHolder(ctx, version.Retention.Successor)
 	return holder != nil && holderName.Bucket == name.Bucket, err
 }
 
-// listShareKeys returns the first rows of the charge of share, which may be nil.
-func (s *Store) listShareKeys(ctx context.Context, share *wire.ChargeShare, limit uint32) ([][]byte, error) {
-	if share == nil {
+// listShares returns the oldest shares of a charge. chargeID may be empty.
+func (s *Store) listShares(ctx context.Context, chargeID []byte, limit uint32) (shares []*wire.FileReference, err error) {
+	if len(chargeID) == 0 {
 		return nil, nil
 	}
-	shard := s.getFileShard(&wire.FileReference{FileId: share.ChargeId})
-	page, err := shard.scanPage(ctx, &wire.ScanNamesRequest{Shard: shard.index, Prefix: wire.MakeFileKey(wire.NameTable_NAME_TABLE_CHARGES, share.ChargeId), Limit: limit})
-	return page.GetKeys(), err
+	shard, prefix := s.getFileShard(&wire.FileReference{FileId: chargeID}), wire.MakeFileKey(wire.NameTable_NAME_TABLE_CHARGES, chargeID)
+	page, err := shard.scanPage(ctx, &wire.ScanNamesRequest{Shard: shard.index, Prefix: prefix, Limit: limit})
+	for _, key := range page.GetKeys() {
+		shares = append(shares, &wire.FileReference{FileId: chargeID, Reference: key[len(prefix):]})
+	}
+	return shares, err
 }
 
 // findLastShare returns the reference of share, which may be nil, if its charge has no other. Otherwise it returns nil.
 func (s *Store) findLastShare(ctx context.Context, share *wire.ChargeShare) ([]byte, error) {
-	keys, err := s.listShareKeys(ctx, share, 2)
-	if err != nil || len(keys) > 1 || len(keys) == 1 && !bytes.HasSuffix(keys[0], share.Reference) {
+	shares, err := s.listShares(ctx, share.GetChargeId(), 2)
+	if err != nil || len(shares) > 1 || len(shares) == 1 && !bytes.Equal(shares[0].Reference, share.Reference) {
 		return nil, err
 	}
 	return share.GetReference(), nil
+}
+
+// removeShares frees the space of the charges whose last version a command has ended. result may be nil. After a failure, the
+// background release and the sweep do that.
+func (s *Store) removeShares(ctx context.Context, result *wire.NameResult) {
+	if len(result.GetChargeIds()) == 0 {
+		return
+	}
+	s.removeReplacedReferences(ctx, result.ReleasedShares)
+	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
+	defer cancel()
+	for _, chargeID := range slices.CompactFunc(slices.SortedFunc(slices.Values(result.ChargeIds), bytes.Compare), bytes.Equal) {
+		s.abortUnnamedShares(ctx, chargeID)
+	}
+}
+
+// abortUnnamedShares removes a charge's shares up to the first that a version has. They belong to writes that are interrupted, or
+// that start again.
+func (s *Store) abortUnnamedShares(ctx context.Context, chargeID []byte) {
+	shares, _ := s.listShares(ctx, chargeID, MaxListEntries) // After an error it is empty.
+	for _, share := range shares {
+		command := &wire.AbortReferences{References: []*wire.FileReference{share}, IncludesRecent: true}
+		aborted, _ := s.abortReferences(ctx, s.getFileShard(share), wire.GetReferenceShard(share.Reference), command)
+		if len(aborted) == 0 {
+			return
+		}
+		s.removeReplacedReferences(ctx, aborted)
+	}
 }

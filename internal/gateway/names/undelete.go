@@ -101,7 +101,7 @@ func (s *Store) restoreVersion(ctx context.Context, shard *shard, name Name, opt
 			}
 		case errors.Is(err, gateway.ErrNotFound):
 			missing = version // The version has ended since it was read.
-		case !errors.Is(err, ErrNoVersion) && !errors.Is(err, errSelectionOutdated):
+		case !errors.Is(err, ErrNoVersion) && !errors.Is(err, errSelectionOutdated) && !errors.Is(err, errObjectChanged):
 			return nil, err
 		}
 	}
@@ -136,8 +136,7 @@ func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, opti
 	case options.selectsLatest():
 		// History records are not in the order of their versions, so the scan visits all.
 		_, err = s.findHistory(ctx, shard, name, func(record *Object) bool {
-			keepsOrder := record.Retention.KeepsOrder || isRestoredAs(record, name, selected.current)
-			if keepsOrder && (selected.version == nil || record.VersionId > selected.version.VersionId) && isSelected(record) {
+			if isRestoredAs(record, name, selected.current) && (selected.version == nil || record.VersionId > selected.version.VersionId) && isSelected(record) {
 				selected.version = record
 			}
 			return false

@@ -279,6 +279,8 @@ const (
 	NameResult_STATUS_QUOTA_EXCEEDED NameResult_Status = 501
 	// The gateway may check the quota again, and send the next attempt.
 	NameResult_STATUS_CREDIT_CHANGED NameResult_Status = 520
+	// ChangeName.share may have been removed. The gateway may read its source again, and repeat the write with a new one.
+	NameResult_STATUS_SHARE_ABORTED NameResult_Status = 521
 	// The delete of the file's last name has aborted the object's reference. The gateway may repeat the write with a new one.
 	NameResult_STATUS_REFERENCE_ABORTED NameResult_Status = 700
 )
@@ -302,6 +304,7 @@ var (
 		500: "STATUS_FILE_DELETING",
 		501: "STATUS_QUOTA_EXCEEDED",
 		520: "STATUS_CREDIT_CHANGED",
+		521: "STATUS_SHARE_ABORTED",
 		700: "STATUS_REFERENCE_ABORTED",
 	}
 	NameResult_Status_value = map[string]int32{
@@ -321,6 +324,7 @@ var (
 		"STATUS_FILE_DELETING":      500,
 		"STATUS_QUOTA_EXCEEDED":     501,
 		"STATUS_CREDIT_CHANGED":     520,
+		"STATUS_SHARE_ABORTED":      521,
 		"STATUS_REFERENCE_ABORTED":  700,
 	}
 )
@@ -2710,6 +2714,8 @@ type NameResult struct {
 	Share *ChargeShare `protobuf:"bytes,521,opt,name=share,proto3" json:"share,omitempty"`
 	// The shares that the command has added to NAME_TABLE_RELEASED. Each file_id is a charge ID.
 	ReleasedShares []*FileReference `protobuf:"bytes,522,rep,name=released_shares,json=releasedShares,proto3" json:"released_shares,omitempty"`
+	// The charges in which the command has ended a share, whether or not that is in released_shares.
+	ChargeIds [][]byte `protobuf:"bytes,523,rep,name=charge_ids,json=chargeIds,proto3" json:"charge_ids,omitempty"`
 	// After add_reference: the file's generation, which only the removal of this reference or a takedown can end. Absent for a
 	// generation from before an accepted loss, which an upload can replace.
 	ReferencedGeneration *FileGeneration `protobuf:"bytes,760,opt,name=referenced_generation,json=referencedGeneration,proto3" json:"referenced_generation,omitempty"`
@@ -2890,6 +2896,13 @@ func (x *NameResult) GetShare() *ChargeShare {
 func (x *NameResult) GetReleasedShares() []*FileReference {
 	if x != nil {
 		return x.ReleasedShares
+	}
+	return nil
+}
+
+func (x *NameResult) GetChargeIds() [][]byte {
+	if x != nil {
+		return x.ChargeIds
 	}
 	return nil
 }
@@ -3709,7 +3722,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\xe1\v\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x9c\f\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3738,8 +3751,10 @@ const file_wire_names_proto_rawDesc = "" +
 	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
 	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\x121\n" +
 	"\x05share\x18\x89\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x12F\n" +
-	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\x12S\n" +
-	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\xb4\x03\n" +
+	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\x12\x1e\n" +
+	"\n" +
+	"charge_ids\x18\x8b\x04 \x03(\fR\tchargeIds\x12S\n" +
+	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\xcf\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3757,7 +3772,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x16STATUS_TAKEDOWN_LIFTED\x10\xf1\x01\x12\x19\n" +
 	"\x14STATUS_FILE_DELETING\x10\xf4\x03\x12\x1a\n" +
 	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03\x12\x1a\n" +
-	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04\x12\x1d\n" +
+	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04\x12\x19\n" +
+	"\x14STATUS_SHARE_ABORTED\x10\x89\x04\x12\x1d\n" +
 	"\x18STATUS_REFERENCE_ABORTED\x10\xbc\x05B\x16\n" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"K\n" +
 	"\x12FindRequestRequest\x12\x14\n" +

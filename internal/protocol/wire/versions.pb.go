@@ -111,8 +111,6 @@ type VersionRetention struct {
 	// Set only in NAME_TABLE_HISTORY: the record's ID, from the sequence of version IDs, and the version that took over its content.
 	HistoryId uint64       `protobuf:"fixed64,500,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	Successor *VersionName `protobuf:"bytes,501,opt,name=successor,proto3" json:"successor,omitempty"`
-	// Set only in a history record, from ConsumeVersion.keeps_order.
-	KeepsOrder bool `protobuf:"varint,502,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
 	// Set only in a history record, from ConsumeVersion.moved_generation.
 	MovedGeneration *FileGeneration `protobuf:"bytes,760,opt,name=moved_generation,json=movedGeneration,proto3" json:"moved_generation,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -203,13 +201,6 @@ func (x *VersionRetention) GetSuccessor() *VersionName {
 		return x.Successor
 	}
 	return nil
-}
-
-func (x *VersionRetention) GetKeepsOrder() bool {
-	if x != nil {
-		return x.KeepsOrder
-	}
-	return false
 }
 
 func (x *VersionRetention) GetMovedGeneration() *FileGeneration {
@@ -524,8 +515,6 @@ type ConsumeVersion struct {
 	Successor *VersionName `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	// As in ChangeName.
 	RequestKey []byte `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	// True if the history record keeps the version's position: its key stays listed as deleted, and it can be the latest version.
-	KeepsOrder bool `protobuf:"varint,5,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
 	// An ID that the shard had issued when the sender read or deleted the version, and at least its ObjectRecord.restoration_id at that
 	// time. A version that was restored since is not consumed, even if it is retained again.
 	ObservedId uint64 `protobuf:"fixed64,7,opt,name=observed_id,json=observedId,proto3" json:"observed_id,omitempty"`
@@ -591,13 +580,6 @@ func (x *ConsumeVersion) GetRequestKey() []byte {
 		return x.RequestKey
 	}
 	return nil
-}
-
-func (x *ConsumeVersion) GetKeepsOrder() bool {
-	if x != nil {
-		return x.KeepsOrder
-	}
-	return false
 }
 
 func (x *ConsumeVersion) GetObservedId() uint64 {
@@ -991,7 +973,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x03 \x01(\x06R\tversionId\x12\x1d\n" +
 	"\n" +
-	"is_history\x18\x04 \x01(\bR\tisHistory\"\xc6\x03\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\"\xac\x03\n" +
 	"\x10VersionRetention\x12\x19\n" +
 	"\bended_ms\x18\x01 \x01(\x03R\aendedMs\x12\x1d\n" +
 	"\n" +
@@ -1003,10 +985,8 @@ const file_wire_versions_proto_rawDesc = "" +
 	"isRepeated\x12\x1e\n" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x129\n" +
-	"\tsuccessor\x18\xf5\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12 \n" +
-	"\vkeeps_order\x18\xf6\x03 \x01(\bR\n" +
-	"keepsOrder\x12I\n" +
-	"\x10moved_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x0fmovedGeneration\"M\n" +
+	"\tsuccessor\x18\xf5\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12I\n" +
+	"\x10moved_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x0fmovedGenerationJ\x06\b\xf6\x03\x10\xf7\x03\"M\n" +
 	"\x0eFileGeneration\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
@@ -1035,18 +1015,16 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\xf4\x03 \x01(\x06R\thistoryId\x12 \n" +
 	"\vis_consumed\x18\xf5\x03 \x01(\bR\n" +
-	"isConsumed\"\xb5\x02\n" +
+	"isConsumed\"\x9a\x02\n" +
 	"\x0eConsumeVersion\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x128\n" +
 	"\tsuccessor\x18\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\tsuccessor\x12\x1f\n" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
 	"requestKey\x12\x1f\n" +
-	"\vkeeps_order\x18\x05 \x01(\bR\n" +
-	"keepsOrder\x12\x1f\n" +
 	"\vobserved_id\x18\a \x01(\x06R\n" +
 	"observedId\x12I\n" +
-	"\x10moved_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x0fmovedGenerationJ\x04\b\x06\x10\a\"\x8c\x01\n" +
+	"\x10moved_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x0fmovedGenerationJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8c\x01\n" +
 	"\vPendingMove\x12<\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1a.holdfast.wire.VersionNameR\vdestination\x12?\n" +
 	"\vconsumption\x18\x02 \x01(\v2\x1d.holdfast.wire.ConsumeVersionR\vconsumption\"y\n" +
