@@ -3,6 +3,7 @@ package consensus
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
@@ -15,6 +16,7 @@ func TestRetiredLogs(t *testing.T) {
 		"DeletedLogsLeadOldDisksToSuccessors": testDeletedLogsLeadOldDisksToSuccessors,
 		"DeletedLogIsRefilled":                testDeletedLogIsRefilled,
 		"DeletedLogReplacesDestroyedStores":   testDeletedLogReplacesDestroyedStores,
+		"RelocationYieldsOnlyToAcceptedLoss":  testRelocationYieldsOnlyToAcceptedLoss,
 		"NeededLogsAreKept":                   testNeededLogsAreKept,
 	})
 }
@@ -49,6 +51,21 @@ func testDeletedLogsLeadOldDisksToSuccessors(t *testing.T) {
 	c.requireWaitReason(c.nodes[0], "the group has moved to the stores")
 	startStores(successors...)
 	c.verifyReplicas(c.nodes...)
+}
+
+// A relocation proves that the old disks lack applied entries. --trust-disk replaces only answers that are missing.
+func testRelocationYieldsOnlyToAcceptedLoss(t *testing.T) {
+	c, disks := startMovedCluster(t)
+	c.deleteRetiredLogs(c.stores[:3]...)
+	stopNodes(c.nodes...)
+	stopStores(c.stores[3:]...)
+	c.stores = c.stores[:3]
+	for _, node := range c.nodes {
+		node.trustDisk = true
+	}
+	restartOnDisks(c.nodes, disks)
+	c.requireWaitReason(c.nodes[0], "holdfast restore --accept-loss")
+	c.restoreEpoch(time.Now())
 }
 
 func testDeletedLogIsRefilled(t *testing.T) {

@@ -3,7 +3,6 @@
 package recovery
 
 import (
-	"context"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
@@ -17,11 +16,7 @@ import (
 func (c testCluster) commitOnFirstCoordinator(options operator.LossOptions) {
 	c.T.Helper()
 	c.loseLogStores()
-	options.Credential = &wire.Credential{AccessKey: identity.NewAccessKey(), Name: "restored"}
-	c.interruptCommand("replicas created", nil, func(ctx context.Context, session *operator.Session) error {
-		_, err := session.AcceptLoss(ctx, options)
-		return err
-	})
+	c.interruptLoss("replicas created", nil, options)
 	first := c.GetPool().Get(options.Coordinators[0])
 	c.WaitUntil(func() error {
 		status, err := wire.GetCoordinatorStatus.Call(c.T.Context(), first, &wire.Empty{})

@@ -15,6 +15,8 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -149,6 +151,41 @@ func TestRestoreIncludesSurvivingCoordinator(t *testing.T) {
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", c.startCoordinators(2)+","+survivor)
 	c.WaitForHolders(file, "online", 6)
 	c.uploadNewFile()
+}
+
+// Half of the coordinators are gone, and the others take all groups.
+func TestRestoreOnSurvivorsSpreadsGroups(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount, options.Settings.ShardCount = 6, 17 })
+	contents, survivors := c.putObjects(namedContents{}, 6), c.getAddresses(c.coordinators[3:]...)
+	c.ApplyToNodes(c.WipeNode, c.coordinators[:3]...)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--coordinators", strings.Join(survivors, ","))
+	c.WaitUntil(func() error {
+		for _, address := range survivors {
+			status, err := wire.GetCoordinatorStatus.Call(t.Context(), c.GetPool().Get(address), &wire.Empty{})
+			if led := slices.DeleteFunc(status.GetReplicas(), func(replica *wire.ReplicaStatus) bool { return !replica.IsLeader }); len(led) != 6 {
+				return errors.Join(fmt.Errorf("%s leads %d of 18 groups; expected 6", address, len(led)), err)
+			}
+		}
+		return nil
+	})
+	c.requireObjects(contents)
+}
+
+// A restore that has reached only the root group leaves the shards without leaders.
+func TestDryRunAfterInterruptedRestoreIsRefusedOnlyIfCatalogServes(t *testing.T) {
+	c := startCluster(t, useThreeOfEachServer)
+	contents := c.putObjects(namedContents{}, 6)
+	c.ApplyToNodes(c.WipeNode, c.coordinators...)
+	coordinators := c.startCoordinators(3)
+	options := makeRestoreOptions(strings.Split(strings.TrimPrefix(coordinators, "--coordinators="), ","))
+	c.interruptCommand(`"group restored" group=0`, nil, func(ctx context.Context, session *operator.Session) error {
+		_, err := session.Restore(ctx, options)
+		return err
+	})
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", "--accept-loss", "--dry-run", coordinators)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "restore", coordinators)
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "restore", "--accept-loss", "--dry-run")
+	c.requireObjects(contents)
 }
 
 func TestOldCoordinatorDisksNeedNoRestore(t *testing.T) {

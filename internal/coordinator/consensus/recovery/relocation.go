@@ -20,7 +20,8 @@ func (r reports) listSuccessors(stores []string) []string {
 func (r reports) checkRelocations(winner reportedLog) error {
 	for _, address := range slices.Sorted(maps.Keys(r.stores)) {
 		if relocation := r.stores[address].GetRelocation(); relocation != nil && winner.last.IsBefore(GetEntryID(relocation.Position)) {
-			return fmt.Errorf("the log store %s knows that the group has moved to the stores %v, but no voter or log store that answered has entry %d; start those stores",
+			return fmt.Errorf("the log store %s knows that the group has moved to the stores %v, but no voter or log store that answered has entry %d; "+
+				"start those stores, or if they are gone, run 'holdfast restore --accept-loss'",
 				address, relocation.Stores, relocation.Position.GetIndex())
 		}
 	}
