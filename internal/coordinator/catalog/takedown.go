@@ -94,6 +94,10 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	if previous.Follows(next) {
 		return nil
 	}
+	if isFileShard && t.needsNewConfirmation(previous, command) {
+		next = proto.CloneOf(next)
+		next.Number, next.Stage, next.CompletedMs = next.Number+1, wire.Takedown_STAGE_STARTED, 0
+	}
 	if next.Follows(previous) {
 		record.Takedown, record.NeedsGateway, record.HasNames = next, isFileShard, next.IsBlocking() && t.mayHaveNames(next.FileId)
 		if isFileShard && next.IsBlocking() && next.Number != previous.GetNumber() {
@@ -106,6 +110,21 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	record.NeedsGateway = record.NeedsGateway && !command.IsReplicated
 	t.writeTakedown(record)
 	return nil
+}
+
+// needsNewConfirmation reports whether command deletes copies that no gateway has confirmed for its takedown, which then starts
+// again under the next number. Only an accepted loss causes that: the file's shard has missed a whole takedown, or a client repeats
+// one from before the loss.
+func (t *shardTransaction) needsNewConfirmation(previous *wire.Takedown, command *wire.SetTakedown) bool {
+	switch next := command.Takedown; {
+	case !t.hasCatalogVersion5() || !next.IsBlocking() || t.meta.History.GetRollbackTimeMs() == 0:
+		return false
+	case next.Number != previous.GetNumber():
+		return next.Stage == wire.Takedown_STAGE_COMPLETE
+	}
+	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.Takedown.FileId)
+	t.fail(err)
+	return command.IsRepeated && !isDeleted
 }
 
 // deleteBlockedFile is a delete by hash that ignores the file's names, and also aborts its pending upload.

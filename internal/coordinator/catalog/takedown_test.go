@@ -155,3 +155,33 @@ func TestUnrecordedCopyOfBlockedFileCountsAsDeletedOnceTakedownIsRepeated(t *tes
 	requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: repeated}}).Err)
 	requireClass(wire.CopyClass_COPY_CLASS_DELETED)
 }
+
+func TestTakedownStartsAgainIfGatewaysHaveNotConfirmedItSinceLoss(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.raiseVersion(wire.CatalogVersion5)
+	requireState := func(number uint32, stage wire.Takedown_Stage) {
+		t.Helper()
+		if takedown := shard.readTakedown().Takedown; takedown.Number != number || takedown.Stage != stage {
+			t.Fatalf("the takedown is {%v}; expected number %d and %v", takedown, number, stage)
+		}
+	}
+	repeatTakedown := func() {
+		repeated := &wire.SetTakedown{Takedown: shard.readTakedown().Takedown, IsRepeated: true}
+		requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: repeated}}).Err)
+	}
+	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
+	repeatTakedown()
+	requireState(1, wire.Takedown_STAGE_COMPLETE)
+	shard.restore(time.Now())
+	repeatTakedown()
+	requireState(2, wire.Takedown_STAGE_STARTED)
+	shard.setTakedown(2, wire.Takedown_STAGE_COMPLETE)
+	repeatTakedown()
+	requireState(2, wire.Takedown_STAGE_COMPLETE)
+	// Another shard has kept a takedown of the lost time, and the command arrives twice.
+	for range 2 {
+		shard.setTakedown(3, wire.Takedown_STAGE_COMPLETE)
+		requireState(4, wire.Takedown_STAGE_STARTED)
+	}
+}

@@ -19,6 +19,7 @@ func TestRecovery(t *testing.T) {
 		"OldDiskWithOldMembership":    testOldDiskWithOldMembership,
 		"OldDiskOfSoleVoter":          testOldDiskOfSoleVoter,
 		"OldDiskFromSingleVoterGroup": testOldDiskFromSingleVoterGroup,
+		"EmptySoleVoterWithLearner":   testEmptySoleVoterWithLearner,
 		"EmptyVoterOfTwo":             testEmptyVoterOfTwo,
 		"FiveVotersWithLeaderDown":    testFiveVotersWithLeaderDown,
 		"TrustDisk":                   testTrustDisk,
@@ -146,6 +147,16 @@ func testOldDiskFromSingleVoterGroup(t *testing.T) {
 		t.Fatalf("status is %+v; expected the old disk to wait for its leader", status)
 	}
 	node.isIsolated.Store(false)
+	c.verifyReplicas(c.nodes...)
+}
+
+func testEmptySoleVoterWithLearner(t *testing.T) {
+	c := startTestCluster(t, 2, 1)
+	c.changeMembers(c.nodes[:1], c.nodes[1:])
+	c.commitCommands(3)
+	stopNodes(c.nodes...)
+	c.nodes[0].filesystem = makeEmptyDisk(c.nodes[0])
+	startNodes(c.nodes...)
 	c.verifyReplicas(c.nodes...)
 }
 

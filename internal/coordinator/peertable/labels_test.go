@@ -2,6 +2,7 @@ package peertable
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -127,4 +128,20 @@ func TestLearnedNetworkOutlastsPrunedHistoryWithoutModelFile(t *testing.T) {
 		cancel()
 		_ = r.Record(ctx, r.table.Now, f.commitObservation) // It returns the context's error after the checkpoint.
 	}
+}
+
+// The coordinator's root replica ends before the outage, as behind a partition, while it leads a shard.
+func TestCoordinatorWithoutLaterHistoryKnowsLearnedNetwork(t *testing.T) {
+	replica, leader := newHistoryFixture(t, 1, 1), newHistoryFixture(t, 1, 1)
+	replica.recordOutageHistory(0, outageStart)
+	if leader.recordOutageHistory(0, 4*day); !leader.loadTable(4*day).table.isOneGroup(1, 15) {
+		t.Fatal("the root group's leader has not learned the network of peers 1 to 15")
+	}
+	behind := replica.loadTable(4 * day)
+	testutil.RequireNoError(t, behind.MergeLabels(replica.getHistory("")))
+	var symptom error
+	if !behind.table.isOneGroup(1, 15) {
+		symptom = errors.New("peers 1 and 15 are in two churn groups; expected the learned network")
+	}
+	testutil.ExpectFailure(t, "a coordinator that missed a provider's outage uses its earlier churn groups", symptom)
 }

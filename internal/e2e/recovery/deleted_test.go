@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
+	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
@@ -85,4 +87,45 @@ func TestRecoverKeepsBlockedFileUntilTakedownIsLiftedOrRepeated(t *testing.T) {
 	c.requireRecovery(1, "--finish")
 	c.requireFiles(lifted)
 	c.WaitForDiskCopies(repeated, 0)
+}
+
+// requireUnservedInOutage stops the catalog, and starts holders that have missed the delete of file.
+func (c testCluster) requireUnservedInOutage(file clustertest.File, holders []string) {
+	c.T.Helper()
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	c.ApplyToNodes(c.StartNode, holders...)
+	view := presence.NewView(c.GetPool(), nil)
+	defer view.Close()
+	view.SetGateways(c.getAddresses(c.gateways...), c.Options.Settings.GetHeartbeatInterval())
+	c.WaitUntil(func() error {
+		if onlineCount := len(view.ListOnlinePeers()); onlineCount != len(c.peers) {
+			return fmt.Errorf("%d peers are online; expected %d", onlineCount, len(c.peers))
+		}
+		return nil
+	})
+	for index := range c.gateways {
+		response, err := c.SendRequest(index, http.MethodGet, getFilePath(file), nil)
+		if c.Require(err); response.StatusCode == http.StatusOK {
+			c.T.Errorf("gateway %d serves content whose takedown is complete", index)
+		}
+	}
+}
+
+func TestRepeatedTakedownAwaitsGatewaysAfterLoss(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		useTwelvePeers(options)
+		options.GatewayCount = 2
+	})
+	file := c.makeFile(0)
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+	backupPath := c.TakeBackup()
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--lift")
+	_, holders := c.uploadToAll(file.Content)
+	c.killHolders(holders...)
+	c.loseServers(backupPath)
+	for index := range c.gateways {
+		c.WaitForAnswer(index, http.MethodGet, "/v1/buckets", nil)
+	}
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+	c.requireUnservedInOutage(file, holders)
 }

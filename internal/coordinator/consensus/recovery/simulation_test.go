@@ -482,21 +482,22 @@ func TestSimulationOfUnappliedStoreReplacements(t *testing.T) {
 	}
 }
 
+func TestSimulationOfEmptySoleVoterWithLearners(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{3184097, 5011756} {
+		if err := newWorld(seed, map[string]int{}).run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestSimulationOfSeedsWithoutProgress(t *testing.T) {
 	t.Parallel()
-	for issue, seed := range map[string]uint64{
-		"a retired store is not refilled in place of the destroyed ones": 3245136,
-		"an empty sole voter is not restored by its learners":            3184097,
-	} {
-		t.Run(issue, func(t *testing.T) {
-			t.Parallel()
-			err := newWorld(seed, map[string]int{}).run()
-			if err != nil && !errors.Is(err, errNoProgress) {
-				t.Fatal(err)
-			}
-			testutil.ExpectFailure(t, issue, err)
-		})
+	err := newWorld(3245136, map[string]int{}).run()
+	if err != nil && !errors.Is(err, errNoProgress) {
+		t.Fatal(err)
 	}
+	testutil.ExpectFailure(t, "a retired store is not refilled in place of the destroyed ones", err)
 }
 
 func TestSimulationFindsLossBeyondFaultModel(t *testing.T) {
