@@ -97,11 +97,19 @@ func (c *coordinator) selectLogStores(ctx context.Context) error {
 		}
 		for _, group := range c.host.ListGroups() {
 			if status := group.GetStatus(); !isSettled(status) || (round+group.ID())%settledSelectionRatio == 0 {
-				group.SetStores(c.chooseLogStores(ctx, group, status), root.Directory.GetSettings().GetIsTrial())
+				group.SetStores(c.chooseLogStores(ctx, group, status), isTrialGroup(root.Directory, status))
 			}
 		}
 	}
 	return nil
+}
+
+// isTrialGroup takes nil for the directory of a coordinator that leads a restored group before it has a root replica.
+func isTrialGroup(directory *wire.Directory, status consensus.Status) bool {
+	if directory == nil {
+		return status.IsTrial
+	}
+	return directory.Settings.GetIsTrial()
 }
 
 // recordStandaloneStores keeps the standalone stores in the directory, until ctx ends. Otherwise a restore that is given a gateway

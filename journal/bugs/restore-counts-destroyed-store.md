@@ -18,13 +18,17 @@ No seed lost an entry through that rule, the command refuses empty stores first,
 
 ## Seeds that do not converge
 
-None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has one of each kind, as expected failures.
+None of these lost an entry. `TestSimulationOfSeedsWithoutProgress` has the first kind, as an expected failure.
 
 | Seeds | State | Remedy |
 | --- | --- | --- |
 | 2220908, 3241449, 3245136, 6028256 | Every current store is destroyed, and the only other one is retired and needs a snapshot, which [it must not get](store-replacements-in-cold-starts.md). | Start a store at another address. |
-| 3184097, 5011756 | The sole voter's disk is empty. A learner's log makes a second voter, but no current store has that entry, so the learners leave the start to the voter. | `restore`. The simulated operator does not run it, because it also sees a store that was still being filled. |
+| 3184097, 5011756 | The sole voter's disk is empty. A learner's log makes a second voter, but no current store has that entry, so the learners leave the start to the voter. | Fixed: if every voter answers without a replica, a learner fences them. That creates their replicas, which start from the stores by the ordinary rules. 12,000 new seeds from 11,000,000 and 12,000,000 pass (`TestSimulationOfEmptySoleVoterWithLearners`, and `EmptySoleVoterWithLearner` in `consensus`). A group without a learner still needs `restore`. |
 | 9024694 | Two of three voters do not recover beside one that cannot send. | [Fixed](cold-start-awaits-retired-first-store.md) |
+
+The first kind has had its attempt: the version that filled such a store lost applied entries in seed 1173373, and the mutation "a retired store is filled with a state that names it" repeats that.
+A snapshot is an applied state, which still names the retired store as current. The leader can apply no later entry before a store has it, and a store takes no entry without a snapshot.
+Between the two, voters on old disks would find a filled store that names no successor. A fix needs a store that installs a snapshot and the entries up to the last change of stores in one step. That changes the stores' protocol, and was not built.
 
 ## Old histories that a cold start continues
 

@@ -18,3 +18,9 @@ A table merges the history's peers and labels when it closes a gap, and every 15
 **Cost.** Each coordinator replays at most six hours of history every 15 minutes, in at most 1% of its time. Checkpoints have a new kind of label, which earlier programs ignore.
 
 **What remains.** Uploads do not wait for the root group. So a returning coordinator uses its earlier groups until its root replica has caught up.
+The expected failure `TestCoordinatorWithoutLaterHistoryKnowsLearnedNetwork` shows it.
+
+No fix keeps uploads independent of the root group. Take a shard's leader whose root replica hears nothing, once with a provider's outage in the time that it missed, and once without. Its disk and its messages are
+equal in both, so it acknowledges the same uploads. To refuse in the first, it must refuse in every outage of the root group.
+Withholding its leaderships until its gap closes, and merging every minute, were considered and not built. Each only shortens the period, and the first delays every restart's handover by up to 5 s.
+The uploads of that period have the groups that every coordinator used before the outage.

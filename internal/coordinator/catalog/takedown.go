@@ -94,13 +94,16 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	if previous.Follows(next) {
 		return nil
 	}
-	if isFileShard && t.needsNewConfirmation(previous, command) {
+	startsAgain := isFileShard && t.needsNewConfirmation(previous, command)
+	if startsAgain {
 		next = proto.CloneOf(next)
 		next.Number, next.Stage, next.CompletedMs = next.Number+1, wire.Takedown_STAGE_STARTED, 0
 	}
 	if next.Follows(previous) {
 		record.Takedown, record.NeedsGateway, record.HasNames = next, isFileShard, next.IsBlocking() && t.mayHaveNames(next.FileId)
-		if isFileShard && next.IsBlocking() && next.Number != previous.GetNumber() {
+		if startsAgain {
+			t.deleteRecordedGeneration(record)
+		} else if isFileShard && next.IsBlocking() && next.Number != previous.GetNumber() {
 			t.deleteBlockedFile(record)
 		}
 	}
@@ -125,6 +128,32 @@ func (t *shardTransaction) needsNewConfirmation(previous *wire.Takedown, command
 	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.Takedown.FileId)
 	t.fail(err)
 	return command.IsRepeated && !isDeleted
+}
+
+// deleteRecordedGeneration is deleteBlockedFile for a takedown from before the loss. The lost time may have lifted that, so unrecorded
+// copies stay until a client repeats it.
+func (t *shardTransaction) deleteRecordedGeneration(record *wire.TakedownRecord) {
+	key, bound := makeIDKey(prefixHashDelete, record.Takedown.FileId), &catalogpb.HashDeleteRecord{}
+	hadBound := t.read(key, bound)
+	if t.deleteBlockedFile(record); hadBound {
+		t.write(key, bound)
+	} else {
+		t.remove(key)
+	}
+}
+
+// resumeCompleteTakedowns follows a loss. It has the gateways compare every shard with shard 0, whose takedowns are listed.
+func (t *shardTransaction) resumeCompleteTakedowns() {
+	if t.meta.Shard != 0 || !t.hasCatalogVersion5() {
+		return
+	}
+	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_TAKEDOWNS), func(_ []byte, record *wire.TakedownRecord) error {
+		if record.Takedown.GetStage() == wire.Takedown_STAGE_COMPLETE {
+			record.NeedsGateway = true
+			t.writeTakedown(record)
+		}
+		return t.err
+	}))
 }
 
 // deleteBlockedFile is a delete by hash that ignores the file's names, and also aborts its pending upload.

@@ -50,6 +50,8 @@ type Status struct {
 	TrustedBallot uint64
 	// Stores are the group's log stores. During a change, OldStores are the previous ones.
 	Stores, OldStores []string
+	// IsTrial is the value of SetStores that the log has.
+	IsTrial bool
 	// StoreProgress is set on Raft's leader. The caller must not modify it.
 	StoreProgress map[string]replicator.Progress
 	// IsRestored is true from RestoreFromStores, which leaves one voter, until the next change of members or stores.

@@ -266,6 +266,7 @@ func (r *replica) publishStatus() {
 		TrustedBallot: r.log.getTrustedBallot(),
 		Stores:        last.GetStores(),
 		OldStores:     last.GetOldStores(),
+		IsTrial:       last.GetIsTrial(),
 		IsRestored:    r.isRestored(),
 		WaitReason:    r.getWaitReason(),
 		HaltReason:    r.haltReason,

@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -128,4 +129,35 @@ func TestRepeatedTakedownAwaitsGatewaysAfterLoss(t *testing.T) {
 	}
 	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
 	c.requireUnservedInOutage(file, holders)
+}
+
+// The takedowns of both files are lost in their own shard, and complete in shard 0.
+func TestTakedownThatOnlyOtherShardsKeptIsResumed(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	recorded, forgotten := c.makeFile(1), c.makeFile(1)
+	c.uploadToAll(recorded.Content)
+	c.loseChangesOfShard(func() {
+		c.uploadToAll(forgotten.Content)
+		c.ApplyToNodes(c.KillNode, c.peers[0])
+		for _, file := range []clustertest.File{recorded, forgotten} {
+			c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+		}
+	})
+	c.startPeers(c.peers[0])
+	c.WaitUntil(func() error {
+		if listing := c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/takedowns", nil).Body; bytes.Count(listing, []byte(`"complete"`)) != 2 {
+			return fmt.Errorf("the takedowns are %s; expected 2 complete ones", listing)
+		}
+		return nil
+	})
+	response, err := c.SendRequest(0, http.MethodGet, getFilePath(recorded), nil)
+	if c.Require(err); response.StatusCode == http.StatusOK {
+		t.Fatal("content whose takedown is listed as complete is served")
+	}
+	c.WaitForDiskCopies(recorded, 0)
+	// The lost time may have lifted the takedown before it stored this copy.
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RemovedCopies != 0 {
+		t.Errorf("recover reported %+v; expected 1 blocked file and no removal", report)
+	}
 }

@@ -133,10 +133,12 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 	}
 	receipt.PendingCopies, receipt.MayHaveUnrecordedHolders = state.PendingCopies, state.MayHaveUnrecordedHolders
 	if takedown.Stage != wire.Takedown_STAGE_STARTED {
-		if !state.Record.NeedsGateway {
-			return receipt, nil
-		}
-		return receipt, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: takedown, IsReplicated: true}, nil)
+		return receipt, visitShards(ctx, r.shards, func(ctx context.Context, shard *shard) error {
+			if !r.getRecord(shard).NeedsGateway {
+				return nil
+			}
+			return r.syncShard(ctx, shard, &wire.SetTakedown{Takedown: takedown, IsReplicated: true}, nil)
+		})
 	}
 	var err error
 	if receipt.PendingGateways, err = r.store.config.Files.ListUnconfirmedGateways(ctx, r.fileID, state.Tombstones); err != nil {
@@ -279,6 +281,10 @@ func (s *Store) ListTakedowns(ctx context.Context, afterFileID []byte, limit int
 		record := &wire.TakedownRecord{}
 		if err := decodeRecord(value, record); err != nil {
 			return nil, false, err
+		}
+		// After an accepted loss, the file's shard may still lack it.
+		if record.NeedsGateway && record.Takedown.Stage == wire.Takedown_STAGE_COMPLETE {
+			record.Takedown.Stage, record.Takedown.CompletedMs = wire.Takedown_STAGE_STARTED, 0
 		}
 		takedowns = append(takedowns, record.Takedown)
 	}

@@ -279,6 +279,7 @@ type TakedownRecord struct {
 	// The entries in NAME_TABLE_REMOVED_NAMES.
 	RemovedNameCount int64 `protobuf:"varint,3,opt,name=removed_name_count,json=removedNameCount,proto3" json:"removed_name_count,omitempty"`
 	// This field and the following are set only in the file's shard. True until every shard has the stage complete or lifted.
+	// An accepted loss sets it in shard 0 too.
 	NeedsGateway bool `protobuf:"varint,4,opt,name=needs_gateway,json=needsGateway,proto3" json:"needs_gateway,omitempty"`
 	// The file's last generation, or zero.
 	VolumeId   uint64 `protobuf:"fixed64,5,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
