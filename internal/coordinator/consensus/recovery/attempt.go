@@ -304,7 +304,9 @@ func (a *Attempt) mustDefer() bool {
 	}
 	isVoter := !isEarlier
 	// A learner's fence also creates the replicas of voters that have all lost theirs, which then start from the stores.
-	hasReplica := func(address string) bool { return a.queried.replicas[address] == nil || a.queried.replicas[address].Term != 0 }
+	hasReplica := func(address string) bool {
+		return a.queried.replicas[address] == nil || a.queried.replicas[address].Term != 0
+	}
 	areVotersEmpty := a.winner.isStore && !slices.ContainsFunc(a.winner.configuration.Voters, hasReplica)
 	return !isVoter && (!isOutranked && !areVotersEmpty || !a.options.MayPreempt || !isMember(a.winner.configuration, a.options.Address))
 }
