@@ -30,9 +30,13 @@ replace_text() {
   sed "s/$2/$3/" "$directory/$1" >"$directory/edited" && mv "$directory/edited" "$directory/$1"
 }
 replace_text runtime/rand.go 'globalRand.state.Init(\*seed)' 'globalRand.state.Init([32]byte{})'
-replace_text runtime/rand.go '^func rand() uint64 {' '& if getg().bubble != nil { return drawScheduled() }'
-replace_text runtime/select.go 'cheaprandn(uint32(norder + 1))' 'uint32(rand() % uint64(norder+1))'
-replace_text runtime/time.go 't.rand = cheaprand()' 't.rand = uint32(drawScheduled())'
+replace_text runtime/rand.go '^func rand() uint64 {' '& if bubble := getg().bubble; bubble != nil { return hashScheduled(uint64(bubble.now)) }'
+replace_text math/rand/v2/rand.go 'runtime_rand runtime.rand$' 'runtime_rand runtime.drawForLibrary'
+replace_text runtime/select.go 'cheaprandn(uint32(norder + 1))' 'uint32(drawScheduled(\&selectCount) % uint64(norder+1))'
+# A select adds its timers in the order of their channels' addresses, so each timer draws its number when it is created.
+replace_text runtime/time.go '^type timer struct {' '& identity uint64'
+replace_text runtime/time.go '^func (t \*timer) init(.*{' '& t.identity = drawScheduled(\&timerCount)'
+replace_text runtime/time.go 't.rand = cheaprand()' 't.rand = uint32(hashScheduled(t.identity + uint64(t.when)))'
 replace_text runtime/proc.go '^func retake(now int64) uint32 {' '& if gomaxprocs == 1 { return 0 }'
 replace_text runtime/proc.go 'pp.schedtick%61 == 0' false
 replace_text runtime/proc.go '^func runqput(pp \*p, gp \*g, next bool) {' '& next = next \&\& gp.bubble != nil'
@@ -51,17 +55,29 @@ func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 END
 cat >>"$directory/runtime/rand.go" <<'END'
 
-var scheduleState uint64
+// Each kind of choice has its own stream. Maps depend only on the time, because pools and caches create a varying number of them.
+var scheduleNumber, selectCount, timerCount, libraryCount uint64
 
-// drawScheduled is SplitMix64.
-func drawScheduled() uint64 {
-	if scheduleState == 0 {
+//go:linkname drawForLibrary
+func drawForLibrary() uint64 { return drawScheduled(&libraryCount) }
+
+func drawScheduled(count *uint64) uint64 {
+	if getg().bubble == nil {
+		return rand()
+	}
+	*count++
+	return hashScheduled(*count)
+}
+
+// hashScheduled is SplitMix64.
+func hashScheduled(position uint64) uint64 {
+	if scheduleNumber == 0 {
 		for _, digit := range gogetenv("SCHEDULE") {
-			scheduleState = 10*scheduleState + uint64(digit-'0')
+			scheduleNumber = 10*scheduleNumber + uint64(digit-'0')
 		}
 	}
-	scheduleState += 0x9e3779b97f4a7c15
-	value := (scheduleState ^ scheduleState>>30) * 0xbf58476d1ce4e5b9
+	value := scheduleNumber<<32 + position*0x9e3779b97f4a7c15
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31
 }
