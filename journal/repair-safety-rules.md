@@ -23,14 +23,18 @@ Any change sends a run along another path, so differences of a few tenths of a p
 
 ## The year
 
-[Performance](../docs/performance.md#durability-and-repair) has the eight populations on the new seeds 31 to 33, with all of the round's changes to placement and repair (`7bfbbe91`). The expected loss is at most 70 ppm in any run, and no file was lost.
+The eight populations first ran on the new seeds 31 to 33, with all of the round's changes to placement and repair (`7bfbbe91`). The expected loss is at most 70 ppm in any run, and no file was lost.
 One run of `heavy-tailed` repaired 7% more than Carbonite, and the other populations' runs all less. Carbonite ran on the slightly earlier `c89e9ed7`.
+
+[Performance](../docs/performance.md#durability-and-repair) has the later run of both policies on seeds 71 to 73, at `6f20bb88`, which took 51 CPU-minutes. No file was lost or had over 12 counted copies.
+The expected loss was at most 71 ppm in any run, and every run repaired less than Carbonite.
 
 ## Hostile churn
 
 The [test](../internal/lab/simulate/README.md#hostile-churn) fails the policy of `f7709667` on 14 of its first 24 seeds, and on 10 with the oracle for last copies alone. That run already had the new order of a source's transfers, which is the gateway's.
 The new policy passed seeds 1,000 to 2,999, half of them with 84 shards. In 1,288 of them a volume fell to one copy, 650,416 times in all.
 After later changes to the choice of destinations, a second run from seed 3,000 was stopped to free the machine, with 573 seeds passed and none failed.
+Of seeds 100,000 to 101,999, one failed and showed [a bug](bugs/last-copy-waited-for-another-source.md). With its fix (`6f20bb88`), that seed and seeds 200,000 to 201,999 passed.
 
 The first version of the test failed 7 of 60 seeds, and two corrections of the test ended that. The simulator planned only every 30 s, so sources idled between small volumes, where a shard leader plans again within a second.
 And the oracle did not allow for bytes that had gone to a destination which then departed. The test has no reads, full disks or failing servers.

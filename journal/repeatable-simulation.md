@@ -9,7 +9,14 @@ Forty runs of one seed had 38 different counts of events. `tools/repeat-simulati
 | No cgo, no retaking of the thread during a system call, and no goroutine from outside the simulation runs next. | 2 |
 | No periodic look at the global run queue. | 2 |
 
-Seeds 7 and 12 then had one log each in ten runs. The remaining choice of seed 6 was not found.
+Seeds 7 and 12 then had one log each in ten runs, but others still varied. Two further changes followed. The counts are of new seeds whose two runs differed.
+
+| Change | Seeds |
+| --- | --- |
+| `select`, timers and `math/rand` each have a stream, and maps depend only on the virtual time. | 13 of 60 |
+| A timer draws its number when it is created. A `select` adds its timers in the order of their channels' addresses, so the leader's two timers had exchanged their numbers at random. | 0 of 120 |
+
+Removing the starvation mode of `sync.Mutex`, which reads the real clock, did not end the differences, and was not kept.
 
 CI uses the ordinary runtime, so its failing run is not replayed: one searches the schedules for another failure of that seed, and can repeat that. Sorting the leader's maps could not have sufficed, because `testing/synctest` orders simultaneous timers at random.
 
