@@ -121,3 +121,22 @@ func TestLostMoveIsNotUndoneAfterLiftedTakedown(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoneMoveKeepsMovedGeneration(t *testing.T) {
+	shard, expected := openVersion5Shard(t), &wire.FileGeneration{VolumeId: 7, Generation: 9}
+	shard.changeAt(100, 1, nil)
+	successor := &wire.VersionName{Bucket: "bucket", Key: "moved", VersionId: 1000}
+	moved := shard.readCurrentObject()
+	_, finish := shard.deleteMoveSource(successor)
+	shard.execute(&wire.NameCommand{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: &wire.ConsumeVersion{
+		FileId: moved.FileId, Reference: moved.Reference, Successor: successor, ObservedId: finish.ObservedId, MovedGeneration: expected,
+	}}})
+	batch := shard.db.NewIndexedBatch()
+	defer batch.Close()
+	requireSuccess(t, UndoLostMoves(batch, LastVersionIDs{0}, time.UnixMilli(300)))
+	restored, recorded := openRestoreTransaction(batch), &wire.FileGeneration{}
+	object := restored.readObject(wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, "bucket", "key"))
+	if restored.read(wire.MakeUndoneMoveKey(object.GetReference()), recorded); recorded.VolumeId != expected.VolumeId || recorded.Generation != expected.Generation {
+		t.Errorf("the undone move has the generation {%v}; expected {%v}", recorded, expected)
+	}
+}

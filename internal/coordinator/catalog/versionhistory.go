@@ -78,6 +78,7 @@ func (t *shardTransaction) purgeHistory(bucket, key string, versionID *uint64) {
 func (t *shardTransaction) consumeVersion(name *wire.VersionName, command *wire.ConsumeVersion, result *wire.NameResult) {
 	version := t.readObject(wire.MakeVersionKey(name.Bucket, name.Key, name.VersionId))
 	if command.Successor != nil {
+		version.Retention.MovedGeneration = command.MovedGeneration
 		t.writeHistory(name, version, command.Successor)
 	}
 	t.endVersion(name, version, result)
