@@ -12,7 +12,7 @@ and without retention the second was gone. The aws CLI and curl showed the same:
 
 **Rejected.** Answering 200 without an effect would order the two writes by the gateways' clocks, and lose an acknowledged write when one is ahead. Refusing every overtaken change, also without a proxy, fails concurrent writers that a probe can serve.
 
-**A request overtook itself.** A delete was dated by its own start, so in one `DeleteObjects` each version of a key overtook the next. That cost a probe each, and would now have been a refusal.
+**A request overtook itself.** A delete was dated by its own start, so in one `DeleteObjects` the delete of a key overtook those of its versions. That cost a probe each, and would now have been a refusal.
 A delete is dated by its request's last byte instead.
 
 **Tests.** `TestHAProxyPassesDisconnectToGateway`, `TestOvertakenChangeFromProxyKeepsLaterUpload` and `TestRequestFromProxyDeletesManyVersionsOfOneKey`.

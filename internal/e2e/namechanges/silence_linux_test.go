@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,12 +151,24 @@ func TestOvertakenChangeFromProxyKeepsLaterUpload(t *testing.T) {
 	}
 }
 
+// The request waits in a paused gateway, so each of its deletes begins in its client's silence.
 func TestRequestFromProxyDeletesManyVersionsOfOneKey(t *testing.T) {
 	c := startCluster(t)
 	api, deletion := c.NewS3Client(0), &types.Delete{}
-	for range 200 {
+	for range 5 {
 		deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: new("photo"), VersionId: new(c.putObject("photo", makeContent()).VersionID)})
 	}
+	deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: new("photo")}) // This delete has the fewest steps, and overtakes the others.
+	paused := c.ListNodes(localcluster.RoleGateway)[0]
+	c.ApplyToNodes(c.PauseNode, paused)
+	var resumption sync.WaitGroup
+	defer resumption.Wait()
+	resumption.Go(func() {
+		time.Sleep(minSilence)
+		if err := c.ResumeNode(paused); err != nil {
+			t.Error(err)
+		}
+	})
 	output, err := api.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: new(bucket), Delete: deletion},
 		s3.WithAPIOptions(smithyhttp.AddHeaderValue("Via", "1.1 proxy")))
 	if c.Require(err); len(output.Errors) > 0 {
