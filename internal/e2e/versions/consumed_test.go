@@ -3,11 +3,15 @@
 package versions
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 )
 
@@ -21,6 +25,20 @@ func TestRepeatedUndeleteUnderQuotaKeepsRestoredVersion(t *testing.T) {
 		c.RequireCommand(cliutil.ExitSuccess, "undelete", "family/report")
 		c.requireContent("family/report", content)
 		c.requireUsage("family", 2000)
+	}
+}
+
+func TestUndeleteOfKeyWithOnlyRepeatedVersionsChangesNothing(t *testing.T) {
+	c, content := startCluster(t, nil), makeContent()
+	for range 2 {
+		_, err := c.NewS3Client(0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("family"), Key: new("photo"), Body: bytes.NewReader(content)})
+		c.Require(err)
+	}
+	for _, isDryRun := range []bool{true, false} {
+		if result, err := c.API.Undelete(t.Context(), parseName("family/photo"), client.UndeleteOptions{IsDryRun: isDryRun}); err != nil || result.IsChanged {
+			t.Fatalf("the undelete returned %+v and the error %v; expected an unchanged object", result, err)
+		}
+		c.requireVersions("family/photo", content)
 	}
 }
 

@@ -144,6 +144,10 @@ func (s *Store) selectVersion(ctx context.Context, shard *shard, name Name, opti
 	case selected.version == nil:
 		selected.version, err = s.findHistory(ctx, shard, name, isSelected)
 	}
+	// Every retained version repeats the object, so the undelete has nothing to change.
+	if selected.version == nil && selected.skippedID != 0 {
+		selected.version = selected.current
+	}
 	if err == nil && selected.version.GetRetention().GetHistoryId() != 0 {
 		err = s.checkHistoryContent(ctx, name, selected.version)
 	}
