@@ -109,7 +109,8 @@ func TestUploadReportsUnreadableAndModifiedFiles(t *testing.T) {
 }
 
 func TestOnlyAnOutageStopsBatch(t *testing.T) {
-	for code, isStopped := range map[string]bool{"upload_refused": true, "unavailable": false} {
+	// A proxy's response has no code.
+	for code, isStopped := range map[string]bool{"upload_refused": true, "": true, "unavailable": false} {
 		tasks := make([]Task, 10*maxConsecutiveOutages)
 		for index := range tasks {
 			tasks[index].Run = func(context.Context, func(int64)) (bool, error) {
