@@ -48,10 +48,11 @@ func (c *coalescingConn) Read(buffer []byte) (int, error) {
 // writeRecords calls write with secure, which a limitingListener accepted.
 func writeRecords(secure *tls.Conn, write func(io.Writer) error) error {
 	conn := secure.NetConn().(*coalescingConn)
-	if !conn.heldMemory.TryAcquire(conn.entry.client, heldBufferBytes) {
+	client := conn.entry.getChargedClient()
+	if !conn.heldMemory.TryAcquire(client, heldBufferBytes) {
 		return write(secure)
 	}
-	defer conn.heldMemory.Release(conn.entry.client, heldBufferBytes)
+	defer conn.heldMemory.Release(client, heldBufferBytes)
 	conn.mutex.Lock()
 	conn.held = bufferpool.Get(heldBufferBytes)[:0]
 	conn.mutex.Unlock()

@@ -36,7 +36,7 @@ func (e *connectionEntry) closeConnection(closeSocket func() error) error {
 		return closeSocket() // The kernel still sends the rest.
 	}
 	err = closeSocket()
-	if lingering := e.table.addConnection(duplicate, e.client, e.draining, 0); lingering != nil {
+	if lingering := e.table.addConnection(duplicate, e.draining, 0); lingering != nil {
 		lingering.isProxied.Store(e.isProxied.Load())
 		go lingering.waitForDelivery(duplicate)
 	} else {

@@ -48,7 +48,6 @@ func newConnectionTable(maxCount int) *connectionTable {
 type connectionEntry struct {
 	table  *connectionTable
 	socket net.Conn
-	client fairshare.Client
 	// draining ends when the connection should close after its running requests.
 	draining context.Context
 	// isProxied is set by a request with X-Forwarded-For.
@@ -57,6 +56,8 @@ type connectionEntry struct {
 	mutex sync.Mutex
 	// requestCount is the number of admitted requests that are running. Without one, the connection waits for a request.
 	requestCount int
+	// chargedClient is the client of the request that made requestCount positive. A proxy reuses its connection for others.
+	chargedClient fairshare.Client
 	// waitStart is the time of the accept, or of the latest response's end. During a refusal, it is in the future.
 	waitStart time.Time
 	isEvicted bool
@@ -65,18 +66,17 @@ type connectionEntry struct {
 // acceptConnection is addConnection, after a pause if that would close a connection that is in use. New connections wait in
 // the kernel's backlog meanwhile.
 func (t *connectionTable) acceptConnection(socket net.Conn, draining context.Context) *connectionEntry {
-	client := admission.IdentifyClient(admission.WithClient(context.Background(), socket.RemoteAddr(), false))
-	if entry := t.addConnection(socket, client, draining, minIdleTime); entry != nil {
+	if entry := t.addConnection(socket, draining, minIdleTime); entry != nil {
 		return entry
 	}
 	time.Sleep(evictionInterval)
-	return t.addConnection(socket, client, draining, 0)
+	return t.addConnection(socket, draining, 0)
 }
 
 // addConnection closes a connection that has waited minWaitTime for a request if the table is full, so that silent clients
 // cannot lock others out. It returns nil if it finds none.
-func (t *connectionTable) addConnection(socket net.Conn, client fairshare.Client, draining context.Context, minWaitTime time.Duration) *connectionEntry {
-	entry := &connectionEntry{table: t, socket: socket, client: client, draining: draining, waitStart: time.Now()}
+func (t *connectionTable) addConnection(socket net.Conn, draining context.Context, minWaitTime time.Duration) *connectionEntry {
+	entry := &connectionEntry{table: t, socket: socket, draining: draining, waitStart: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.entries) >= t.maxCount && !t.evictConnection(time.Now().Add(-minWaitTime)) {
@@ -138,6 +138,12 @@ func (e *connectionEntry) hasRequest() bool {
 	return e.requestCount > 0
 }
 
+func (e *connectionEntry) getChargedClient() fairshare.Client {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.chargedClient
+}
+
 // getWaitStart reports whether the connection has waited for a request since latestWaitStart or earlier, with nothing on its way.
 // A request can be unread after a pause of the process. An unacknowledged response has the time of the minimum rate.
 func (e *connectionEntry) getWaitStart(latestWaitStart time.Time) (waitStart time.Time, isIdle bool) {
@@ -178,12 +184,16 @@ func (e *connectionEntry) beginRequest(request *http.Request) requestVerdict {
 	if request.ContentLength == 0 {
 		limit = int64(e.table.maxCount - e.table.maxCount/waitingShare)
 	}
+	client := admission.IdentifyClient(admission.WithForwardedClient(request))
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	switch {
 	case e.isEvicted:
 		return verdictNone
-	case e.requestCount == 0 && !e.table.busyConnections.TryAcquireWithin(e.client, 1, limit):
+	case e.requestCount > 0:
+	case e.table.busyConnections.TryAcquireWithin(client, 1, limit):
+		e.chargedClient = client
+	default:
 		e.waitStart = time.Now().Add(refusalTimeout)
 		return verdictRefused
 	}
@@ -199,7 +209,7 @@ func (e *connectionEntry) endRequest(verdict requestVerdict) {
 	defer e.mutex.Unlock()
 	if e.waitStart = time.Now(); verdict == verdictAdmitted {
 		if e.requestCount--; e.requestCount == 0 {
-			e.table.busyConnections.Release(e.client, 1)
+			e.table.busyConnections.Release(e.chargedClient, 1)
 		}
 	}
 }

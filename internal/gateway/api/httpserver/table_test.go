@@ -5,12 +5,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 )
 
 func serveRefusal(writer http.ResponseWriter, _ *http.Request) {
@@ -52,6 +54,40 @@ func TestWaitingRequestsLeaveConnectionsForRefusals(t *testing.T) {
 		synctest.Wait()
 		server.dialReadLoop()
 	})
+}
+
+func TestClientsOfOneProxyHaveSeparateSharesOfConnections(t *testing.T) {
+	const maxConnections = 512
+	table := newConnectionTable(maxConnections)
+	ctx := admission.WithClient(t.Context(), &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}, false)
+	beginRequest := func(entry *connectionEntry, clientAddress string) requestVerdict {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+		request.RemoteAddr, request.Header["X-Forwarded-For"] = "10.0.0.1:1234", []string{clientAddress}
+		return entry.beginRequest(request)
+	}
+	var busyEntries []*connectionEntry
+	for range maxConnections {
+		if entry := (&connectionEntry{table: table}); beginRequest(entry, "192.0.2.1") == verdictAdmitted {
+			busyEntries = append(busyEntries, entry)
+		}
+	}
+	if len(busyEntries) == maxConnections {
+		t.Fatal("one client has every connection")
+	}
+	if beginRequest(&connectionEntry{table: table}, "192.0.2.2") != verdictAdmitted {
+		t.Error("the proxy's idle client was refused")
+	}
+	// Over HTTP/2, another client's request can be a connection's last. That must release the first client's charge.
+	for _, entry := range busyEntries {
+		verdict := beginRequest(entry, "192.0.2.3")
+		entry.endRequest(verdictAdmitted)
+		entry.endRequest(verdict)
+	}
+	for index, entry := range busyEntries[1:] {
+		if beginRequest(entry, "192.0.2.1") != verdictAdmitted {
+			t.Fatalf("the first client has regained %d of %d connections", index, len(busyEntries))
+		}
+	}
 }
 
 func TestNewConnectionsReplaceRecentOnesSlowly(t *testing.T) {
