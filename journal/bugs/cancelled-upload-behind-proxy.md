@@ -5,7 +5,7 @@ and without retention the second was gone. The aws CLI and curl showed the same:
 
 **Cause.** The shard saw that a later change had overtaken the first, and the gateway probed its client's socket. That socket was HAProxy's, which by default waits for a response after its client has left.
 
-**Fix.** Each of two changes suffices for the tester's script. The second needs `X-Forwarded-For`, which the example's S3 port omits for clients on its own host.
+**Fix.** Each of two changes suffices for the tester's script. The second needs `X-Forwarded-For`, which the example's S3 port at first omitted for clients on its own host (`TestHAProxyNamesEveryClient`).
 
 - The example has `option abortonclose`, and the manual asks the same of other proxies.
 - A request with a proxy's header is no longer probed when a later change has overtaken it. It gets 503. Only the client itself can repeat it, so that is a proof which passes through any proxy.
@@ -16,6 +16,8 @@ and without retention the second was gone. The aws CLI and curl showed the same:
 A delete is dated by its request's last byte instead.
 
 **Tests.** `TestHAProxyPassesDisconnectToGateway`, `TestOvertakenChangeFromProxyKeepsLaterUpload` and `TestRequestFromProxyDeletesManyVersionsOfOneKey`.
+
+**Other changes.** Deletes, copies and completions waited in a paused gateway while their clients left and uploaded at another. Without `abortonclose` and the header, all 18 S3 requests undid that upload. With `abortonclose`, none of them did, nor any of 6 deletes of the HTTP API.
 
 **Cost.** Through a proxy, a change gets 503 if another of its key began over 250 ms later and committed first, or came from a gateway whose clock is that far ahead. HAProxy now also ends the request of a client that only closes its sending side, as a gateway does.
 

@@ -185,6 +185,31 @@ func TestHAProxyMovesRefusedUploadAndPassesManyHeaderFields(t *testing.T) {
 	}
 }
 
+func TestHAProxyNamesEveryClient(t *testing.T) {
+	t.Parallel()
+	c := &clustertest.Cluster{T: t}
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, request.Header["X-Forwarded-For"])
+	}))
+	t.Cleanup(server.Close)
+	urls := slices.Repeat([]string{server.URL}, 3)
+	b := startBalancer(c, urls, urls)
+	nginxAddress := c.SelectAddress()
+	// The visitor's address differs from nginx's, which HAProxy must not append.
+	site := strings.NewReplacer("listen 80", "listen "+nginxAddress, "127.0.0.1:7480", b.plainS3Address, "$remote_addr", "192.0.2.1").Replace(readExample(c, "nginx/gallery.conf"))
+	startProxy(c, fmt.Sprintf(nginxConfigFormat, site), nginxAddress, "nginx", "-p", t.TempDir(), "-c")
+	for url, expected := range map[string]string{b.apiURL: "[127.0.0.1]", b.s3URL: "[127.0.0.1]", "http://" + nginxAddress: "[192.0.2.1]"} {
+		var body []byte
+		c.WaitUntil(func() (err error) {
+			body, err = sendRequest(t.Context(), b.client, http.MethodGet, url, "", nil)
+			return err
+		})
+		if string(body) != expected {
+			t.Errorf("X-Forwarded-For is %s through %s; expected %s", body, url, expected)
+		}
+	}
+}
+
 func TestHAProxyPassesDisconnectToGateway(t *testing.T) {
 	t.Parallel()
 	c := &clustertest.Cluster{T: t}

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -122,16 +121,28 @@ func TestStoppingGatewayFinishesDownload(t *testing.T) {
 
 // The gateway's handler returns long before its client has the file. HAProxy ends that download if the gateway exits meanwhile.
 func TestStoppingGatewayFinishesSlowDownloadBehindHAProxy(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, protocolMajor int) { testSlowDownloadFromStoppingGateway(t, protocolMajor, false) })
+	t.Run("S3", func(t *testing.T) { testSlowDownloadFromStoppingGateway(t, 1, true) })
+}
+
+func testSlowDownloadFromStoppingGateway(t *testing.T, protocolMajor int, usesS3 bool) {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
 		options.Peers, options.GatewayCount = localcluster.GeneratePeers(4), 3
 	})
 	file, gatewayURL, s3URL := c.Upload(clustertest.MakeContent(12<<20)), c.Manifest().Gateways[0], c.Manifest().S3.Endpoints[0]
 	b := startBalancer(c, []string{gatewayURL, gatewayURL, gatewayURL}, []string{s3URL, s3URL, s3URL})
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: b.client.Transport.(*http.Transport).TLSClientConfig.RootCAs}}
+	transport := b.newTransport(protocolMajor)
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(t.Context(), "GET", b.apiURL+"/v1/files/"+file.Hash, nil)
 	c.Require(err)
 	request.Header.Set("Authorization", "Bearer "+c.Manifest().Token)
+	if usesS3 {
+		c.RequireStatus(http.StatusCreated, "PUT", "/v1/buckets/gallery", nil)
+		c.RequireStatus(http.StatusOK, "PUT", "/v1/buckets/gallery/objects/file", file.Content)
+		c.RequireCommand(cliutil.ExitSuccess, "bucket", "set", "gallery", "--public-read")
+		request, err = http.NewRequestWithContext(t.Context(), "GET", b.s3URL+"/gallery/file", nil)
+		c.Require(err)
+	}
 	var response *http.Response
 	c.WaitUntil(func() error {
 		if response, err = (&http.Client{Transport: transport, Timeout: 2 * time.Minute}).Do(request); err == nil && response.StatusCode != http.StatusOK {
@@ -140,6 +151,7 @@ func TestStoppingGatewayFinishesSlowDownloadBehindHAProxy(t *testing.T) {
 		return err
 	})
 	defer response.Body.Close()
+	requireProtocol(t, response, protocolMajor)
 
 	c.Require(syscall.Kill(c.GetNode("gateway-0").PID, syscall.SIGTERM))
 	var body bytes.Buffer

@@ -28,10 +28,16 @@ import (
 type testProxy struct {
 	url         string
 	isConfirmed atomic.Bool
+	front       *httpserver.Server
+	target      *Server
 }
 
 // startProxy serves confirmed on the other gateway, which describes itself as other. The local handler answers 418.
 func startProxy(t *testing.T, other *wire.GatewayIdentity, confirmed http.HandlerFunc) *testProxy {
+	return startProxyWithConfig(t, httpserver.Config{}, other, confirmed)
+}
+
+func startProxyWithConfig(t *testing.T, frontConfig httpserver.Config, other *wire.GatewayIdentity, confirmed http.HandlerFunc) *testProxy {
 	authority, logger := identity.NewAuthority(crypt.Key{1}), slog.New(slog.DiscardHandler)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
@@ -53,7 +59,9 @@ func startProxy(t *testing.T, other *wire.GatewayIdentity, confirmed http.Handle
 		},
 	})
 	local := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTeapot) })
-	front := httpserver.New(httpserver.Config{Handler: proxy.Wrap(EndpointS3, local, func(request *http.Request) bool { return request.URL.Path != "/local" })})
+	frontConfig.Handler = proxy.Wrap(EndpointS3, local, func(request *http.Request) bool { return request.URL.Path != "/local" })
+	front := httpserver.New(frontConfig)
+	p.front, p.target = front, server
 	frontListener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	serving.Go(func() error { return front.Serve(frontListener) })
