@@ -32,6 +32,8 @@ which is why some are below 1: a store's size of an entry includes its hash.
 
 Two cells were repeated, because the busy machine had reached only 117 and 135 uploads a second. Their times were within 2% of these.
 
+A later run at 25 Mbit/s, on an overloaded machine that reached only 147 and 125 uploads a second, took 46.5 s for a returned coordinator (1.02, 0.96) and 47 s for a returned store (1.08, 0.96).
+
 `BenchmarkPropose` with three voters on tmpfs, in six alternating runs, shows no change beyond the noise. The median latency was 0.26 to 0.32 ms before and 0.22 to 0.35 after with one client, and 0.59 to 0.98 against 0.69 to 1.15 ms with 64.
 
 ## What 84 groups still cost
