@@ -42,8 +42,8 @@ func startLastCopies(t *testing.T, c *mockCluster, g *Gateway, fileCount uint64)
 
 func TestDownloadProgressesWhileItsHolderSendsLastCopies(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		// The download needs 8 s of the uplink, so an eighth of it suffices. The backlog needs 160 s.
-		const fileBytes, readTimeout = backlogFileBytes / 2, 100 * time.Second
+		// A file of up to 8 MiB would be read with the priority of a photo. This one needs 9 s of the uplink, and the backlog 160 s.
+		const fileBytes, readTimeout = 9_000_000, 100 * time.Second
 		file := c.addFile(1, fileBytes, 1)
 		waitForBacklog := startLastCopies(t, c, g, 10)
 		defer waitForBacklog()

@@ -28,7 +28,7 @@ Real processes, one run each: a holder with 1 MB/s has the last copies of eight 
 
 **Rejected.** A share in the holder's send queue needs accounting across lanes and connections on the path of every read, and upgraded peers. A pause only while the peer reports waiting bytes would miss a download's small window.
 
-**Tests.** `TestDownloadProgressesWhileItsHolderSendsLastCopies` was the expected failure. Its file now has 8 MB instead of 16, because 16 MB in 100 s would need a sixth of the uplink. It still fails without the fix.
+**Tests.** `TestDownloadProgressesWhileItsHolderSendsLastCopies` was the expected failure. Its file now has 9 MB instead of 16, because 16 MB in 100 s would need a sixth of the uplink. It still fails without the fix. With 8 MB it did not, because so small a file is read like a photo.
 `TestLastCopiesYieldAnEighthOfBusyTime` and `TestLastCopiesFillUplinkWithoutDownloads` bound the cost.
 
 **Cost.** While clients download from the source, its last copies take up to a seventh longer. The policy's simulator does not model that. Downloads share their eighth by their deadlines, so many of them can still time out.
