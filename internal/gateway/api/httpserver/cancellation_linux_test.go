@@ -70,3 +70,18 @@ func TestCheckClientSeesUnprocessedStreamReset(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckClientSeesCloseAfterSmallUploadAtOnce(t *testing.T) {
+	results := make(chan error, 1)
+	conn := startServer(t, Config{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		// The body is unread, so only the kernel knows of the close.
+		for deadline := time.Now().Add(testTimeout); changeguard.CheckClient(request.Context()) == nil && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		results <- changeguard.CheckClient(request.Context())
+	})}, false).dial()
+	conn.sendUpload("/", 5, "12345")
+	if testutil.RequireNoError(t, conn.Close()); <-results == nil {
+		t.Error("CheckClient returned nil after the client's close")
+	}
+}

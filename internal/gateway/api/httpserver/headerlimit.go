@@ -114,7 +114,7 @@ func (s *Server) serveWithinLimit(handler http.Handler, writer http.ResponseWrit
 		return
 	}
 	controller, deadline := http.NewResponseController(writer), time.Now().Add(s.standard.ReadHeaderTimeout)
-	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // A read loop reads no body.
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // They fail only on a closed connection.
 	writer.Header().Set("Connection", "close")
 	http.Error(writer, fmt.Sprintf("the header has %d fields; the limit is %d", fieldCount, maxHeaderFields), http.StatusRequestHeaderFieldsTooLarge)
 }

@@ -7,10 +7,12 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 )
 
 // A goroutine watches for the client to leave once a request for a range has run for watchDelay, because players often
@@ -20,17 +22,22 @@ const (
 	wholeWatchDelay = 500 * time.Millisecond
 )
 
+// uploadWatchDelay counts from the end of a body. Only on Linux does changeguard.CheckClient ask the kernel, and elsewhere
+// it relies on the request's context.
+var uploadWatchDelay = map[string]time.Duration{"linux": watchDelay}[runtime.GOOS]
+
 var pastDeadline = time.Unix(1, 0)
 
-// readLoop serves the consecutive plain reads of one connection.
+// readLoop serves the consecutive plain reads and small uploads of one connection.
 type readLoop struct {
 	server   *Server
 	conn     *replayConn
 	reader   *bufio.Reader
 	parser   readParser
 	response response
-	// clientContext is the parent of the requests' contexts.
-	clientContext context.Context
+	body     requestBody
+	// These are the parents of the requests' contexts.
+	readContext, uploadContext context.Context
 	// isIdle is set while the loop waits for a request. Shutdown clears it to end the loop.
 	isIdle atomic.Bool
 
@@ -45,8 +52,10 @@ func newReadLoop(server *Server, conn net.Conn, buffers *bufio.ReadWriter) *read
 	l.conn.unreadBuffered(l.reader)
 	l.reader.Reset(l.conn)
 	l.response = response{conn: l.conn.Conn, draining: l.conn.entry.draining, header: http.Header{}, output: buffers.AvailableBuffer()}
-	l.clientContext = admission.WithClient(context.Background(), conn.RemoteAddr(), false)
+	l.readContext = admission.WithClient(context.Background(), conn.RemoteAddr(), false)
+	l.uploadContext = changeguard.WithConnection(l.readContext, changeguard.Connection{Socket: l.conn.entry.socket})
 	l.watchTimer = time.AfterFunc(time.Hour, l.watchClient)
+	l.watchTimer.Stop()
 	return l
 }
 
@@ -60,7 +69,7 @@ func (l *readLoop) serveRequests(first *http.Request) {
 	}()
 	defer context.AfterFunc(l.conn.entry.draining, l.interruptIfIdle)()
 	for request := first; l.serveRequest(request) && l.waitForRequest(); {
-		if request = l.parser.takePlainRead(l.reader); request == nil {
+		if request = l.parser.takeRequest(l.reader); request == nil {
 			l.conn.unreadBuffered(l.reader)
 			isReturned = l.conn.SetDeadline(time.Time{}) == nil && l.server.returned.returnConn(l.conn)
 			return
@@ -71,21 +80,34 @@ func (l *readLoop) serveRequests(first *http.Request) {
 
 // serveRequest reports whether the connection can serve another request.
 func (l *readLoop) serveRequest(request *http.Request) bool {
-	ctx, cancel := context.WithCancel(l.clientContext)
+	ctx := l.readContext
+	if l.body = (requestBody{loop: l, remainingBytes: request.ContentLength}); request.ContentLength > 0 {
+		ctx = l.uploadContext
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	*request, l.cancelRequest = *request.WithContext(ctx), cancel
 	l.response.reset(request.Method == http.MethodHead)
-	l.isHandling.Store(true)
-	if request.Header["Range"] != nil {
-		l.watchTimer.Reset(watchDelay)
-	} else {
-		l.watchTimer.Reset(wholeWatchDelay)
+	switch {
+	case request.ContentLength > 0:
+		request.Body = &l.body
+	case request.Header["Range"] != nil:
+		l.startWatching(watchDelay)
+	default:
+		l.startWatching(wholeWatchDelay)
 	}
 	defer l.stopWatching()
 	verdict := l.conn.entry.beginRequest(request)
 	defer l.conn.entry.endRequest(verdict)
 	l.server.serveOnEntry(l.conn.entry, verdict, &l.response, request)
-	return l.response.finish()
+	isReusable := l.response.finish()
+	return l.body.discardRest() && isReusable
+}
+
+// startWatching follows the request's last byte.
+func (l *readLoop) startWatching(delay time.Duration) {
+	l.isHandling.Store(true)
+	l.watchTimer.Reset(delay)
 }
 
 // watchClient cancels the running request if its connection ends.
@@ -106,8 +128,7 @@ func (l *readLoop) watchClient() {
 }
 
 func (l *readLoop) stopWatching() {
-	l.isHandling.Store(false)
-	if !l.watchTimer.Stop() {
+	if l.isHandling.Swap(false) && !l.watchTimer.Stop() {
 		_ = l.conn.SetReadDeadline(pastDeadline)
 		<-l.watchEnded
 	}

@@ -13,7 +13,7 @@ import (
 // parserBufferBytes holds a typical header. http.ReadRequest takes a longer one in several steps.
 const parserBufferBytes = 1 << 10
 
-// readParser parses the plain reads of one connection. A client's requests mostly differ only in their targets, so it
+// readParser parses the requests of one connection. A client's requests mostly differ only in their targets, so it
 // reuses its latest result for the rest.
 type readParser struct {
 	input  bytes.Reader
@@ -23,13 +23,13 @@ type readParser struct {
 	latestSuffix []byte
 }
 
-// takePlainRead consumes source's next request if all of it is buffered, and it is a plain read that net/http would
-// accept. Otherwise it returns nil, which leaves every limit, timeout and error response to net/http.
-func (p *readParser) takePlainRead(source *bufio.Reader) *http.Request {
+// takeRequest consumes the header of source's next request if all of it is buffered, and isLoopRequest holds, and net/http
+// would accept it. Otherwise it returns nil, which leaves every limit, timeout and error response to net/http.
+func (p *readParser) takeRequest(source *bufio.Reader) *http.Request {
 	buffered, _ := source.Peek(source.Buffered()) // It does no I/O.
 	method, rest, _ := bytes.Cut(buffered, []byte(" "))
 	targetLength := bytes.IndexByte(rest, ' ')
-	if (string(method) != http.MethodGet && string(method) != http.MethodHead) || targetLength < 1 || rest[0] != '/' {
+	if (string(method) != http.MethodGet && string(method) != http.MethodHead && string(method) != http.MethodPut) || targetLength < 1 || rest[0] != '/' {
 		return nil
 	}
 	var request http.Request
@@ -52,7 +52,7 @@ func (p *readParser) takePlainRead(source *bufio.Reader) *http.Request {
 	return &request
 }
 
-// parseRequest also returns the number of bytes after the request. It repeats the checks of net/http's server.
+// parseRequest also returns the number of bytes after the header. It repeats the checks of net/http's server.
 func (p *readParser) parseRequest(data []byte) (request *http.Request, unusedLength int) {
 	if p.reader == nil {
 		p.reader = bufio.NewReaderSize(nil, parserBufferBytes)
@@ -60,7 +60,7 @@ func (p *readParser) parseRequest(data []byte) (request *http.Request, unusedLen
 	p.input.Reset(data)
 	p.reader.Reset(&p.input)
 	request, err := http.ReadRequest(p.reader)
-	if err != nil || !isPlainRead(request) || request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
+	if err != nil || !isLoopRequest(request) || request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
 		return nil, 0
 	}
 	// ReadRequest checks the values, but allows a name such as "Content-Length ".

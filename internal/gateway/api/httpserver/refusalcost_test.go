@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -35,9 +34,7 @@ func TestRefusalOfUploadCostsLikeRefusalOfRead(t *testing.T) {
 	const header = " /file HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer token\r\n"
 	readCount := countAllocations([]byte("GET" + header + "\r\n"))
 	uploadCount := countAllocations([]byte("PUT" + header + "Content-Length: 8000\r\n\r\n" + strings.Repeat("x", 8000)))
-	var symptom error
 	if uploadCount > 1.5*readCount {
-		symptom = fmt.Errorf("a refused upload has %v allocations; expected at most 1.5 times a refused read's %v", uploadCount, readCount)
+		t.Errorf("a refused upload has %v allocations; expected at most 1.5 times a refused read's %v", uploadCount, readCount)
 	}
-	testutil.ExpectFailure(t, "refusals of small uploads take the CPU time of admitted ones", symptom)
 }

@@ -41,7 +41,10 @@ type responseState struct {
 	// remainingBytes counts down from Content-Length. Without that header, chunks encodes the body.
 	remainingBytes int64
 	chunks         io.WriteCloser
-	deadline       time.Time
+	// readDeadline applies to a requestBody.
+	deadline, readDeadline time.Time
+	// isEmpty is set while a response with chunks has no bytes, and its header is unsent.
+	isEmpty bool
 	// err is the first failure of the connection.
 	err error
 }
@@ -102,7 +105,7 @@ func (r *response) frameBody(status int) {
 	delete(r.header, "Content-Length")
 	if r.hasBody {
 		r.header.Set("Transfer-Encoding", "chunked")
-		r.chunks = httputil.NewChunkedWriter((*rawWriter)(r))
+		r.chunks, r.isEmpty = httputil.NewChunkedWriter((*rawWriter)(r)), true
 	}
 }
 
@@ -125,6 +128,7 @@ func (r *response) Write(data []byte) (int, error) {
 	case !r.hasBody:
 		return 0, http.ErrBodyNotAllowed
 	case r.chunks != nil:
+		r.isEmpty = r.isEmpty && len(data) == 0
 		return r.chunks.Write(data)
 	case int64(len(data)) > r.remainingBytes:
 		return 0, http.ErrContentLength
@@ -139,16 +143,25 @@ func (r *response) SetWriteDeadline(deadline time.Time) error {
 	return nil
 }
 
+// SetReadDeadline is called by http.ResponseController. It applies from the next read of the body.
+func (r *response) SetReadDeadline(deadline time.Time) error {
+	r.readDeadline = deadline
+	return nil
+}
+
 // FlushError is called by http.ResponseController.
 func (r *response) FlushError() error {
 	r.WriteHeader(http.StatusOK)
+	r.isEmpty = false
 	return r.send(nil)
 }
 
 // finish sends the rest of the response, and reports whether the connection can carry another one.
 func (r *response) finish() bool {
 	r.WriteHeader(http.StatusOK)
-	if r.chunks != nil {
+	if r.isEmpty {
+		r.output = append(r.output[:0], bytes.Replace(r.output, []byte("\nTransfer-Encoding: chunked\r"), []byte("\nContent-Length: 0\r"), 1)...)
+	} else if r.chunks != nil {
 		_ = r.chunks.Close() // send reports the same error.
 		r.output = append(r.output, "\r\n"...)
 	}

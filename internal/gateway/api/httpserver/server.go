@@ -1,12 +1,13 @@
-// Package httpserver is the gateway's HTTP server: net/http, with a cheaper loop for HTTP/1.1 reads, and http2conn for HTTP/2.
+// Package httpserver is the gateway's HTTP server: net/http, with a cheaper loop for short HTTP/1.1 requests, and http2conn for HTTP/2.
 //
-// net/http accepts every connection of HTTP/1, and serves request bodies and every invalid request. When it has parsed a
-// plain GET or HEAD, a readLoop hijacks the connection and serves such requests with the same handler. At the first
+// net/http accepts every connection of HTTP/1, and serves most request bodies and every invalid request. When it has parsed a
+// plain GET or HEAD, or a small PUT, a readLoop hijacks the connection and serves such requests with the same handler. At the first
 // other request, the loop returns the connection to net/http with that request's bytes unread. Both use the parser of
 // net/http. journal/http-server.md has the alternatives and their costs.
 //
 // In a readLoop, a handler cannot hijack the connection or send trailers or a 1xx status, its Content-Type is not
-// guessed, its request's context has no values, and it must not overwrite an element of a request header's values.
+// guessed, its request's context has none of net/http's values, and it must not overwrite an element of a request header's
+// values, or read the body after it has returned.
 package httpserver
 
 import (
@@ -165,7 +166,7 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 	accepted := request.Context().Value(connKey{}).(net.Conn)
 	// net/http reports this state only if a read was needed for the header.
 	trackState(accepted, http.StateActive)
-	if !isPlainRead(request) {
+	if !isLoopRequest(request) {
 		// net/http sends the response's last bytes after this call, so trackState ends the request.
 		conn := getReplayConn(accepted)
 		conn.verdict = conn.entry.beginRequest(request)
@@ -198,9 +199,11 @@ func (s *Server) serveOnEntry(entry *connectionEntry, verdict requestVerdict, wr
 	}
 }
 
-// isPlainRead reports whether a request needs nothing from the server but its response.
-func isPlainRead(request *http.Request) bool {
-	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Proto == "HTTP/1.1" &&
-		request.ContentLength == 0 && request.Header["Expect"] == nil &&
+// isLoopRequest reports whether a request is a plain read or a small upload, which need nothing from the server but their
+// body and their response.
+func isLoopRequest(request *http.Request) bool {
+	isRead := (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.ContentLength == 0
+	isUpload := request.Method == http.MethodPut && request.ContentLength > 0 && request.ContentLength <= maxLoopBodyBytes
+	return (isRead || isUpload) && request.Proto == "HTTP/1.1" && request.Header["Expect"] == nil &&
 		!slices.ContainsFunc(request.Header["Connection"], func(value string) bool { return !strings.EqualFold(value, "keep-alive") })
 }

@@ -204,6 +204,8 @@ func FuzzSameAnswersAsNetHTTP(f *testing.F) {
 		"Host: a\r\nConnection: close x\r\n", "Host: a\r\nConnection: Keep-Alive\r\n",
 	} {
 		f.Add("GET /a%20b HTTP/1.1\r\n" + fields + "\r\nHEAD / HTTP/1.0\r\n\r\n")
+		upload := "PUT /a HTTP/1.1\r\nContent-Length: 5\r\n" + fields + "\r\n123"
+		f.Add(upload + "45" + upload + "67" + upload)
 	}
 	for _, input := range []string{"GET /%zz HTTP/1.1\r\nHost: a\r\n\r\n", "GET / HTTP/2.0\r\nHost: a\r\n\r\n", "GET / HTTP/1.1\r\nHost: a\r\n\r", "\r\nGET", "G"} {
 		f.Add(input)
