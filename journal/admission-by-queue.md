@@ -87,7 +87,7 @@ in three further alternating runs, 1,230, 1,568 and 2,681 requests a second were
 
 ## What is still missed
 
-- Small uploads at five times the capacity. A refusal passes through `net/http` and reads the body, and about 10,400 a second filled the core in the runs above. 9,500 are needed, beside the uploads.
+- Small uploads at five times the capacity. [A refusal](bugs/refusals-take-cpu-time.md) passed through `net/http` and reads the body, and about 10,400 a second filled the core in the runs above. 9,500 are needed, beside the uploads.
 - Small reads at five times the capacity kept 57 to 86% of it. [A refusal costs too much](connection-overload.md).
 - Clients that retry refusals at once. *Simulated*, with 4,096 of them and a refusal at half of a read's cost, 19% of the capacity is in time in the first 4 s. The second design kept over half. The model omits the refusal before the lookups.
 - A late read is never dropped. At 60,000 reads a second on many machines, 7% were late, and the slowest 1% took 18 s.
