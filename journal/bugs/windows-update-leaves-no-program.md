@@ -4,8 +4,8 @@
 
 **Cause.** Windows can rename the file of a running program, but not replace it, so the update takes two renames. The interval is that of one rename, or up to 2 s if a virus scanner has the new file open.
 
-**Attempt.** Windows protects only the last link of a running program ([a report](https://github.com/rust-lang/rust/issues/115856)). So the update now adds a hard link, and tries one rename with POSIX semantics.
-If Windows refuses either, it takes the two renames as before. The report is about deletes, and **the attempt has not run on Windows or Wine**, so it may never succeed. The issue stays open for that reason, and for file systems without links.
+**Attempt.** Windows protects only the last link of a running program ([a report](https://github.com/rust-lang/rust/issues/115856)). Commit `db80985a` therefore added a hard link, and tried one rename with POSIX semantics before the two.
+It was reverted: the report is about deletes, no Windows was available to run it, and file systems without links would still need the two renames.
 
 **Other options.** None was built, because each depends on behaviour of Windows that only a real one can confirm, and a wrong guess would break every update instead of a rare one.
 
@@ -16,4 +16,4 @@ If Windows refuses either, it takes the two renames as before. The report is abo
 | One rename by a helper, after the old program has ended | The login's task and the page both run the old file, and the task's process must stay to supervise the peer. |
 | A launcher that is never replaced | Existing installations name the program itself, so installing the launcher has the same interval. It is the likely fix for new ones. |
 
-**Test.** `TestPathHasProgramAfterEveryStepOfWindowsUpdate` is an expected failure, with that rename refused. `TestPathKeepsProgramIfWindowsReplacesLinkedProgram` covers the other case.
+**Test.** `TestPathHasProgramAfterEveryStepOfWindowsUpdate` is an expected failure.

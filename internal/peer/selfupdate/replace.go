@@ -28,31 +28,7 @@ func replaceExecutable(newPath, executable string) error {
 		_ = os.Link(executable, getPreviousPath(executable)) // A file system without links only lacks Revert.
 		return fsutil.Rename(newPath, executable)
 	}
-	return replaceRunningProgram(newPath, executable, renameWithPOSIXSemantics, fsutil.Rename)
-}
-
-// replaceRunningProgram is for Windows, which protects the last link of a running program. With a second link, it may permit
-// replace, which leaves a program at executable at all times. Otherwise, as on FAT, the update takes two renames.
-func replaceRunningProgram(newPath, executable string, replace, rename func(oldPath, newPath string) error) error {
-	// The link has a name of its own, because the two renames must work even if it cannot be removed.
-	if linkPath := getPreviousPath(executable) + "-link"; os.Link(executable, linkPath) == nil {
-		if replace(newPath, executable) == nil {
-			_ = rename(linkPath, getPreviousPath(executable)) // A failure only prevents Revert.
-			return nil
-		}
-		_ = os.Remove(linkPath) // The next update removes it otherwise.
-	}
-	return replaceInTwoRenames(newPath, executable, rename)
-}
-
-// renameWithPOSIXSemantics requires paths in one directory. Unlike os.Rename, os.Root asks Windows to replace a file that is open.
-func renameWithPOSIXSemantics(oldPath, newPath string) error {
-	root, err := os.OpenRoot(filepath.Dir(newPath))
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return root.Rename(filepath.Base(oldPath), filepath.Base(newPath))
+	return replaceInTwoRenames(newPath, executable, fsutil.Rename)
 }
 
 // replaceInTwoRenames is for Windows, which can rename, but not replace or delete, the file of a running program.
