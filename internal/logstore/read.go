@@ -8,14 +8,14 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// readTimeout bounds each call of ReadSnapshot and ReadEntries.
+// readTimeout bounds the time without progress of each call of ReadSnapshot and ReadEntries.
 const readTimeout = time.Minute
 
 // ReadSnapshot passes each chunk of a store's snapshot at position to visit.
 func ReadSnapshot(ctx context.Context, store link.Caller, groupID uint32, position *logstorepb.Position, visit func(chunk []byte, isLast bool) error) error {
 	request := &logstorepb.ReadSnapshotRequest{GroupId: groupID, Position: position}
 	for {
-		callCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		callCtx, cancel := link.WithProgressTimeout(ctx, readTimeout)
 		response, chunk, err := ReadSnapshotMethod.CallWithPayload(callCtx, store, request, nil)
 		cancel()
 		if err != nil {
@@ -32,7 +32,7 @@ func ReadSnapshot(ctx context.Context, store link.Caller, groupID uint32, positi
 // the entries are those of last's history if it returns nil.
 func ReadEntries(ctx context.Context, store link.Caller, groupID uint32, previous, last *logstorepb.Position, visit func([]StoredEntry) error) error {
 	for previous.GetIndex() < last.GetIndex() {
-		callCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		callCtx, cancel := link.WithProgressTimeout(ctx, readTimeout)
 		response, err := ReadEntriesMethod.Call(callCtx, store, &logstorepb.ReadEntriesRequest{GroupId: groupID, Previous: previous})
 		cancel()
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) watchCoordinator(ctx context.Context, address string, w *watche
 	var previous *wire.Directory
 	for ctx.Err() == nil {
 		request := &wire.WatchDirectoryRequest{Epoch: previous.GetEpoch(), Version: previous.GetVersion()}
-		callCtx, cancel := context.WithTimeout(ctx, watchTimeout)
+		callCtx, cancel := link.WithProgressTimeout(ctx, watchTimeout)
 		directory, err := wire.WatchDirectory.Call(callCtx, c.options.Pool.Get(address), request)
 		cancel()
 		if err == nil {

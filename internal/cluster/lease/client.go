@@ -166,7 +166,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) {
 	// A coordinator that renews nothing is worth no forwarding, unless a lease is overdue.
 	for mayForward := true; ; {
 		request, sentAt := c.buildRequest(s), time.Now()
-		callContext, cancel := context.WithTimeout(ctx, c.config.Kind.callTimeout)
+		callContext, cancel := link.WithProgressTimeout(ctx, c.config.Kind.callTimeout)
 		response, err := c.config.Kind.Method.Call(callContext, c.config.Cluster.GetPolledCoordinator(s.address, mayForward), request)
 		if cancel(); ctx.Err() != nil {
 			return

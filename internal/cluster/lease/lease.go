@@ -24,7 +24,7 @@ import (
 type Kind struct {
 	Method                  link.Method[wire.RenewLeasesRequest, wire.RenewLeasesResponse]
 	Duration, RenewInterval time.Duration
-	// callTimeout exceeds RenewInterval, for which a Server holds a call.
+	// callTimeout bounds a call's time without progress. It exceeds RenewInterval, for which a Server holds a call.
 	callTimeout time.Duration
 	// A Server holds each call for at least callSpacing times the number of waiting ones, which bounds their rate.
 	callSpacing time.Duration

@@ -94,11 +94,13 @@ func (v *View) watchGateway(ctx context.Context, g *gateway) {
 	for {
 		interval := time.Duration(v.heartbeatInterval.Load())
 		timeout := interval + max(2*interval, minWatchMargin)
+		// The fixed timeout of an update bounds the age of the view. A snapshot replaces nothing, so it may take any time.
+		withTimeout := context.WithTimeout
 		if g.getObservation() == observationLost {
-			timeout = max(timeout, snapshotTimeout)
+			timeout, withTimeout = max(timeout, snapshotTimeout), link.WithProgressTimeout
 		}
 		request.Coordinator = v.coordinator.Load()
-		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		callCtx, cancel := withTimeout(ctx, timeout)
 		response, err := wire.WatchPresence.Call(callCtx, g.caller, request)
 		cancel()
 		if err == nil {

@@ -17,7 +17,7 @@ const (
 	retainedTombstoneCount = 1 << 17
 	// reloadInterval covers aborted uploads, which are not among a shard's deletes.
 	reloadInterval = 10 * time.Minute
-	// loadPageTimeout outlasts a leader election.
+	// loadPageTimeout bounds a call's time without progress, and outlasts a leader election.
 	loadPageTimeout = 4500 * time.Millisecond
 )
 
@@ -81,7 +81,7 @@ func (s *shard) loadTombstones() error {
 	loaded := deadCopies{}
 	s.tombstones.beginLoad()
 	for isFirst := true; isFirst || len(request.Cursor) > 0; isFirst = false {
-		ctx, cancel := context.WithTimeout(s.resolver.ctx, loadPageTimeout)
+		ctx, cancel := link.WithProgressTimeout(s.resolver.ctx, loadPageTimeout)
 		page, err := wire.ListDeadCopies.Call(ctx, s.getLeader(), request)
 		cancel()
 		if err == nil {

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// pageTimeout bounds a call's time without progress.
 	pageTimeout = 10 * time.Second
 	// maxRequestedVolumes bounds the seeks of one page of files.
 	maxRequestedVolumes = 1024
@@ -71,7 +72,7 @@ func (s Source) checkEpoch(epoch uint32) error {
 }
 
 func (t *Table) loadVolumePage(ctx context.Context, source Source) (isComplete bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	ctx, cancel := link.WithProgressTimeout(ctx, pageTimeout)
 	defer cancel()
 	page, err := wire.ListChangedVolumes.Call(ctx, source.Leader, &wire.ListChangedVolumesRequest{Shard: source.Shard, Cursor: t.cursor})
 	if err == nil {
@@ -139,7 +140,7 @@ func (t *Table) loadFilePage(ctx context.Context, source Source) error {
 			break
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	ctx, cancel := link.WithProgressTimeout(ctx, pageTimeout)
 	defer cancel()
 	page, err := wire.ListVolumeFiles.Call(ctx, source.Leader, request)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -63,6 +64,8 @@ type Conn struct {
 	done           chan struct{}
 	// tasks counts the writer and the handlers. It is incremented under mu, while err is nil.
 	tasks sync.WaitGroup
+	// responseProgress is nil until the first call under WithProgressTimeout.
+	responseProgress atomic.Pointer[responseProgress]
 
 	mu         sync.Mutex
 	err        error
@@ -169,6 +172,9 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 	}
 	if err := checkMessageSize("request", len(request.Header)+len(request.Payload), MaxMessageSize); err != nil {
 		return Response{}, err
+	}
+	if watchdog, ok := ctx.Value(watchdogKey{}).(*progressWatchdog); ok {
+		defer watchdog.watchCall(c)()
 	}
 	call := &outgoingCall{done: make(chan struct{})}
 	call.request = message{

@@ -119,5 +119,9 @@ func newTransportError(format string, args ...any) *Error {
 }
 
 func newContextError(ctx context.Context) error {
-	return &Error{Code: CodeUnavailable, Message: ctx.Err().Error(), cause: ctx.Err()}
+	cause := ctx.Err()
+	if timeout, ok := errors.AsType[progressTimeoutError](context.Cause(ctx)); ok {
+		cause = timeout
+	}
+	return &Error{Code: CodeUnavailable, Message: cause.Error(), cause: cause}
 }

@@ -16,7 +16,8 @@ const progressInterval = 100 * time.Millisecond
 type partialMessage struct {
 	envelope
 	// incoming is set for an admitted request.
-	incoming *incomingCall
+	incoming   *incomingCall
+	isResponse bool
 	// Unless isExpected is set, the bytes are discarded.
 	isExpected      bool
 	header, payload []byte
@@ -43,6 +44,8 @@ type frameReader struct {
 	unflushedBytes int
 	// isReadingData is true while the data of a frame is being read.
 	isReadingData bool
+	// laneProgress, if not nil, records the arrival of that data.
+	laneProgress *laneProgress
 	// lastPong is the value of readClock when the last pong was queued.
 	lastPong int64
 
@@ -60,6 +63,9 @@ type frameReader struct {
 func (r *frameReader) Read(p []byte) (int, error) {
 	count, err := r.conn.stream.Read(p)
 	r.offset += int64(count)
+	if r.laneProgress != nil && count > 0 {
+		r.laneProgress.receivedAt.Store(r.conn.transport.lastReceive.Load())
+	}
 	return count, err
 }
 
@@ -146,7 +152,7 @@ func (r *frameReader) readFirstFrame(kind frameType, lane uint8, dataSize int) e
 	}
 	switch {
 	case kind == frameResponse:
-		partial.isExpected = r.conn.beginResponse(partial.callID, size)
+		partial.isResponse, partial.isExpected = true, r.conn.beginResponse(partial.callID, size)
 	case partial.method == markerMethod:
 		r.announceMarker(partial.target)
 		r.unflushedBytes += envelopeSize
@@ -196,6 +202,7 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	}
 	partial.receivedSize += length
 	r.isReadingData, r.frameEnd, r.isLastFrame = true, r.offset+int64(length), partial.receivedSize == partial.getSize()
+	r.laneProgress = r.conn.selectLaneProgress(partial)
 	if partial.isExpected {
 		header, start, end := sliceBody(partial.header, partial.receivedSize-length, partial.receivedSize)
 		if _, err = io.ReadFull(r, header); err == nil {
@@ -204,7 +211,7 @@ func (r *frameReader) readData(partial *partialMessage, length int) (err error) 
 	} else if length > 0 {
 		_, err = io.CopyN(io.Discard, r, int64(length))
 	}
-	r.isReadingData = false
+	r.isReadingData, r.laneProgress = false, nil
 	if err != nil || !r.isLastFrame {
 		return err
 	}
