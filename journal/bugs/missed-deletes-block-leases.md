@@ -26,4 +26,4 @@ A lease still counts from the coordinator's confirmation, converted with the tim
 so a slow link behind it shows no progress. That applies to a peer's pages of files, which pass through a gateway.
 
 **Tests.** `TestGatewayOnSlowLinkReceivesBacklogAndRegainsLease` fails for both kinds with the fixed timeout. `TestProgressTimeoutSparesSlowAndQueuedResponses` and its two neighbours cover the rule. The other loads have no test of their own.
-In the tester's case, the gateway now has all 84 leases within 7 s of its return.
+In the tester's case, the gateway now has all 84 leases within 7 s of its return. With 30,000 missed names at 10 Mbit/s, its name leases are renewed too.
