@@ -13,7 +13,8 @@ The real runs below are single ones, on 32 cores with a load average of 90 to 41
 **Partial fix.** The loop of plain reads also serves a `PUT` of up to 64 KiB without `Expect`. It reads the body only when the handler does, discards the rest after the response, and watches for the
 client's departure from the body's end. With an empty handler, a refusal and its client take 8 allocations instead of 27, and 12 to 14 µs instead of 20 to 25.
 
-That did not show in the goodput. At 3,000 uploads a second, 205 were in time before and 192 after. A real refusal also pays for its signature and for receiving the body, and four of them for each upload stay a large share.
+On the starved machine that did not show: at 3,000 uploads a second, 205 were in time before and 192 after. In a later pair of consecutive runs on a core of their own, at a load average of about 100,
+1,741 and 2,014 of 3,040 requests a second were in time, and 853 and 1,350 of 7,540. The capacity is at least 2,000, so five times that was not offered. A real refusal also pays for its signature and for receiving the body, and four of them for each upload stay a large share.
 
 **Tests.** `TestRefusalOfUploadCostsLikeRefusalOfRead`, those of `body_test.go`, `TestCheckClientSeesCloseAfterSmallUploadAtOnce`, and `FuzzSameAnswersAsNetHTTP` with uploads.
 
