@@ -61,7 +61,7 @@ func (s *Store) changeName(ctx context.Context, shard *shard, change *wire.Chang
 	if change.RequestKey == nil {
 		change.RequestKey = computeChangeKey(ctx, change, origin)
 	}
-	result, err := s.commitChange(ctx, shard, change, changeguard.BeginDisconnectWait(ctx), precondition)
+	result, err := s.commitChange(ctx, shard, change, commitOptions{disconnectEnd: changeguard.BeginDisconnectWait(ctx), precondition: precondition})
 	if err != nil {
 		return s.resolveRefusal(ctx, Name{change.Bucket, change.Key}, change.RequestKey, err)
 	}

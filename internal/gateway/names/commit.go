@@ -45,15 +45,25 @@ func (s *Store) submitChange(ctx context.Context, shard *shard, change *wire.Cha
 	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: change}})
 }
 
+// commitOptions has what a change adds to its attempts. Each field may be zero.
+type commitOptions struct {
+	// disconnectEnd is a result of changeguard.BeginDisconnectWait. A change that can destroy data waits for it.
+	disconnectEnd time.Time
+	// precondition can refuse each attempt, and runs once the attempt has its deadline. It replaces the check for a silent client.
+	precondition func() error
+	// wrapProbe runs each probe of the client. That takes seconds, in which no attempt can take effect.
+	wrapProbe func(probe func() error) error
+}
+
 // commitChange commits an authorized change in its name's shard, logs it, and converts a rejection to an error. If it
-// fails, the reference of change.Object is released, unless the change took effect. The last two arguments are those of sendUntilFinal.
-func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, disconnectEnd time.Time, precondition func() error) (*wire.NameResult, error) {
+// fails, the reference of change.Object is released, unless the change took effect.
+func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.ChangeName, options commitOptions) (*wire.NameResult, error) {
 	name, object := Name{change.Bucket, change.Key}, change.Object
 	if change.OperationId = object.GetReference(); object == nil {
 		// With this time, a request's deletes of several versions of one key do not overtake each other.
 		change.OperationId = wire.NewReference(shard.index, changeguard.GetLastDataTime(ctx))
 	}
-	result, err := s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)
+	result, err := s.sendUntilFinal(ctx, shard, change, options)
 	s.logChange(ctx, change, result, err)
 	if result.GetStatus() == wire.NameResult_STATUS_EXPIRED {
 		_, _ = s.recordClock(ctx, shard) // This corrects an abort time in the future for the client's next attempt. So does the next sweep.
@@ -108,11 +118,9 @@ func (s *Store) chooseDate(ctx context.Context) time.Time {
 }
 
 // sendUntilFinal repeats a change while its shard's copy of the bucket is inactive, or another change overtakes it.
-// precondition, if not nil, can refuse each attempt, and runs once the attempt has its deadline. It replaces the check for a
-// silent client. A change without a retention gets that of its bucket. One that can destroy data waits for disconnectEnd, which is
-// a result of changeguard.BeginDisconnectWait.
-func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, disconnectEnd time.Time, precondition func() error) (*wire.NameResult, error) {
-	object := change.Object
+// A change without a retention gets that of its bucket.
+func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.ChangeName, options commitOptions) (*wire.NameResult, error) {
+	object, disconnectEnd, precondition := change.Object, options.disconnectEnd, options.precondition
 	if object != nil && object.ModifiedMs == 0 {
 		object.ModifiedMs = s.chooseDate(ctx).UnixMilli()
 	}
@@ -121,6 +129,11 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 	}
 	name, skipsProbe, usesBucketRetention := Name{change.Bucket, change.Key}, precondition != nil, change.RetentionMs == nil
 	var probedAt time.Time
+	probe := func() error {
+		err := probeClient(ctx, probedAt)
+		probedAt = time.Now()
+		return err
+	}
 	checkVersion := func() error {
 		if precondition != nil {
 			if err := precondition(); err != nil {
@@ -152,10 +165,15 @@ func (s *Store) sendUntilFinal(ctx context.Context, shard *shard, change *wire.C
 		})
 		guard.firstFence = nil
 		if result.GetStatus() == wire.NameResult_STATUS_CHANGED_IN_SILENCE {
-			if err := probeClient(ctx, probedAt); err != nil {
+			if options.wrapProbe != nil {
+				err = options.wrapProbe(probe)
+			} else {
+				err = probe()
+			}
+			if err != nil {
 				return nil, err
 			}
-			probedAt, startedAt = time.Now(), time.Now()
+			startedAt = time.Now()
 			continue
 		}
 		switch result.GetStatus() {

@@ -214,7 +214,7 @@ func TestCreditsEndWithTheirDirectory(t *testing.T) {
 				shard, err := other.findShard(t.Context(), name)
 				testutil.RequireNoError(t, err)
 				object := &Object{FileId: make([]byte, 32), Size: quotaBytes - 2, Reference: wire.NewReference(shard.index, time.Now())}
-				_, err = other.commitChange(t.Context(), shard, newPutChange(name, object, nil), time.Time{}, nil)
+				_, err = other.commitChange(t.Context(), shard, newPutChange(name, object, nil), commitOptions{})
 				testutil.RequireNoError(t, err)
 				if cluster.directory.Load().GetQuota(testBucket) == nil {
 					cluster.setQuota(quotaBytes)

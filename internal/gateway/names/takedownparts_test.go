@@ -27,7 +27,7 @@ func TestTakedownFindsUploadsWithOneCallPerPage(t *testing.T) {
 				_, err := store.commitChange(t.Context(), shard, &wire.ChangeName{
 					Kind: wire.ChangeName_KIND_PUT_PART, Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, PartNumber: uint32(1 + partIndex),
 					Object: &Object{FileId: make([]byte, 32), Size: partBytes, Reference: wire.NewReference(shard.index, time.Now())},
-				}, time.Time{}, nil)
+				}, commitOptions{})
 				testutil.RequireNoError(t, err)
 			}
 			if partCount > 1 && int64(partCount)*partBytes == contentBytes {

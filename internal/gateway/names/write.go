@@ -135,20 +135,31 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 
 // commitWithinQuota is commitChange for the change of write, whose reference is on its file.
 func (s *Store) commitWithinQuota(ctx context.Context, shard *shard, write objectWrite, change *wire.ChangeName, disconnectEnd time.Time) (*wire.NameResult, error) {
-	retentionMs := change.RetentionMs
-	for attempt := 0; ; attempt++ {
-		terms, release, err := s.reserveQuota(ctx, shard, write, attempt > 0)
+	retentionMs, attempt, release := change.RetentionMs, 0, func() {}
+	defer func() { release() }()
+	// reserveAfter holds no reservation during wait, because the bucket's later writes may wait for that.
+	reserveAfter := func(wait func() error) error {
+		release()
+		release = func() {}
+		if err := wait(); err != nil {
+			return err
+		}
+		terms, releaseTerms, err := s.reserveQuota(ctx, shard, write, attempt > 0)
+		release = releaseTerms
+		terms.applyTo(change)
+		return err
+	}
+	for ; ; attempt++ {
+		err := reserveAfter(func() error { return nil })
 		if err == nil && attempt == maxAttempts {
 			err = newQuotaContentionError(change.Bucket)
 		}
 		if err != nil {
-			release()
 			s.cancelChange(shard, change.Object.FileId, change.Object.Reference)
 			return nil, err
 		}
-		terms.applyTo(change)
-		result, err := s.commitChange(ctx, shard, change, disconnectEnd, nil)
-		if release(); !errors.Is(err, errCreditChanged) {
+		result, err := s.commitChange(ctx, shard, change, commitOptions{disconnectEnd: disconnectEnd, wrapProbe: reserveAfter})
+		if !errors.Is(err, errCreditChanged) {
 			return result, err
 		}
 		change.Attempt, change.RetentionMs = change.Attempt+1, retentionMs

@@ -150,7 +150,7 @@ var plantedBugs = []struct {
 	{"RetriedNameChangeAppliesTwice", RuleNameOrder, smallCluster, retryAtPausedGateway, ignoredIdempotencyKeyEdits},
 	{"RetriedDeleteAppliesTwice", RuleNotFound, smallCluster, retryFileChanges, ignoredIdempotencyKeyEdits},
 	{"FailedNameChangeSucceeds", RuleNameOrder, smallCluster, deleteNamesWithoutCoordinators, []SourceEdit{
-		{"internal/gateway/names/commit.go", "s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)", "s.sendUntilFinal(ctx, shard, change, disconnectEnd, precondition)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
+		{"internal/gateway/names/commit.go", "s.sendUntilFinal(ctx, shard, change, options)", "s.sendUntilFinal(ctx, shard, change, options)\nif err != nil {\nreturn &wire.NameResult{}, nil\n}"},
 	}},
 	{"ListingOmitsUnreachableShard", RuleNameOrder, smallCluster, listWithPausedLeaders, []SourceEdit{
 		{"internal/gateway/names/list.go", "group, ctx := errgroup", "ctx, cancel := context.WithTimeout(ctx, 3e8)\ndefer cancel()\ngroup, ctx := errgroup"},
