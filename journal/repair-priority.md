@@ -40,6 +40,6 @@ An earlier series at 1.1 took 43 s in the background and 41 s with 10 s. Without
 
 ## Decision
 
-The last reachable copy is read with a deadline of 10 s, so it yields to every photo that is not late yet, but not to a large download, [which starved](bugs/last-copy-repairs-starve-reads.md). That shortened the repair by 15% on average and by up to a third, and added no miss.
+The last reachable copy is read with a deadline of 10 s, so it yields to every photo that is not late yet, but not to a large download, [which can starve](bugs/last-copy-repairs-starve-reads.md). That shortened the repair by 15% on average and by up to a third, and added no miss.
 Full priority would gain 1 to 2 ppm of reachability, and make a third of a busy holder's reads late, against a budget of 100 ppm for all misses.
 Files with two reachable copies stay in the background, because a mass departure puts a large part of the archive in that state. The simulator's results omit this priority.

@@ -1,4 +1,4 @@
-# Repairs of last copies starved clients' reads
+# Repairs of last copies starve clients' reads (open)
 
 **Found by** a model tester. A holder with 1 MB/s had the only reachable copies of eight files of 20 MB. A read that needs 20 s got no answer in 100 s while they were repaired.
 
@@ -14,7 +14,7 @@
 The first does not help, and the second lets a reader stop the repair, which ranks above availability. Neither was kept, and no value between them was tried.
 A read in the background stayed behind the client for as long as that kept reading, and held up its whole file.
 
-**Fix.** The gateway that copies from a source divides that source's time. After about 10 s in which a last copy's read was pending with priority, new reads get a deadline behind every download, one chunk at a time.
+**Second attempt (`df9f386a`).** The gateway that copies from a source divides that source's time. After about 10 s in which a last copy's read was pending with priority, new reads get a deadline behind every download, one chunk at a time.
 That lasts for a seventh of the busy time, counted from the end of the last read with priority. The reads that are still waiting are then cancelled and repeated with priority.
 Idle time counts as yielded, and the yielding reads fill an uplink that no client uses. It needs nothing from the peer, so it works with every release.
 
@@ -26,9 +26,9 @@ Real processes, one run each: a holder with 1 MB/s has the last copies of eight 
 | After, without the client | | 122 s | 183 s |
 | After, with the client | 145 s | 140 s | 204 s |
 
-**Rejected.** A share in the holder's send queue needs accounting across lanes and connections on the path of every read, and upgraded peers. A pause only while the peer reports waiting bytes would miss a download's small window.
+**It was reverted, because it lost files.** A second model tester used uplinks of 100 and 250 kB/s and photos of 1 MB. Downloads then took about 40% of the uplink, and 1 to 3 files were lost when the holder left after 139 s. Without the change, all were saved in 105 s.
+The likely cause is that a part which began while yielding stayed split into chunks, and the holder began a download's chunk in each gap. Even an exact eighth would lose files that the full uplink saves.
 
-**Tests.** `TestDownloadProgressesWhileItsHolderSendsLastCopies` was the expected failure. Its file now has 9 MB instead of 16, because 16 MB in 100 s would need a sixth of the uplink. It still fails without the fix. With 8 MB it did not, because so small a file is read like a photo.
-`TestLastCopiesYieldAnEighthOfBusyTime` and `TestLastCopiesFillUplinkWithoutDownloads` bound the cost.
+**Not built.** A share in the holder's send queue needs accounting across lanes and connections on the path of every read, and upgraded peers.
 
-**Cost.** While clients download from the source, its last copies take up to a seventh longer. The policy's simulator does not model that. Downloads share their eighth by their deadlines, so many of them can still time out.
+**Test.** `TestDownloadProgressesWhileItsHolderSendsLastCopies` is an expected failure.

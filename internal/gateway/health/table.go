@@ -122,7 +122,6 @@ type Peer struct {
 	waiterCounts, continuationCounts [rankCount]atomic.Int32
 	// SourcePace and DestinationPace describe the peer's background reads and writes.
 	SourcePace, DestinationPace CopyPace
-	LastCopyShare               LastCopyShare
 	// slowUntil is nil unless the peer has been a slow source.
 	slowUntil atomic.Pointer[time.Time]
 

@@ -419,43 +419,13 @@ func readEachChunk(chunks crypt.ChunkRange, read func(crypt.ChunkRange) ([]byte,
 }
 
 // readFromSource reads from a slow source one chunk at a time, so that only a lack of progress times out.
-// So does a last copy that yields to downloads, because a repeated read loses the bytes that have arrived.
-func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, peerID uint64, chunks crypt.ChunkRange) ([]byte, error) {
-	peer := j.copier.config.Health.GetPeer(peerID)
-	readRange := func(chunks crypt.ChunkRange) ([]byte, error) {
-		return j.readFromSource(ctx, cipher, file, peerID, chunks)
+func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, peerID uint64, chunks crypt.ChunkRange) (sealed []byte, err error) {
+	c, peer := j.copier, j.copier.config.Health.GetPeer(peerID)
+	if chunks.CountChunks() > 1 && peer.IsSlowSource() {
+		return readEachChunk(chunks, func(chunk crypt.ChunkRange) ([]byte, error) {
+			return j.readFromSource(ctx, cipher, file, peerID, chunk)
+		})
 	}
-	switch {
-	case chunks.CountChunks() > 1 && peer.IsSlowSource():
-		return readEachChunk(chunks, readRange)
-	case j.getUrgency() != health.CopyLast:
-		return j.sendRead(ctx, cipher, file, peer, chunks, 0)
-	}
-	yieldPeriod, finishRead := peer.LastCopyShare.BeginRead()
-	defer finishRead()
-	switch {
-	case yieldPeriod == nil:
-		// A nearer deadline makes photos late; see journal/repair-priority.md.
-		return j.sendRead(ctx, cipher, file, peer, chunks, link.DeferredDeadline)
-	case chunks.CountChunks() > 1:
-		return readEachChunk(chunks, readRange)
-	}
-	readContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(yieldPeriod, cancel)()
-	sealed, err := j.sendRead(readContext, cipher, file, peer, chunks, yieldingDeadline)
-	if err != nil && readContext.Err() != nil && ctx.Err() == nil {
-		return readRange(chunks)
-	}
-	return sealed, err
-}
-
-// yieldingDeadline follows that of every download. The source still sends the response before those in the background.
-const yieldingDeadline = 10 * time.Minute
-
-// sendRead returns verified ciphertext from one request, which is in the background if timeLeft is 0.
-func (j *copyJob) sendRead(ctx context.Context, cipher *crypt.FileCipher, file *wire.FileEntry, peer *health.Peer, chunks crypt.ChunkRange, timeLeft time.Duration) (sealed []byte, err error) {
-	c := j.copier
 	finishTransfer := peer.SourcePace.BeginTransfer()
 	defer func(start time.Time) {
 		peer.RecordCopyRead(time.Since(start))
@@ -463,10 +433,13 @@ func (j *copyJob) sendRead(ctx context.Context, cipher *crypt.FileCipher, file *
 	}(time.Now())
 	request := &wire.ReadRequest{
 		VolumeId: j.request.VolumeId, FileId: file.FileId, Offset: chunks.GetSealedOffset(), Length: chunks.GetSealedLength(cipher.GetFileSize()),
-		IsVerification: j.request.DestinationPeerId == 0, DeadlineMs: int32(timeLeft.Milliseconds()),
+		IsVerification: j.request.DestinationPeerId == 0,
 	}
 	err = peer.GuardCall(ctx, peerwrite.BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
-		if timeLeft == 0 {
+		if j.getUrgency() == health.CopyLast {
+			// A nearer deadline makes photos late; see journal/repair-priority.md.
+			request.DeadlineMs = int32(link.DeferredDeadline.Milliseconds())
+		} else {
 			caller = link.WithBackground(caller)
 		}
 		if _, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil); err != nil {
