@@ -236,8 +236,10 @@ func (p *Planner) replaceVolatileDestination(volume *Volume, s *search, repair p
 	return s.best
 }
 
+// isBusyDestination counts a peer as busy with one last copy. Otherwise one that hangs would collect all of a source's transfers.
 func (p *Planner) isBusyDestination(index PeerIndex, urgency Urgency) bool {
-	return p.budgets[index].incomingCounts[urgency] >= maxPeerTransfers
+	count := p.budgets[index].incomingCounts[urgency]
+	return count >= maxPeerTransfers || urgency == UrgencyLastCopy && count > 0
 }
 
 // selectNewHolder is selectPartialHolder for the peers that have none of the volume's files.
