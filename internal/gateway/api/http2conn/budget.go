@@ -3,7 +3,6 @@ package http2conn
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,8 +24,7 @@ const (
 
 // Budget bounds the memory that a server's connections have beyond their reserve and the protocol's initial window.
 type Budget struct {
-	// pinnedBytes is the part of requestBytes for responses that have begun, and may wait for their clients; see tryPin.
-	requestBytes, pinnedBytes, windowBytes *semaphore.Weighted
+	requestBytes, windowBytes *semaphore.Weighted
 
 	// mutex is acquired under that of a connection, and never the other way round.
 	mutex sync.Mutex
@@ -40,10 +38,7 @@ var errReplaced = errors.New("the client does not read its responses, and anothe
 // first, a request replaces a stalled one of a connection that holds more, or else gets REFUSED_STREAM, which a client may
 // retry. Beyond the second, its body arrives more slowly.
 func NewBudget(requestBytes, windowBytes int64) *Budget {
-	return &Budget{
-		requestBytes: semaphore.NewWeighted(requestBytes), pinnedBytes: semaphore.NewWeighted(requestBytes / 2), windowBytes: semaphore.NewWeighted(windowBytes),
-		holders: map[*conn]struct{}{},
-	}
+	return &Budget{requestBytes: semaphore.NewWeighted(requestBytes), windowBytes: semaphore.NewWeighted(windowBytes), holders: map[*conn]struct{}{}}
 }
 
 func (b *Budget) setHolder(c *conn, isHolder bool) {
@@ -69,14 +64,9 @@ func (b *Budget) sampleHolders() (sample []*conn) {
 }
 
 // reclaimBytes frees about byteCount at connections that hold over twice heldBytes, so two connections never take
-// turns. The largest goes first. The caller holds no connection's mutex.
+// turns. The caller holds no connection's mutex.
 func (b *Budget) reclaimBytes(byteCount, heldBytes int64) {
-	sample, heldByConn := b.sampleHolders(), map[*conn]int64{}
-	for _, c := range sample {
-		c.runLocked(func() { heldByConn[c] = c.requestBytes })
-	}
-	slices.SortFunc(sample, func(left, right *conn) int { return cmp.Compare(heldByConn[right], heldByConn[left]) })
-	for _, c := range sample {
+	for _, c := range b.sampleHolders() {
 		c.runLocked(func() {
 			for byteCount > 0 && c.requestBytes > 2*heldBytes {
 				s := c.findStalledStream()
@@ -84,11 +74,7 @@ func (b *Budget) reclaimBytes(byteCount, heldBytes int64) {
 					return
 				}
 				// The handler's write fails at once, so its memory is as good as free.
-				if s.hasResponse {
-					c.resetStream(s.id, http2.ErrCodeEnhanceYourCalm, errReplaced)
-				} else {
-					c.resetStream(s.id, http2.ErrCodeRefusedStream, errReplaced)
-				}
+				c.resetStream(s.id, http2.ErrCodeEnhanceYourCalm, errReplaced)
 				c.releaseRequest(s.cost)
 				byteCount, s.cost = byteCount-s.cost, 0
 			}
@@ -167,42 +153,6 @@ func (c *conn) releaseRequest(cost int64) {
 		}
 	}
 	c.requestBytes -= cost
-}
-
-// waitForPin precedes the header of a read whose body cannot be sent at once. Such a response cannot be replaced within
-// the stall timeout, so those of all connections get only half of the budget. The others wait without a header.
-func (s *stream) waitForPin() {
-	c := s.conn
-	for s.err == nil && !s.tryPin() {
-		c.pinWaiterCount++
-		s.changed.Wait()
-		c.pinWaiterCount--
-	}
-}
-
-// tryPin succeeds within the connection's reserve, so a waiting stream always has a pinned one whose end wakes it.
-func (s *stream) tryPin() bool {
-	c := s.conn
-	if c.reservedPinBytes+s.cost <= reservedRequestBytes || c.reservedPinBytes == 0 {
-		s.reservedPinBytes, c.reservedPinBytes = s.cost, c.reservedPinBytes+s.cost
-	} else if c.Budget.pinnedBytes.TryAcquire(s.cost) {
-		s.sharedPinBytes = s.cost
-	}
-	return s.reservedPinBytes+s.sharedPinBytes > 0
-}
-
-// releasePin is called when the stream leaves conn.streams.
-func (s *stream) releasePin() {
-	c := s.conn
-	if s.sharedPinBytes > 0 {
-		c.Budget.pinnedBytes.Release(s.sharedPinBytes)
-	}
-	if c.reservedPinBytes -= s.reservedPinBytes; c.pinWaiterCount > 0 && s.reservedPinBytes+s.sharedPinBytes > 0 {
-		for _, other := range c.streams {
-			other.changed.Broadcast()
-		}
-	}
-	s.reservedPinBytes, s.sharedPinBytes = 0, 0
 }
 
 // extendReceiveWindow raises the connection's window to receiveWindowBytes until its end, if the budget allows.

@@ -1,9 +1,9 @@
 package http2conn
 
 import (
+	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 )
 
@@ -156,46 +157,25 @@ func TestOnlyStalledReadsAreReplaced(t *testing.T) {
 }
 
 func TestClientWithinStallTimeoutGetsNoOtherRequestsRefused(t *testing.T) {
-	const requestCount, bodyBytes = 20, 2 * maxFrameBytes
-	writeBody := func(writer http.ResponseWriter, _ *http.Request) {
-		time.Sleep(time.Millisecond)
-		writer.Header().Set("Content-Length", strconv.Itoa(bodyBytes))
-		_, _ = writer.Write(make([]byte, bodyBytes))
-	}
-	for _, pausedCount := range []int{1, 10} {
-		synctest.Test(t, func(t *testing.T) {
-			budget := NewBudget(int64(pausedCount)<<20, 0)
-			sendRequests := func(requestCount uint32, settings ...http2.Setting) *rawClient {
-				client := dialRawWithDeadline(t, writeBody, budget, time.Now(), settings...).startReading()
-				for index := range requestCount {
-					client.sendRequest(2*index+1, http.MethodGet, "/")
-				}
-				time.Sleep(time.Second)
-				return client
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		progress := new(httpbody.SharedConnection)
+		paused := &conn{Config: Config{Budget: NewBudget(1<<20, 0)}, streams: map[uint32]*stream{}, transport: meteredTransport{progress: progress}}
+		paused.controlFramer, paused.isFlushing = http2.NewFramer(io.Discard, nil), true
+		for id := uint32(1); paused.tryCharge(handlerBytes); id += 2 {
+			paused.streams[id] = &stream{conn: paused, id: id, cancel: func() {}, cost: handlerBytes, isRead: true, isSending: true, hasResponse: true}
+		}
+		progress.AddSentBytes(1)
+		other := &conn{Config: paused.Config, requestBytes: reservedRequestBytes}
+		other.runLocked(func() {
+			if !other.chargeRequest(handlerBytes) {
+				symptom = errors.New("a request beyond its connection's reserve was refused")
 			}
-			// expectAnswers requires that each response is either complete or refused before its header.
-			expectAnswers := func(client *rawClient, requestCount, minCompleteCount int) {
-				t.Helper()
-				_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: bodyBytes})
-				_ = client.WriteWindowUpdate(0, 1<<30)
-				events := client.takeEvents()
-				startCount, endCount, refusalCount := strings.Count(events, "status 200"), strings.Count(events, " end"), strings.Count(events, "REFUSED_STREAM")
-				if endCount != startCount || endCount < minCompleteCount || endCount+refusalCount != requestCount {
-					t.Errorf("of %d responses, %d began, %d ended and %d were refused; expected at least %d to end, and all others to be refused before their header",
-						requestCount, startCount, endCount, refusalCount, minCompleteCount)
-				}
-			}
-			var paused []*rawClient
-			for range pausedCount {
-				paused = append(paused, sendRequests(maxStreamCount, zeroWindow))
-			}
-			expectAnswers(sendRequests(requestCount), requestCount, requestCount)
-			for _, client := range paused {
-				expectAnswers(client, maxStreamCount, 5)
-			}
-			if !budget.pinnedBytes.TryAcquire(int64(pausedCount) << 19) {
-				t.Error("the budget has pinned bytes after all responses have ended")
+			time.Sleep(httpbody.DefaultStallTimeout + time.Second)
+			if !other.chargeRequest(handlerBytes) {
+				t.Fatal("a request was refused after the stall timeout of the budget's holder")
 			}
 		})
-	}
+	})
+	testutil.ExpectFailure(t, "paused HTTP/2 clients keep the budget of requests for the stall timeout", symptom)
 }

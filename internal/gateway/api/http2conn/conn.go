@@ -99,9 +99,6 @@ type conn struct {
 	handlerCount int
 	// requestBytes is the cost of the running requests, and windowBytes what the receive window has taken from the budget.
 	requestBytes, windowBytes int64
-	// reservedPinBytes is the sum over the streams, of which pinWaiterCount are in waitForPin.
-	reservedPinBytes int64
-	pinWaiterCount   int
 	// lastStreamID is the highest that the client has used.
 	lastStreamID          uint32
 	isDraining, isClosing bool

@@ -31,24 +31,20 @@ const (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // pipeTransport has no buffer, so a write lasts until the client has read it.
-type pipeTransport struct {
-	net.Conn
-	// writeDeadline is the time until which the client counts as timely.
-	writeDeadline time.Time
-}
+type pipeTransport struct{ net.Conn }
 
 func (t pipeTransport) WriteBatch(write func(io.Writer) error) error { return write(t.Conn) }
 
-func (t pipeTransport) GetDeadlines() (read, write time.Time) { return read, t.writeDeadline }
+func (pipeTransport) GetDeadlines() (read, write time.Time) { return }
 
 func (pipeTransport) ConnectionState() tls.ConnectionState { return tls.ConnectionState{} }
 
 // startServer returns the client's end of a connection, and the function that drains it.
 func startServer(t testing.TB, handler http.HandlerFunc) (client net.Conn, startDraining func()) {
-	return startServerWithBudget(t, handler, NewBudget(1<<30, 1<<30), time.Time{})
+	return startServerWithBudget(t, handler, NewBudget(1<<30, 1<<30))
 }
 
-func startServerWithBudget(t testing.TB, handler http.HandlerFunc, budget *Budget, writeDeadline time.Time) (client net.Conn, startDraining func()) {
+func startServerWithBudget(t testing.TB, handler http.HandlerFunc, budget *Budget) (client net.Conn, startDraining func()) {
 	client, server := net.Pipe()
 	draining, startDraining := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -56,7 +52,7 @@ func startServerWithBudget(t testing.TB, handler http.HandlerFunc, budget *Budge
 		defer close(done)
 		var workers goroutine.Pool
 		defer workers.Close()
-		Serve(context.Background(), pipeTransport{server, writeDeadline}, Config{
+		Serve(context.Background(), pipeTransport{server}, Config{
 			Handler: handler, PrefaceTimeout: testPrefaceTimeout, IdleTimeout: testIdleTimeout, MaxHeaderBytes: testHeaderBytes,
 			Workers: &workers, Budget: budget, Draining: draining, Logger: slog.New(slog.DiscardHandler),
 		})
@@ -83,12 +79,8 @@ func dialRaw(t *testing.T, handler http.HandlerFunc, settings ...http2.Setting) 
 }
 
 func dialRawWithBudget(t *testing.T, handler http.HandlerFunc, budget *Budget, settings ...http2.Setting) *rawClient {
-	return dialRawWithDeadline(t, handler, budget, time.Time{}, settings...)
-}
-
-func dialRawWithDeadline(t *testing.T, handler http.HandlerFunc, budget *Budget, writeDeadline time.Time, settings ...http2.Setting) *rawClient {
 	c := &rawClient{t: t, events: make(chan string, 10_000)}
-	c.conn, c.startDraining = startServerWithBudget(t, handler, budget, writeDeadline)
+	c.conn, c.startDraining = startServerWithBudget(t, handler, budget)
 	c.Framer, c.encoder = http2.NewFramer(c.conn, c.conn), hpack.NewEncoder(&c.block)
 	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(headerTableBytes, nil)
 	c.SetMaxReadFrameSize(maxFrameBytes)

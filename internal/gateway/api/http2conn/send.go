@@ -146,13 +146,7 @@ func (s *stream) waitForWindow() {
 // sendFrames sends a header unless fields is nil, and then data as the windows allow. It does not use data after its return.
 func (s *stream) sendFrames(fields []hpack.HeaderField, data []byte, endsStream bool) error {
 	c := s.conn
-	c.runLocked(func() {
-		s.isSending = true
-		isSentAtOnce := len(data) == 0 || endsStream && int64(len(data)) <= min(maxFrameBytes, s.sendWindow, c.sendWindow)
-		if fields != nil && s.isRead && !isSentAtOnce {
-			s.waitForPin()
-		}
-	})
+	c.runLocked(func() { s.isSending = true })
 	defer c.runLocked(func() { s.isSending = false })
 	for isDone := false; !isDone; fields = nil {
 		if fields == nil && len(data) > 0 {

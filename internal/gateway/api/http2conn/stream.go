@@ -30,8 +30,6 @@ type stream struct {
 	sendWindow int64
 	// cost is what the request holds of the connection's requestBytes.
 	cost int64
-	// One of these is cost after tryPin has succeeded.
-	reservedPinBytes, sharedPinBytes int64
 	// hasResponse is set once the final header has been sent, and isSending during sendFrames. isRead marks a GET or HEAD.
 	hasResponse, isSending, isRead bool
 	readTimer, writeTimer          deadlineTimer
@@ -81,7 +79,6 @@ func (c *conn) closeStream(s *stream, cause error) {
 	if s.err = cause; !errors.Is(cause, errStreamEnded) {
 		s.cancel()
 	}
-	s.releasePin()
 	s.discardBody(cause)
 	s.changed.Broadcast()
 }
