@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,4 +57,18 @@ func TestEarlierSilenceFailsNoReadOfHolderBehindLongQueue(t *testing.T) {
 		c.peers[0].isPaused.Store(false)
 		expectRead(t, g, file, nil)
 	})
+}
+
+func TestBegunReadOutlastsPauseOfItsHolder(t *testing.T) {
+	// The larger file is a download of several parts.
+	for _, size := range []int{4_000_000, 12_000_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			runSimulation(t, 1, withCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+				c.peers[0].uplink.Store(1_000_000)
+				time.AfterFunc(2*time.Second, func() { c.peers[0].isPaused.Store(true) })
+				time.AfterFunc(12*time.Second, func() { c.peers[0].isPaused.Store(false) })
+				expectRead(t, g, c.addFile(1, size, 1), nil)
+			})
+		})
+	}
 }

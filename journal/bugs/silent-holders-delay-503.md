@@ -5,20 +5,19 @@
 **Cause.** Since [a fix for holders behind long queues](slow-queued-holder-gets-503.md), a read waited for a silent holder while that had a session. The evidence that tells a queue from a departure is in the
 session's socket, but only the heartbeats consulted it, after three intervals.
 
-**Fix.** After 1 s without an answer to a probe, the read has the session's gateway ping the peer and sample the socket (`ConfirmSilence`). A holder is given up once nothing has moved for 2 s, or for 5 s
-if its kernel has not acknowledged the ping, plus twice TCP's estimate of the round trip. Any received segment, a draining send queue or a long round trip keeps the read waiting. The session itself is not closed sooner.
+**Fix, for paused holders.** After 1 s without an answer to a probe, the read has the session's gateway ping the peer and sample the socket (`ConfirmSilence`). If the peer's kernel acknowledges everything promptly and
+nothing arrives for 2 s, the network works and the process does not. Only a read that has received nothing, and is no download or later range, then gives that holder up. On real processes its 503 came after 4.5 s instead of 16.2 s.
 
-Real processes, with three gateways and four holders; one run of each:
+**Failed attempts, for holders without power or network.** Both gave up any read, also after a time without an acknowledgement.
 
-| Holders | Before | 2 s in every case | Kept |
-| --- | --- | --- | --- |
-| Paused | 503 after 16.2 s | 4.5 s | 4.5 s |
-| All packets dropped | 503 after 15.2 s | 4.3 s | 7.2 s |
-| One, on 64 kbit/s, whose queue has just grown to 4 s | Served | **One read of three got 503** | 15 of 15 served |
+| That time | 503 with all packets dropped; 15.2 s before | What it broke |
+| --- | --- | --- |
+| 2 s | 4.3 s | One read of three, of a holder on 64 kbit/s whose queue had just grown to 4 s |
+| 5 s | 7.2 s | A model tester's downloads, after an outage of 3.5 to 5.5 s. TCP retransmits at 3.0 and 6.2 s, so the 503 came after the network was back. A holder's pause of 4 s failed them too. |
 
-A holder without power and one behind a new queue look alike until the first acknowledgement, so the former stays slower than in the fourth release, which failed both.
+A missing acknowledgement does not tell a departure from an outage or a queue, so any shorter wait fails reads that would have succeeded. Those reads wait for the session's end.
 
-**Tests.** `TestUnreachableHoldersFailWithinSeconds`, whose mock now answers that check, `TestSilenceIsConfirmedOnlyForPausedPeer` on real sockets, and `TestEarlierSilenceFailsNoReadOfHolderBehindLongQueue`.
+**Tests.** `TestUnreachableHoldersFailWithinSeconds`, whose mock now answers that check, `TestSilenceIsConfirmedOnlyForPausedPeer` on real sockets, `TestPauseIsConfirmedOnlyWhileNetworkWorks`,
+`TestBegunReadOutlastsPauseOfItsHolder` and `TestEarlierSilenceFailsNoReadOfHolderBehindLongQueue`.
 
-**Cost.** One new call between gateways. Where the session's gateway is of an earlier release or not on Linux, the read waits for the session's end, as before.
-A queue that jumps from nothing to over 6 s between two heartbeats looks like a departure until TCP has measured it, so a read that has no other holder can get 503 in those seconds.
+**Cost.** One new call between gateways. A new read of holders that all pause for over 3 s gets 503, as in the fourth release. Where the session's gateway is of an earlier release or not on Linux, it waits for the session's end.

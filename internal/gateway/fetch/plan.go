@@ -70,7 +70,8 @@ func (t *transfer) refreshHolders(now time.Time) {
 		}
 		silence, duration := h.peer.CheckSilence(now, oldest.read.StartedAt), health.ConvertSeconds(h.LatencySeconds+float64(oldest.message.Length)/h.Rate)
 		// A retransmission behind a modem's queue can take longer than any fixed silence, so the holder's session decides.
-		hasVanished := !h.IsOnline || h.peer.IsSilenceConfirmed(now, silence)
+		// A paused holder ends only a read that has nothing to lose.
+		hasVanished := !h.IsOnline || !t.hasBegun && !t.IsContinuation && !t.IsBulk && h.peer.IsSilenceConfirmed(now, silence)
 		h.isExpired = silence > health.SilenceTimeout && hasVanished || h.overdue > responseTimeout
 		h.isStalled = h.isExpired || silence > max(h.peer.GetProbeDelay(), t.graceTime) || h.overdue > 2*duration+stallDelay
 		oldest.wasStalled = oldest.wasStalled || h.isStalled

@@ -70,8 +70,8 @@ func (p *Peer) CheckSilence(now, startedAt time.Time) time.Duration {
 	return min(p.getSilence(now), now.Sub(startedAt))
 }
 
-// IsSilenceConfirmed reports whether the connection of a peer whose probes have gone unanswered for silence was found to make
-// no progress in that time. It starts that check if necessary. A peer behind a long queue answers no probe either.
+// IsSilenceConfirmed reports whether a peer whose probes have gone unanswered for silence was found to be paused
+// in that time. It starts that check if necessary. A peer behind a long queue answers no probe either.
 func (p *Peer) IsSilenceConfirmed(now time.Time, silence time.Duration) bool {
 	if silence < confirmationDelay {
 		return false

@@ -31,7 +31,7 @@ type Peers interface {
 	IsLocal(peerID uint64) bool
 	// GetIdleTime returns the time since this gateway last received a byte from the peer; ok is false without a link.
 	GetIdleTime(peerID uint64) (idleTime time.Duration, ok bool)
-	// ConfirmSilence reports whether the peer's TCP connection makes no progress for some seconds, beyond what its round trip explains.
+	// ConfirmSilence reports whether the peer's process answers nothing for some seconds, although its network works.
 	ConfirmSilence(ctx context.Context, peerID uint64) bool
 }
 

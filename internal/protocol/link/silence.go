@@ -8,11 +8,9 @@ import (
 const (
 	// maxRoundTripAllowance bounds the silence that a long round trip excuses.
 	maxRoundTripAllowance = 10 * time.Second
-	// ConfirmSilence needs acknowledgedSilenceTime if the remote kernel has acknowledged every byte, which rules out a queue.
-	// Otherwise it needs unacknowledgedSilenceTime, because a queue can form before TCP has measured it.
-	acknowledgedSilenceTime   = 2 * time.Second
-	unacknowledgedSilenceTime = 5 * time.Second
-	silenceSampleInterval     = 250 * time.Millisecond
+	// ConfirmSilence needs a silence of confirmedSilenceTime plus two round trips.
+	confirmedSilenceTime  = 2 * time.Second
+	silenceSampleInterval = 250 * time.Millisecond
 )
 
 // socketProgress is a sample of the kernel's counters for a TCP connection.
@@ -30,13 +28,6 @@ type socketProgress struct {
 func (p socketProgress) isBusySince(previous socketProgress) bool {
 	drainedBytes := p.acknowledgedBytes - previous.acknowledgedBytes
 	return p.receivedSegmentCount != previous.receivedSegmentCount || drainedBytes > 0 && drainedBytes < previous.pendingBytes
-}
-
-func (p socketProgress) getMinSilence() time.Duration {
-	if p.pendingBytes == 0 {
-		return acknowledgedSilenceTime
-	}
-	return unacknowledgedSilenceTime
 }
 
 // SilenceMeter tells a vanished remote side from one whose bytes wait for a modem's queue, behind a retransmission or a
@@ -68,16 +59,17 @@ func (m *SilenceMeter) addSample(now time.Time, idleTime time.Duration, sample s
 	return max(min(idleTime, now.Sub(m.busyAt))-min(2*sample.roundTrip, maxRoundTripAllowance), 0)
 }
 
-// ConfirmSilence pings the remote side, and reports whether a SilenceMeter then finds it paused or gone. It returns
-// false as soon as a byte arrives, and if the socket provides no samples.
+// ConfirmSilence pings the remote side, and reports whether its kernel acknowledges every byte promptly while nothing arrives for
+// confirmedSilenceTime. The network then works, and the process does not. After a late acknowledgement it could be either side's
+// retransmission that is awaited, so the call returns false once a byte arrives or ctx ends. Without samples of the socket it does so at once.
 func (c *Conn) ConfirmSilence(ctx context.Context) bool {
-	meter := SilenceMeter{busyAt: time.Now()}
+	var check pauseCheck
 	for receivedBytes := c.GetReceivedBytes(); ; {
 		sample, ok := sampleProgress(c.transport.Conn)
 		if !ok || c.GetReceivedBytes() != receivedBytes {
 			return false
 		}
-		if meter.addSample(time.Now(), c.GetIdleTime(), sample) >= sample.getMinSilence() {
+		if check.addSample(sample) {
 			return true
 		}
 		pingContext, cancel := context.WithTimeout(ctx, silenceSampleInterval)
@@ -87,4 +79,22 @@ func (c *Conn) ConfirmSilence(ctx context.Context) bool {
 			return false
 		}
 	}
+}
+
+// pauseCheck takes samples that are silenceSampleInterval apart.
+type pauseCheck struct {
+	previous         socketProgress
+	elapsed          time.Duration
+	isNetworkInDoubt bool
+}
+
+// addSample reports whether the samples show a paused process.
+func (c *pauseCheck) addSample(sample socketProgress) bool {
+	isLate := sample.acknowledgedBytes < c.previous.acknowledgedBytes+c.previous.pendingBytes
+	if isLate || c.elapsed > 0 && sample.receivedSegmentCount != c.previous.receivedSegmentCount {
+		c.isNetworkInDoubt = true
+	}
+	isPaused := !c.isNetworkInDoubt && c.elapsed >= confirmedSilenceTime+2*sample.roundTrip
+	c.previous, c.elapsed = sample, c.elapsed+silenceSampleInterval
+	return isPaused
 }

@@ -27,3 +27,34 @@ func TestSilenceEndsOnlyWithProgressOfACongestedSocket(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseIsConfirmedOnlyWhileNetworkWorks(t *testing.T) {
+	// A ping of 10 bytes is pending at the second sample.
+	for name, test := range map[string]struct {
+		acknowledgedIndex, segmentIndex int
+		expected                        bool
+	}{
+		"paused process":              {2, 100, true},
+		"outage":                      {100, 100, false},
+		"acknowledged retransmission": {3, 100, false},
+		"segment behind a lost one":   {2, 4, false},
+	} {
+		var check pauseCheck
+		isConfirmed := false
+		for index := range 60 {
+			sample := socketProgress{acknowledgedBytes: 1000}
+			if index >= test.acknowledgedIndex {
+				sample.acknowledgedBytes += 10
+			} else if index > 0 {
+				sample.pendingBytes = 10
+			}
+			if index >= test.segmentIndex {
+				sample.receivedSegmentCount++
+			}
+			isConfirmed = check.addSample(sample) || isConfirmed
+		}
+		if isConfirmed != test.expected {
+			t.Errorf("%s: the pause is confirmed: %t; expected %t", name, isConfirmed, test.expected)
+		}
+	}
+}
