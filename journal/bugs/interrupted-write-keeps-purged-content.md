@@ -16,4 +16,13 @@ The abort keeps a final result of the reference's change. Otherwise a duplicate 
 **Tests.** `TestPurgeDeletesContentOfInterruptedCopy` fails without the fix. `TestSlowCopyBesidePurgeNamesNoDeletedFile` and `TestUploadsBesidePurgesOfTheirContentStayReadable` have the running writes.
 
 **Cost.** A purge, or a delete without retention, of content that has other names takes one more Raft entry. A concurrent upload of the same content may write its copies twice, and gets 503 at a gateway of the fourth release.
-The abort needs catalog version 5. If the gateway of the purge fails before it, or the last name ends by an overwrite without retention, the sweep still takes its hour.
+The abort needs catalog version 5. If the gateway of the purge fails before it, the sweep still takes its hour.
+
+## Overwrites
+
+A model tester showed the same for a last name that is overwritten without retention: 2 and 8 of 24 files stayed. That removal now returns the file's 32 oldest references, and the gateway aborts them in the same way.
+It does not use the delete's call, which waits for every gateway's lease. An overwrite with equal content aborts nothing, because concurrent uploads of one content would restart each other.
+`TestOverwriteWithoutRetentionDeletesContentOfInterruptedCopy` fails without the fix. The cost is one Raft entry if the replaced content has other names.
+
+The background release of an expired version, or of an aborted upload's parts, aborts nothing. It cannot tell those references from that of a cancelled write, whose release would abort the client's retry.
+An interrupted write then keeps its content for its own hour, as it does if the content never had a name.

@@ -31,14 +31,46 @@ func (t *shardTransaction) hasShare(record *wire.ObjectRecord) bool {
 	return record.GetShare() != nil && record.Share.Epoch == t.meta.Epoch
 }
 
-// readCharge returns nil if the charge has no share.
-func (t *shardTransaction) readCharge(chargeID []byte) *wire.Charge {
-	page, charge := t.scanNames(makeShareKey(chargeID, nil), 1), &wire.Charge{}
+// readCharge returns the row and the reference of a charge's oldest share, or nil if it has no share.
+func (t *shardTransaction) readCharge(chargeID []byte) (charge *wire.Charge, reference []byte, hasOtherShare bool) {
+	prefix := makeShareKey(chargeID, nil)
+	page, charge := t.scanNames(prefix, 1), &wire.Charge{}
 	if len(page.GetValues()) == 0 {
-		return nil
+		return nil, nil, false
 	}
 	t.fail(proto.Unmarshal(page.Values[0], charge))
-	return charge
+	return charge, page.Keys[0][len(prefix):], page.IsTruncated
+}
+
+// checkLock returns the refusal of a command for a charge whose lock is not among passedLocks, or nil. reference is that of readCharge.
+func checkLock(chargeID, reference []byte, charge *wire.Charge, passedLocks ...[]byte) *wire.NameResult {
+	if len(charge.LockReference) == 0 || slices.ContainsFunc(passedLocks, func(lock []byte) bool { return bytes.Equal(lock, charge.LockReference) }) {
+		return nil
+	}
+	return &wire.NameResult{Status: wire.NameResult_STATUS_CHARGE_LOCKED, References: []*wire.FileReference{
+		{FileId: charge.LockFileId, Reference: charge.LockReference}, {FileId: chargeID, Reference: reference},
+	}}
+}
+
+func (t *shardTransaction) lockCharge(command *wire.LockCharge) Result {
+	chargeID, owner := command.Share.GetChargeId(), command.Owner
+	if idSize := len(crypt.FileID{}); len(chargeID) != idSize || len(owner.GetFileId()) != idSize || len(owner.GetReference()) != wire.ReferenceSize {
+		return reject(link.CodeInvalid, "share.charge_id, owner.file_id and owner.reference have %d, %d and %d bytes; expected %d, %[4]d and %d",
+			len(chargeID), len(owner.GetFileId()), len(owner.GetReference()), idSize, wire.ReferenceSize)
+	}
+	charge, reference, hasOtherShare := t.readCharge(chargeID)
+	if charge == nil {
+		return Result{Name: &wire.NameResult{}} // The share is void, so its record counts by itself.
+	}
+	if hasOtherShare || !bytes.Equal(reference, command.Share.Reference) {
+		return Result{Name: &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED}}
+	}
+	if refusal := checkLock(chargeID, reference, charge, command.BrokenLock, owner.Reference); refusal != nil {
+		return Result{Name: refusal}
+	}
+	charge.LockFileId, charge.LockReference = owner.FileId, owner.Reference
+	t.write(makeShareKey(chargeID, reference), charge)
+	return Result{Name: &wire.NameResult{}}
 }
 
 func (t *shardTransaction) addChargeBytes(bucket string, byteCount int64) {
@@ -59,9 +91,16 @@ func (t *shardTransaction) addShare(command *wire.AddShare) Result {
 			return Result{Name: &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED, Share: share}}
 		}
 	}
-	charge := t.readCharge(command.ChargeId)
+	charge, oldest, _ := t.readCharge(command.ChargeId)
 	if charge == nil {
 		return Result{Name: &wire.NameResult{Status: wire.NameResult_STATUS_NO_VERSION}}
+	}
+	if refusal := checkLock(command.ChargeId, oldest, charge, command.BrokenLock); refusal != nil {
+		return Result{Name: refusal}
+	}
+	if len(charge.LockReference) > 0 {
+		charge.LockFileId, charge.LockReference = nil, nil
+		t.write(makeShareKey(command.ChargeId, oldest), charge)
 	}
 	t.write(makeShareKey(command.ChargeId, command.Reference), charge)
 	t.trackReference(command.ChargeId, command.Reference)
@@ -97,7 +136,7 @@ func (t *shardTransaction) removeShare(chargeID, reference []byte) bool {
 	t.remove(makeShareKey(chargeID, reference))
 	t.remove(makeUnconfirmedKey(reference))
 	t.recordRemovedReference(reference)
-	if t.readCharge(chargeID) == nil {
+	if remaining, _, _ := t.readCharge(chargeID); remaining == nil {
 		t.addChargeBytes(charge.Bucket, -charge.Size)
 	}
 	return true

@@ -67,3 +67,40 @@ func TestVersionWithVoidShareGetsNewCharge(t *testing.T) {
 	shard.purgeTestKey()
 	shard.requireCountedBytes(7)
 }
+
+func TestLockedChargeGetsNoShareUntilItsLockIsBroken(t *testing.T) {
+	shard, second := openShardWithCharge(t)
+	share := shard.readCurrentObject().Share
+	first, later := wire.NewReference(0, time.Now()), wire.NewReference(0, time.Now())
+	requireStatus := func(command *wire.NameCommand, expected wire.NameResult_Status) {
+		t.Helper()
+		if result := shard.execute(command).Name; result.GetStatus() != expected {
+			t.Fatalf("{%v} returned {%v}; expected %v", command, result, expected)
+		}
+	}
+	newLock := func(owner, brokenLock []byte) *wire.NameCommand {
+		return &wire.NameCommand{Command: &wire.NameCommand_LockCharge{LockCharge: &wire.LockCharge{
+			Share: share, Owner: &wire.FileReference{FileId: make([]byte, 32), Reference: owner}, BrokenLock: brokenLock,
+		}}}
+	}
+	newAddition := func(brokenLock []byte) *wire.NameCommand {
+		return &wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: &wire.AddShare{
+			ChargeId: share.ChargeId, Reference: wire.NewReference(0, time.Now()), BrokenLock: brokenLock,
+		}}}
+	}
+	requireStatus(newLock(first, nil), wire.NameResult_STATUS_CONDITION_FAILED)
+	shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: &wire.SettleReferences{
+		Removed: []*wire.FileReference{{FileId: second.ChargeId, Reference: second.Reference}},
+	}}})
+	requireStatus(newLock(first, nil), wire.NameResult_STATUS_OK)
+	requireStatus(newLock(first, nil), wire.NameResult_STATUS_OK)
+	requireStatus(newAddition(nil), wire.NameResult_STATUS_CHARGE_LOCKED)
+	requireStatus(newLock(later, nil), wire.NameResult_STATUS_CHARGE_LOCKED)
+	requireStatus(newLock(later, first), wire.NameResult_STATUS_OK)
+	// These are late duplicates.
+	requireStatus(newLock(first, nil), wire.NameResult_STATUS_CHARGE_LOCKED)
+	requireStatus(newAddition(first), wire.NameResult_STATUS_CHARGE_LOCKED)
+	requireStatus(newAddition(later), wire.NameResult_STATUS_OK)
+	requireStatus(newAddition(nil), wire.NameResult_STATUS_OK)
+	shard.requireCountedBytes(7)
+}

@@ -29,17 +29,17 @@ func ReadFile(reader pebble.Reader, fileID []byte) (*catalogpb.FileRecord, error
 	return file, err
 }
 
-// ReadOldestReference returns the oldest of a file's references of names, or nil.
-func ReadOldestReference(reader pebble.Reader, fileID []byte) (reference []byte, err error) {
+// ReadOldestReferences returns the oldest of a file's references of names, at most limit of them.
+func ReadOldestReferences(reader pebble.Reader, fileID []byte, limit int) (references [][]byte, err error) {
 	prefix := makeReferenceKey(fileID, nil)
 	iterator, err := pebbleutil.NewIterator(reader, makePrefixBounds(prefix))
 	if err != nil {
 		return nil, err
 	}
-	if iterator.First() {
-		reference = slices.Clone(iterator.Key()[len(prefix):])
+	for isValid := iterator.First(); isValid && len(references) < limit; isValid = iterator.Next() {
+		references = append(references, slices.Clone(iterator.Key()[len(prefix):]))
 	}
-	return reference, iterator.Close()
+	return references, iterator.Close()
 }
 
 // HasGeneration reports whether a file record is pending or committed.

@@ -65,7 +65,9 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 	case *wire.NameCommand_AbortReferences:
 		result.References = t.abortReferences(command.AbortReferences)
 	case *wire.NameCommand_SettleReferences:
-		t.settleReferences(command.SettleReferences)
+		if t.settleReferences(command.SettleReferences); command.SettleReferences.ListsRemaining {
+			result.References = t.listRemainingReferences(command.SettleReferences.Removed)
+		}
 	case *wire.NameCommand_CancelChange:
 		if size := len(command.CancelChange.Reference); size != wire.ReferenceSize {
 			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", size, wire.ReferenceSize)
@@ -103,6 +105,8 @@ func (t *shardTransaction) applyVersion5Command(command any) Result {
 			return Result{Name: t.finishMove(command.FinishMove)}
 		case *wire.NameCommand_AddShare:
 			return t.addShare(command.AddShare)
+		case *wire.NameCommand_LockCharge:
+			return t.lockCharge(command.LockCharge)
 		case *wire.NameCommand_RecordClock:
 			return Result{Name: t.recordClock(command.RecordClock)}
 		case *wire.NameCommand_ReleaseLostReferences:
@@ -504,4 +508,19 @@ func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
 	for _, entry := range command.Forgotten {
 		t.remove(makeReleasedKey(entry.Reference))
 	}
+}
+
+// listRemainingReferences implements wire.SettleReferences.ListsRemaining.
+func (t *shardTransaction) listRemainingReferences(removed []*wire.FileReference) (remaining []*wire.FileReference) {
+	const maxReferencesPerFile = 32
+	for _, entry := range removed {
+		if file := t.readFile(entry.FileId); file.NameReferenceCount > 0 && !file.HasHashReference {
+			references, err := ReadOldestReferences(t.batch, entry.FileId, maxReferencesPerFile)
+			t.fail(err)
+			for _, reference := range references {
+				remaining = append(remaining, &wire.FileReference{FileId: entry.FileId, Reference: reference})
+			}
+		}
+	}
+	return remaining
 }

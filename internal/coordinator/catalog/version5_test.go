@@ -22,6 +22,9 @@ func TestVersion4RejectsLaterCommands(t *testing.T) {
 		{Command: &wire.NameCommand_ConsumeVersion{ConsumeVersion: &wire.ConsumeVersion{}}},
 		{Command: &wire.NameCommand_FinishMove{FinishMove: &wire.FinishMove{}}},
 		{Command: &wire.NameCommand_RecordClock{RecordClock: &wire.RecordClock{}}},
+		{Command: &wire.NameCommand_LockCharge{LockCharge: &wire.LockCharge{
+			Share: &wire.ChargeShare{ChargeId: wire.NewChargeID(0)}, Owner: &wire.FileReference{FileId: makeFileID(1), Reference: make([]byte, wire.ReferenceSize)},
+		}}},
 		{Command: &wire.NameCommand_AddShare{AddShare: &wire.AddShare{ChargeId: wire.NewChargeID(0), Reference: make([]byte, wire.ReferenceSize)}}},
 	} {
 		if err := shard.execute(command).Err; link.GetCode(err) != link.CodeInvalid {

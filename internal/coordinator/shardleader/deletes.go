@@ -75,9 +75,12 @@ func (d *deleteService) describeRemainingReferences(request *wire.DeleteFileRequ
 	}
 	return d.Group.View(func(reader pebble.Reader) error {
 		file, err := catalog.ReadFile(reader, request.FileId)
-		if err == nil && file.NameReferenceCount > 0 && !file.HasHashReference {
-			response.ReferenceCount = file.NameReferenceCount
-			response.OldestReference, err = catalog.ReadOldestReference(reader, request.FileId)
+		if err != nil || file.NameReferenceCount == 0 || file.HasHashReference {
+			return err
+		}
+		references, err := catalog.ReadOldestReferences(reader, request.FileId, 1)
+		if len(references) > 0 {
+			response.ReferenceCount, response.OldestReference = file.NameReferenceCount, references[0]
 		}
 		return err
 	})

@@ -47,6 +47,19 @@ func TestPurgeDeletesContentOfInterruptedCopy(t *testing.T) {
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeFilePath(content), nil)
 }
 
+func TestOverwriteWithoutRetentionDeletesContentOfInterruptedCopy(t *testing.T) {
+	c, content := startClusterWithoutRetention(t), makeContent()
+	source := c.putObject("source", content).Name
+	c.interruptCopy(source, "first-copy")
+	c.putObject("other", content)
+	c.interruptCopy(source, "second-copy")
+	c.interruptCopy(source, "third-copy")
+	c.putObject("source", makeContent())
+	c.requireContent(makeObjectPath("other"), content)
+	c.putObject("other", makeContent())
+	c.waitForDeletion(content)
+}
+
 func TestSlowCopyBesidePurgeNamesNoDeletedFile(t *testing.T) {
 	c := startCluster(t)
 	for _, hasOtherName := range []bool{false, true} {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
@@ -116,6 +117,58 @@ func TestOverwriteWithoutRetentionFreesOnlyLastNameOfMovedObject(t *testing.T) {
 	c.deleteObject(source.Key)
 	c.RequireStatus(http.StatusOK, http.MethodPut, makeObjectPath(movedName.Key), makeContent())
 	c.requireUsage(1000)
+}
+
+// The overwrite fits only because it ends the charge of a moved object. Both orders of the two changes leave 1000 bytes in the bucket.
+func TestMoveBesideOverwriteOfItsSourceStaysWithinQuota(t *testing.T) {
+	isRelease := func(command *wire.NameCommand) bool { return len(command.GetSettleReferences().GetRemoved()) > 0 }
+	for name, step := range map[string]func(*wire.NameCommand) bool{"before commit": isNameChange, "before release": isRelease} {
+		t.Run(name, func(t *testing.T) {
+			c, original, replacement := startClusterWithoutRetention(t), makeContent(), makeContent()
+			c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/buckets/other", nil)
+			c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/other/objects/replacement", replacement)
+			source, destination := names.Name(c.putObject("source", original).Name), movedName
+			c.setQuotaOfOneObject()
+			// The release is a command of its own only if the charge is in another shard.
+			for shardCount := c.Client().GetDirectory().Settings.ShardCount; wire.GetNameShard(bucket, destination.Key, shardCount) == wire.GetNameShard(bucket, source.Key, shardCount); {
+				destination.Key += "+"
+			}
+			_, err := c.openStore(c.Client()).Transfer(t.Context(), source, destination, moveOptions)
+			c.Require(err)
+			// The move reads its source, the overwrite runs up to step, and it resumes once the move has committed its copy.
+			overwritePaused, pauseOverwrite := context.WithCancel(t.Context())
+			overwriteResumed, resumeOverwrite := context.WithCancel(t.Context())
+			writer := c.openStore(delayCommand(c.Client(), step, func() {
+				pauseOverwrite()
+				<-overwriteResumed.Done()
+			}))
+			var overwrite errgroup.Group
+			isDelete := func(command *wire.NameCommand) bool {
+				return command.GetChangeName().GetKind() == wire.ChangeName_KIND_DELETE
+			}
+			cluster := delayCommand(c.Client(), isDelete, func() {
+				resumeOverwrite()
+				_ = overwrite.Wait() // The next call returns the error again.
+			})
+			mover := c.openStore(delayCommand(cluster, func(command *wire.NameCommand) bool { return command.GetAddShare() != nil }, func() {
+				overwrite.Go(func() error {
+					defer pauseOverwrite()
+					_, err := writer.Copy(t.Context(), names.Name{Bucket: "other", Key: "replacement"}, destination, names.CopyOptions{})
+					return err
+				})
+				<-overwritePaused.Done()
+			}))
+			_, moveErr := mover.Transfer(t.Context(), destination, names.Name{Bucket: bucket, Key: "final"}, moveOptions)
+			resumeOverwrite()
+			expected := replacement
+			if err = overwrite.Wait(); errors.Is(err, names.ErrQuotaExceeded) {
+				expected, err = original, nil
+			}
+			c.Require(errors.Join(moveErr, err))
+			c.requireUsage(1000)
+			c.requireContent(makeObjectPath("final"), expected)
+		})
+	}
 }
 
 // checkWriteDuringMove returns the result of a write that fits, and runs between the copy and the delete of a move.

@@ -19,6 +19,6 @@ func (s *Store) CheckAdmission(ctx context.Context, name Name, sha256 [32]byte, 
 		return 0, nil, err
 	}
 	// A name that has the content keeps its object.
-	growthBytes, _, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})}, remainingBytes)
+	growthBytes, _, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})})
 	return growthBytes, &remainingBytes, err
 }

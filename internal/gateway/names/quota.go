@@ -108,8 +108,8 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 }
 
 // estimateGrowth returns the bytes that write would add now. Its shard computes them again when it commits the write, for which
-// it needs lastShare as wire.ChangeName.LastShareReference. freeBytes is that of readFreeBytes.
-func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes int64) (growthBytes int64, lastShare []byte, err error) {
+// it needs the result of lockCharge for lastShare.
+func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite) (growthBytes int64, lastShare *wire.ChargeShare, err error) {
 	change := proto.CloneOf(write.change)
 	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
 	// Such a write keeps the existing object, or is refused for its condition.
@@ -119,11 +119,11 @@ func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWr
 	if change.RetentionMs == nil {
 		change.RetentionMs = new(s.getDirectory().GetRetention(change.Bucket).Milliseconds())
 	}
-	// A concurrent move can add a share after this check, so only a bucket within its quota relies on it.
-	if *change.RetentionMs == 0 && freeBytes >= 0 {
-		change.LastShareReference, err = s.findLastShare(ctx, existing.Share)
+	if *change.RetentionMs == 0 && !change.KeepsVersion(existing) {
+		lastShare, err = s.findLastShare(ctx, existing.Share)
+		change.LastShareReference = lastShare.GetReference()
 	}
-	return change.ComputeGrowth(existing), change.LastShareReference, err
+	return change.ComputeGrowth(existing), lastShare, err
 }
 
 func isCompletion(change *wire.ChangeName) bool {
@@ -167,8 +167,8 @@ func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) e
 }
 
 // checkGrowth fails if write would now add more than freeBytes. lastShare is that of estimateGrowth.
-func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) (lastShare []byte, err error) {
-	growthBytes, lastShare, err := s.estimateGrowth(ctx, shard, write, freeBytes)
+func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) (lastShare *wire.ChargeShare, err error) {
+	growthBytes, lastShare, err := s.estimateGrowth(ctx, shard, write)
 	if err == nil && growthBytes > max(freeBytes, 0) {
 		err = newQuotaError(write.change.Bucket, growthBytes, freeBytes, quotaBytes)
 	}
@@ -180,12 +180,12 @@ type quotaTerms struct {
 	maxGrowthBytes *int64
 	creditRound    *uint64
 	usesCredit     bool
-	lastShare      []byte
+	// lastShare is that of estimateGrowth.
+	lastShare *wire.ChargeShare
 }
 
 func (t quotaTerms) applyTo(change *wire.ChangeName) {
 	change.MaxGrowthBytes, change.CreditRound, change.UsesCredit = t.maxGrowthBytes, t.creditRound, t.usesCredit
-	change.LastShareReference = t.lastShare
 }
 
 // reserveQuota fails if write does not fit its bucket's quota. isRepeated means that its shard has refused the earlier terms. The caller

@@ -13,7 +13,7 @@ import (
 )
 
 // errReferenceAborted means that a write must start again, with a new reference.
-var errReferenceAborted = fmt.Errorf("%w: the content's last name was deleted during the write", gateway.ErrUnavailable)
+var errReferenceAborted = fmt.Errorf("%w: a concurrent change has aborted the write", gateway.ErrUnavailable)
 
 // removeReferences removes released references from their files. Once it has succeeded, a file that has lost its last
 // name is gone by its hash too.
@@ -49,6 +49,40 @@ func (s *Store) removeUnnamedReferences(ctx context.Context, released *wire.File
 		response, err = removeReference(oldest.Reference)
 	}
 	return err
+}
+
+// removeOverwrittenReference is removeReplacedReferences for an object that other content has replaced. Like removeReferences it
+// ends a file that has no other name, but it does not wait for the gateways.
+func (s *Store) removeOverwrittenReference(ctx context.Context, entry *wire.FileReference) {
+	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
+	defer cancel()
+	command := &wire.SettleReferences{Removed: []*wire.FileReference{entry}, ListsRemaining: s.hasCatalogVersion5()}
+	result, _ := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: command}})
+	s.removeLeadingUnnamed(ctx, result.GetReferences())
+}
+
+// removeLeadingUnnamed removes references of a file, or shares of a charge, up to the first that is in use. They belong to writes that are
+// interrupted, or that start again. After a failure, the sweep removes them.
+func (s *Store) removeLeadingUnnamed(ctx context.Context, entries []*wire.FileReference) {
+	for _, entry := range entries {
+		if isRemoved, _ := s.removeIfUnnamed(ctx, entry); !isRemoved {
+			return
+		}
+	}
+}
+
+// removeIfUnnamed aborts and removes a reference or a share, unless it is in use. Either way, its write cannot take effect afterwards.
+func (s *Store) removeIfUnnamed(ctx context.Context, entry *wire.FileReference) (isRemoved bool, err error) {
+	if len(entry.Reference) != wire.ReferenceSize {
+		return false, nil
+	}
+	fileShard, command := s.getFileShard(entry), &wire.AbortReferences{References: []*wire.FileReference{entry}, IncludesRecent: true}
+	aborted, err := s.abortReferences(ctx, fileShard, wire.GetReferenceShard(entry.Reference), command)
+	if len(aborted) == 0 {
+		return false, err
+	}
+	err = fileShard.settleReferences(ctx, &wire.SettleReferences{Removed: aborted})
+	return err == nil, err
 }
 
 // abortReferences returns those references of command that may be removed from their files, because they have no name and

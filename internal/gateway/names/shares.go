@@ -44,7 +44,7 @@ func (s *Store) addShare(ctx context.Context, nameShard *shard, name Name, versi
 // commitShare gives command a new reference.
 func (s *Store) commitShare(ctx context.Context, nameShard *shard, command *wire.AddShare) (*wire.NameResult, error) {
 	command.Reference = wire.NewReference(nameShard.index, time.Now())
-	result, err := s.getFileShard(&wire.FileReference{FileId: command.ChargeId}).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: command}})
+	result, err := s.applyChargeCommand(ctx, command.ChargeId, &wire.NameCommand{Command: &wire.NameCommand_AddShare{AddShare: command}}, &command.BrokenLock)
 	switch {
 	case err != nil:
 		s.cancelChange(nameShard, command.ChargeId, command.Reference)
@@ -53,6 +53,39 @@ func (s *Store) commitShare(ctx context.Context, nameShard *shard, command *wire
 		return nil, fmt.Errorf("%w: the sweep has removed share %x; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, command.Reference)
 	}
 	return result, nil
+}
+
+// applyChargeCommand breaks each lock that refuses command, and repeats that. brokenLock points to the field of command.
+func (s *Store) applyChargeCommand(ctx context.Context, chargeID []byte, command *wire.NameCommand, brokenLock *[]byte) (*wire.NameResult, error) {
+	chargeShard := s.getFileShard(&wire.FileReference{FileId: chargeID})
+	for range maxAttempts {
+		result, err := chargeShard.applyCommand(ctx, command)
+		if result.GetStatus() != wire.NameResult_STATUS_CHARGE_LOCKED {
+			return result, err
+		}
+		// After the abort of the owner, the share is either in use, or has ended and takes the charge with it.
+		for _, entry := range result.References {
+			if _, err := s.removeIfUnnamed(ctx, entry); err != nil {
+				return nil, err
+			}
+		}
+		*brokenLock = result.References[0].Reference
+	}
+	return nil, newContentionError(fmt.Sprintf("charge %x", chargeID))
+}
+
+// lockCharge keeps moves and undeletes from adding a share beside lastShare, which may be nil, before the write of object has ended.
+// It returns the value for wire.ChangeName.LastShareReference.
+func (s *Store) lockCharge(ctx context.Context, lastShare *wire.ChargeShare, object *Object) ([]byte, error) {
+	if lastShare == nil {
+		return nil, nil
+	}
+	command := &wire.LockCharge{Share: lastShare, Owner: &wire.FileReference{FileId: object.FileId, Reference: object.Reference}}
+	result, err := s.applyChargeCommand(ctx, lastShare.ChargeId, &wire.NameCommand{Command: &wire.NameCommand_LockCharge{LockCharge: command}}, &command.BrokenLock)
+	if err != nil || result.Status != wire.NameResult_STATUS_OK {
+		return nil, err
+	}
+	return lastShare.Reference, nil
 }
 
 // addRestoredShare is addShare for the undelete of version. If that is a history record, it follows the successors within the bucket.
@@ -98,13 +131,13 @@ func (s *Store) listShares(ctx context.Context, chargeID []byte, limit uint32) (
 	return shares, err
 }
 
-// findLastShare returns the reference of share, which may be nil, if its charge has no other. Otherwise it returns nil.
-func (s *Store) findLastShare(ctx context.Context, share *wire.ChargeShare) ([]byte, error) {
+// findLastShare returns share, which may be nil, if its charge has no other. Otherwise it returns nil.
+func (s *Store) findLastShare(ctx context.Context, share *wire.ChargeShare) (*wire.ChargeShare, error) {
 	shares, err := s.listShares(ctx, share.GetChargeId(), 2)
 	if err != nil || len(shares) > 1 || len(shares) == 1 && !bytes.Equal(shares[0].Reference, share.Reference) {
 		return nil, err
 	}
-	return share.GetReference(), nil
+	return share, nil
 }
 
 // removeShares frees the space of the charges whose last version a command has ended. result may be nil. After a failure, the
@@ -117,20 +150,7 @@ func (s *Store) removeShares(ctx context.Context, result *wire.NameResult) {
 	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
 	defer cancel()
 	for _, chargeID := range slices.CompactFunc(slices.SortedFunc(slices.Values(result.ChargeIds), bytes.Compare), bytes.Equal) {
-		s.abortUnnamedShares(ctx, chargeID)
-	}
-}
-
-// abortUnnamedShares removes a charge's shares up to the first that a version has. They belong to writes that are interrupted, or
-// that start again.
-func (s *Store) abortUnnamedShares(ctx context.Context, chargeID []byte) {
-	shares, _ := s.listShares(ctx, chargeID, MaxListEntries) // After an error it is empty.
-	for _, share := range shares {
-		command := &wire.AbortReferences{References: []*wire.FileReference{share}, IncludesRecent: true}
-		aborted, _ := s.abortReferences(ctx, s.getFileShard(share), wire.GetReferenceShard(share.Reference), command)
-		if len(aborted) == 0 {
-			return
-		}
-		s.removeReplacedReferences(ctx, aborted)
+		shares, _ := s.listShares(ctx, chargeID, MaxListEntries) // After an error it is empty.
+		s.removeLeadingUnnamed(ctx, shares)
 	}
 }

@@ -116,7 +116,15 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 		}
 		result, err := s.commitWithinQuota(ctx, shard, write, change, disconnectEnd)
 		if err == nil {
-			unused := result.References
+			var unused []*wire.FileReference
+			for _, entry := range result.References {
+				// Concurrent writes of one content would otherwise abort each other.
+				if bytes.Equal(entry.FileId, change.Object.FileId) {
+					unused = append(unused, entry)
+				} else {
+					s.removeOverwrittenReference(ctx, entry)
+				}
+			}
 			if result.IsRepeated && result.HasReleased {
 				unused = append(unused, &wire.FileReference{FileId: change.Object.FileId, Reference: change.Object.Reference})
 			}
@@ -145,8 +153,10 @@ func (s *Store) commitWithinQuota(ctx context.Context, shard *shard, write objec
 			return err
 		}
 		terms, releaseTerms, err := s.reserveQuota(ctx, shard, write, attempt > 0)
-		release = releaseTerms
-		terms.applyTo(change)
+		if release = releaseTerms; err == nil {
+			terms.applyTo(change)
+			change.LastShareReference, err = s.lockCharge(ctx, terms.lastShare, change.Object)
+		}
 		return err
 	}
 	for ; ; attempt++ {

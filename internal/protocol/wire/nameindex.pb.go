@@ -285,9 +285,12 @@ func (x *BucketUsage) GetChargeBytes() int64 {
 
 // Charge counts the bytes of several objects and retained versions of one bucket once, until the last of their shares is removed.
 type Charge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Size   int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// LockCharge.owner, in the row of the only share.
+	LockFileId    []byte `protobuf:"bytes,3,opt,name=lock_file_id,json=lockFileId,proto3" json:"lock_file_id,omitempty"`
+	LockReference []byte `protobuf:"bytes,4,opt,name=lock_reference,json=lockReference,proto3" json:"lock_reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +337,20 @@ func (x *Charge) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Charge) GetLockFileId() []byte {
+	if x != nil {
+		return x.LockFileId
+	}
+	return nil
+}
+
+func (x *Charge) GetLockReference() []byte {
+	if x != nil {
+		return x.LockReference
+	}
+	return nil
 }
 
 // ChargeShare is the reference of an object or a retained version to a Charge. It is released and swept like a reference to a file.
@@ -645,10 +662,13 @@ const file_wire_nameindex_proto_rawDesc = "" +
 	"part_bytes\x18\x06 \x01(\x03R\tpartBytes\x123\n" +
 	"\x06credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.QuotaCreditR\x06credit\x12\"\n" +
 	"\fshared_bytes\x18\x89\x04 \x01(\x03R\vsharedBytes\x12\"\n" +
-	"\fcharge_bytes\x18\x8a\x04 \x01(\x03R\vchargeBytes\"4\n" +
+	"\fcharge_bytes\x18\x8a\x04 \x01(\x03R\vchargeBytes\"}\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"^\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12 \n" +
+	"\flock_file_id\x18\x03 \x01(\fR\n" +
+	"lockFileId\x12%\n" +
+	"\x0elock_reference\x18\x04 \x01(\fR\rlockReference\"^\n" +
 	"\vChargeShare\x12\x1b\n" +
 	"\tcharge_id\x18\x01 \x01(\fR\bchargeId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x12\x14\n" +

@@ -252,7 +252,7 @@ func (x ChangeName_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeName_Kind.Descriptor instead.
 func (ChangeName_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type NameResult_Status int32
@@ -281,6 +281,8 @@ const (
 	NameResult_STATUS_CREDIT_CHANGED NameResult_Status = 520
 	// ChangeName.share may have been removed. The gateway may read its source again, and repeat the write with a new one.
 	NameResult_STATUS_SHARE_ABORTED NameResult_Status = 521
+	// The result's references are the owner of the charge's lock, and then its only share.
+	NameResult_STATUS_CHARGE_LOCKED NameResult_Status = 522
 	// The delete of the file's last name has aborted the object's reference. The gateway may repeat the write with a new one.
 	NameResult_STATUS_REFERENCE_ABORTED NameResult_Status = 700
 )
@@ -305,6 +307,7 @@ var (
 		501: "STATUS_QUOTA_EXCEEDED",
 		520: "STATUS_CREDIT_CHANGED",
 		521: "STATUS_SHARE_ABORTED",
+		522: "STATUS_CHARGE_LOCKED",
 		700: "STATUS_REFERENCE_ABORTED",
 	}
 	NameResult_Status_value = map[string]int32{
@@ -325,6 +328,7 @@ var (
 		"STATUS_QUOTA_EXCEEDED":     501,
 		"STATUS_CREDIT_CHANGED":     520,
 		"STATUS_SHARE_ABORTED":      521,
+		"STATUS_CHARGE_LOCKED":      522,
 		"STATUS_REFERENCE_ABORTED":  700,
 	}
 )
@@ -353,7 +357,7 @@ func (x NameResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NameResult_Status.Descriptor instead.
 func (NameResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{23, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // BucketRecord is a version of a bucket's state. Shard 0 orders the versions, and the other shards hold copies.
@@ -1190,6 +1194,7 @@ type NameCommand struct {
 	//	*NameCommand_FinishMove
 	//	*NameCommand_GrantCredit
 	//	*NameCommand_AddShare
+	//	*NameCommand_LockCharge
 	//	*NameCommand_ReleaseLostReferences
 	//	*NameCommand_AddDanglingReference
 	Command isNameCommand_Command `protobuf_oneof:"command"`
@@ -1390,6 +1395,15 @@ func (x *NameCommand) GetAddShare() *AddShare {
 	return nil
 }
 
+func (x *NameCommand) GetLockCharge() *LockCharge {
+	if x != nil {
+		if x, ok := x.Command.(*NameCommand_LockCharge); ok {
+			return x.LockCharge
+		}
+	}
+	return nil
+}
+
 func (x *NameCommand) GetReleaseLostReferences() *ReleaseLostReferences {
 	if x != nil {
 		if x, ok := x.Command.(*NameCommand_ReleaseLostReferences); ok {
@@ -1491,6 +1505,10 @@ type NameCommand_AddShare struct {
 	AddShare *AddShare `protobuf:"bytes,521,opt,name=add_share,json=addShare,proto3,oneof"`
 }
 
+type NameCommand_LockCharge struct {
+	LockCharge *LockCharge `protobuf:"bytes,522,opt,name=lock_charge,json=lockCharge,proto3,oneof"`
+}
+
 type NameCommand_ReleaseLostReferences struct {
 	ReleaseLostReferences *ReleaseLostReferences `protobuf:"bytes,760,opt,name=release_lost_references,json=releaseLostReferences,proto3,oneof"`
 }
@@ -1534,6 +1552,8 @@ func (*NameCommand_GrantCredit) isNameCommand_Command() {}
 
 func (*NameCommand_AddShare) isNameCommand_Command() {}
 
+func (*NameCommand_LockCharge) isNameCommand_Command() {}
+
 func (*NameCommand_ReleaseLostReferences) isNameCommand_Command() {}
 
 func (*NameCommand_AddDanglingReference) isNameCommand_Command() {}
@@ -1548,8 +1568,10 @@ type AddShare struct {
 	// version_reference as its share. If it has one of another charge, the command returns that with STATUS_CONDITION_FAILED.
 	Version          *VersionName `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	VersionReference []byte       `protobuf:"bytes,4,opt,name=version_reference,json=versionReference,proto3" json:"version_reference,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The operation ID of the charge's lock, if that change can no longer take effect, and the locked share was in use after that.
+	BrokenLock    []byte `protobuf:"bytes,5,opt,name=broken_lock,json=brokenLock,proto3" json:"broken_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddShare) Reset() {
@@ -1610,6 +1632,77 @@ func (x *AddShare) GetVersionReference() []byte {
 	return nil
 }
 
+func (x *AddShare) GetBrokenLock() []byte {
+	if x != nil {
+		return x.BrokenLock
+	}
+	return nil
+}
+
+// LockCharge precedes an overwrite that counts on ending a charge of this shard. It fails with STATUS_CONDITION_FAILED if the charge has
+// a share other than share. Afterwards AddShare and LockCharge fail with STATUS_CHARGE_LOCKED, unless they name the lock as broken.
+type LockCharge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share *ChargeShare           `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	// The file and the reference of the overwrite's object.
+	Owner *FileReference `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in AddShare.
+	BrokenLock    []byte `protobuf:"bytes,3,opt,name=broken_lock,json=brokenLock,proto3" json:"broken_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockCharge) Reset() {
+	*x = LockCharge{}
+	mi := &file_wire_names_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockCharge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockCharge) ProtoMessage() {}
+
+func (x *LockCharge) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_names_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockCharge.ProtoReflect.Descriptor instead.
+func (*LockCharge) Descriptor() ([]byte, []int) {
+	return file_wire_names_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockCharge) GetShare() *ChargeShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *LockCharge) GetOwner() *FileReference {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *LockCharge) GetBrokenLock() []byte {
+	if x != nil {
+		return x.BrokenLock
+	}
+	return nil
+}
+
 // BeginFileDelete decides the delete by hash of a file whose only references are retained versions. It fails with
 // STATUS_CONDITION_FAILED unless the file has this wire.FileVersion. Otherwise the file loses its hash reference, and defers
 // add_reference until it is uploaded again or the delete ends.
@@ -1630,7 +1723,7 @@ type BeginFileDelete struct {
 
 func (x *BeginFileDelete) Reset() {
 	*x = BeginFileDelete{}
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1735,7 @@ func (x *BeginFileDelete) String() string {
 func (*BeginFileDelete) ProtoMessage() {}
 
 func (x *BeginFileDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[11]
+	mi := &file_wire_names_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1748,7 @@ func (x *BeginFileDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFileDelete.ProtoReflect.Descriptor instead.
 func (*BeginFileDelete) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{11}
+	return file_wire_names_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginFileDelete) GetFileId() []byte {
@@ -1721,7 +1814,7 @@ type RecordClock struct {
 
 func (x *RecordClock) Reset() {
 	*x = RecordClock{}
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1826,7 @@ func (x *RecordClock) String() string {
 func (*RecordClock) ProtoMessage() {}
 
 func (x *RecordClock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[12]
+	mi := &file_wire_names_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1839,7 @@ func (x *RecordClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClock.ProtoReflect.Descriptor instead.
 func (*RecordClock) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{12}
+	return file_wire_names_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordClock) GetWallMs() int64 {
@@ -1780,7 +1873,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1885,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[13]
+	mi := &file_wire_names_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1898,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13}
+	return file_wire_names_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClockHistory) GetPeriods() []*ClockHistory_Period {
@@ -1826,7 +1919,7 @@ type SweepCutoffs struct {
 
 func (x *SweepCutoffs) Reset() {
 	*x = SweepCutoffs{}
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1931,7 @@ func (x *SweepCutoffs) String() string {
 func (*SweepCutoffs) ProtoMessage() {}
 
 func (x *SweepCutoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[14]
+	mi := &file_wire_names_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1944,7 @@ func (x *SweepCutoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCutoffs.ProtoReflect.Descriptor instead.
 func (*SweepCutoffs) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{14}
+	return file_wire_names_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SweepCutoffs) GetReferenceMs() int64 {
@@ -1882,7 +1975,7 @@ type SetBucket struct {
 
 func (x *SetBucket) Reset() {
 	*x = SetBucket{}
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1987,7 @@ func (x *SetBucket) String() string {
 func (*SetBucket) ProtoMessage() {}
 
 func (x *SetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[15]
+	mi := &file_wire_names_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2000,7 @@ func (x *SetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBucket.ProtoReflect.Descriptor instead.
 func (*SetBucket) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{15}
+	return file_wire_names_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetBucket) GetBucket() string {
@@ -1998,7 +2091,7 @@ type ChangeName struct {
 	UsesCredit  bool    `protobuf:"varint,521,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
 	// For a put: the result of AddShare. A new version takes it, and any other success releases it.
 	Share *ChargeShare `protobuf:"bytes,522,opt,name=share,proto3" json:"share,omitempty"`
-	// The reference of the current object's share, if the gateway has seen that its charge has no other.
+	// The reference of the current object's share, if this change has locked its charge.
 	LastShareReference []byte `protobuf:"bytes,523,opt,name=last_share_reference,json=lastShareReference,proto3" json:"last_share_reference,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -2006,7 +2099,7 @@ type ChangeName struct {
 
 func (x *ChangeName) Reset() {
 	*x = ChangeName{}
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2111,7 @@ func (x *ChangeName) String() string {
 func (*ChangeName) ProtoMessage() {}
 
 func (x *ChangeName) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[16]
+	mi := &file_wire_names_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2124,7 @@ func (x *ChangeName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeName.ProtoReflect.Descriptor instead.
 func (*ChangeName) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{16}
+	return file_wire_names_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeName) GetKind() ChangeName_Kind {
@@ -2270,7 +2363,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2375,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[17]
+	mi := &file_wire_names_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2388,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{17}
+	return file_wire_names_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaderTime) GetTermId() uint64 {
@@ -2331,7 +2424,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2436,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[18]
+	mi := &file_wire_names_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2449,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{18}
+	return file_wire_names_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeLog) GetSequence() uint64 {
@@ -2418,7 +2511,7 @@ type RecentChange struct {
 
 func (x *RecentChange) Reset() {
 	*x = RecentChange{}
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2523,7 @@ func (x *RecentChange) String() string {
 func (*RecentChange) ProtoMessage() {}
 
 func (x *RecentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[19]
+	mi := &file_wire_names_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2536,7 @@ func (x *RecentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChange.ProtoReflect.Descriptor instead.
 func (*RecentChange) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{19}
+	return file_wire_names_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecentChange) GetSequence() uint64 {
@@ -2491,7 +2584,7 @@ type NameCondition struct {
 
 func (x *NameCondition) Reset() {
 	*x = NameCondition{}
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2596,7 @@ func (x *NameCondition) String() string {
 func (*NameCondition) ProtoMessage() {}
 
 func (x *NameCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[20]
+	mi := &file_wire_names_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2609,7 @@ func (x *NameCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
 func (*NameCondition) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{20}
+	return file_wire_names_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NameCondition) GetIsAbsent() bool {
@@ -2561,7 +2654,7 @@ type AbortReferences struct {
 
 func (x *AbortReferences) Reset() {
 	*x = AbortReferences{}
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2666,7 @@ func (x *AbortReferences) String() string {
 func (*AbortReferences) ProtoMessage() {}
 
 func (x *AbortReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[21]
+	mi := &file_wire_names_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2679,7 @@ func (x *AbortReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortReferences.ProtoReflect.Descriptor instead.
 func (*AbortReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{21}
+	return file_wire_names_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AbortReferences) GetBeforeMs() int64 {
@@ -2617,14 +2710,16 @@ type SettleReferences struct {
 	// References to drop from NAME_TABLE_UNCONFIRMED.
 	Confirmed []*FileReference `protobuf:"bytes,2,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// References to drop from NAME_TABLE_RELEASED.
-	Forgotten     []*FileReference `protobuf:"bytes,3,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forgotten []*FileReference `protobuf:"bytes,3,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The result's references are then the oldest that remain on the files of removed, except those with a hash reference.
+	ListsRemaining bool `protobuf:"varint,700,opt,name=lists_remaining,json=listsRemaining,proto3" json:"lists_remaining,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SettleReferences) Reset() {
 	*x = SettleReferences{}
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2731,7 @@ func (x *SettleReferences) String() string {
 func (*SettleReferences) ProtoMessage() {}
 
 func (x *SettleReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[22]
+	mi := &file_wire_names_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2744,7 @@ func (x *SettleReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleReferences.ProtoReflect.Descriptor instead.
 func (*SettleReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{22}
+	return file_wire_names_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SettleReferences) GetRemoved() []*FileReference {
@@ -2671,6 +2766,13 @@ func (x *SettleReferences) GetForgotten() []*FileReference {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *SettleReferences) GetListsRemaining() bool {
+	if x != nil {
+		return x.ListsRemaining
+	}
+	return false
 }
 
 type NameResult struct {
@@ -2725,7 +2827,7 @@ type NameResult struct {
 
 func (x *NameResult) Reset() {
 	*x = NameResult{}
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2839,7 @@ func (x *NameResult) String() string {
 func (*NameResult) ProtoMessage() {}
 
 func (x *NameResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[23]
+	mi := &file_wire_names_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2852,7 @@ func (x *NameResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameResult.ProtoReflect.Descriptor instead.
 func (*NameResult) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{23}
+	return file_wire_names_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NameResult) GetStatus() NameResult_Status {
@@ -2925,7 +3027,7 @@ type FindRequestRequest struct {
 
 func (x *FindRequestRequest) Reset() {
 	*x = FindRequestRequest{}
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3039,7 @@ func (x *FindRequestRequest) String() string {
 func (*FindRequestRequest) ProtoMessage() {}
 
 func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[24]
+	mi := &file_wire_names_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3052,7 @@ func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{24}
+	return file_wire_names_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindRequestRequest) GetShard() uint32 {
@@ -2977,7 +3079,7 @@ type ApplyNameRequest struct {
 
 func (x *ApplyNameRequest) Reset() {
 	*x = ApplyNameRequest{}
-	mi := &file_wire_names_proto_msgTypes[25]
+	mi := &file_wire_names_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3091,7 @@ func (x *ApplyNameRequest) String() string {
 func (*ApplyNameRequest) ProtoMessage() {}
 
 func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[25]
+	mi := &file_wire_names_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3104,7 @@ func (x *ApplyNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyNameRequest.ProtoReflect.Descriptor instead.
 func (*ApplyNameRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{25}
+	return file_wire_names_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApplyNameRequest) GetShard() uint32 {
@@ -3034,7 +3136,7 @@ type GetNamesRequest struct {
 
 func (x *GetNamesRequest) Reset() {
 	*x = GetNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[26]
+	mi := &file_wire_names_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3148,7 @@ func (x *GetNamesRequest) String() string {
 func (*GetNamesRequest) ProtoMessage() {}
 
 func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[26]
+	mi := &file_wire_names_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3161,7 @@ func (x *GetNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesRequest.ProtoReflect.Descriptor instead.
 func (*GetNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{26}
+	return file_wire_names_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetNamesRequest) GetShard() uint32 {
@@ -3106,7 +3208,7 @@ type GetNamesResponse struct {
 
 func (x *GetNamesResponse) Reset() {
 	*x = GetNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[27]
+	mi := &file_wire_names_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3220,7 @@ func (x *GetNamesResponse) String() string {
 func (*GetNamesResponse) ProtoMessage() {}
 
 func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[27]
+	mi := &file_wire_names_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3233,7 @@ func (x *GetNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamesResponse.ProtoReflect.Descriptor instead.
 func (*GetNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{27}
+	return file_wire_names_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetNamesResponse) GetValues() [][]byte {
@@ -3183,7 +3285,7 @@ type ScanNamesRequest struct {
 
 func (x *ScanNamesRequest) Reset() {
 	*x = ScanNamesRequest{}
-	mi := &file_wire_names_proto_msgTypes[28]
+	mi := &file_wire_names_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3297,7 @@ func (x *ScanNamesRequest) String() string {
 func (*ScanNamesRequest) ProtoMessage() {}
 
 func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[28]
+	mi := &file_wire_names_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3310,7 @@ func (x *ScanNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesRequest.ProtoReflect.Descriptor instead.
 func (*ScanNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{28}
+	return file_wire_names_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanNamesRequest) GetShard() uint32 {
@@ -3273,7 +3375,7 @@ type ScanNamesResponse struct {
 
 func (x *ScanNamesResponse) Reset() {
 	*x = ScanNamesResponse{}
-	mi := &file_wire_names_proto_msgTypes[29]
+	mi := &file_wire_names_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3387,7 @@ func (x *ScanNamesResponse) String() string {
 func (*ScanNamesResponse) ProtoMessage() {}
 
 func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[29]
+	mi := &file_wire_names_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3400,7 @@ func (x *ScanNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanNamesResponse.ProtoReflect.Descriptor instead.
 func (*ScanNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{29}
+	return file_wire_names_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScanNamesResponse) GetKeys() [][]byte {
@@ -3341,7 +3443,7 @@ type NameCursor struct {
 
 func (x *NameCursor) Reset() {
 	*x = NameCursor{}
-	mi := &file_wire_names_proto_msgTypes[30]
+	mi := &file_wire_names_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3455,7 @@ func (x *NameCursor) String() string {
 func (*NameCursor) ProtoMessage() {}
 
 func (x *NameCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[30]
+	mi := &file_wire_names_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3468,7 @@ func (x *NameCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCursor.ProtoReflect.Descriptor instead.
 func (*NameCursor) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{30}
+	return file_wire_names_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NameCursor) GetSequenceId() uint64 {
@@ -3394,7 +3496,7 @@ type ReleaseLostReferences struct {
 
 func (x *ReleaseLostReferences) Reset() {
 	*x = ReleaseLostReferences{}
-	mi := &file_wire_names_proto_msgTypes[31]
+	mi := &file_wire_names_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3508,7 @@ func (x *ReleaseLostReferences) String() string {
 func (*ReleaseLostReferences) ProtoMessage() {}
 
 func (x *ReleaseLostReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[31]
+	mi := &file_wire_names_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3521,7 @@ func (x *ReleaseLostReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLostReferences.ProtoReflect.Descriptor instead.
 func (*ReleaseLostReferences) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{31}
+	return file_wire_names_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseLostReferences) GetFileId() []byte {
@@ -3447,7 +3549,7 @@ type ClockHistory_Period struct {
 
 func (x *ClockHistory_Period) Reset() {
 	*x = ClockHistory_Period{}
-	mi := &file_wire_names_proto_msgTypes[32]
+	mi := &file_wire_names_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3561,7 @@ func (x *ClockHistory_Period) String() string {
 func (*ClockHistory_Period) ProtoMessage() {}
 
 func (x *ClockHistory_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_names_proto_msgTypes[32]
+	mi := &file_wire_names_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3574,7 @@ func (x *ClockHistory_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory_Period.ProtoReflect.Descriptor instead.
 func (*ClockHistory_Period) Descriptor() ([]byte, []int) {
-	return file_wire_names_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_names_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ClockHistory_Period) GetStartClockMs() int64 {
@@ -3577,7 +3679,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xad\v\n" +
+	"\treference\x18\x02 \x01(\fR\treference\"\xec\v\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3598,16 +3700,26 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vfinish_move\x18\xf8\x03 \x01(\v2\x19.holdfast.wire.FinishMoveH\x00R\n" +
 	"finishMove\x12@\n" +
 	"\fgrant_credit\x18\x88\x04 \x01(\v2\x1a.holdfast.wire.GrantCreditH\x00R\vgrantCredit\x127\n" +
-	"\tadd_share\x18\x89\x04 \x01(\v2\x17.holdfast.wire.AddShareH\x00R\baddShare\x12_\n" +
+	"\tadd_share\x18\x89\x04 \x01(\v2\x17.holdfast.wire.AddShareH\x00R\baddShare\x12=\n" +
+	"\vlock_charge\x18\x8a\x04 \x01(\v2\x19.holdfast.wire.LockChargeH\x00R\n" +
+	"lockCharge\x12_\n" +
 	"\x17release_lost_references\x18\xf8\x05 \x01(\v2$.holdfast.wire.ReleaseLostReferencesH\x00R\x15releaseLostReferences\x12U\n" +
 	"\x16add_dangling_reference\x18\xf9\x05 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\x14addDanglingReference\x12)\n" +
 	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReferenceB\t\n" +
-	"\acommand\"\xa8\x01\n" +
+	"\acommand\"\xc9\x01\n" +
 	"\bAddShare\x12\x1b\n" +
 	"\tcharge_id\x18\x01 \x01(\fR\bchargeId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x124\n" +
 	"\aversion\x18\x03 \x01(\v2\x1a.holdfast.wire.VersionNameR\aversion\x12+\n" +
-	"\x11version_reference\x18\x04 \x01(\fR\x10versionReference\"\x8f\x02\n" +
+	"\x11version_reference\x18\x04 \x01(\fR\x10versionReference\x12\x1f\n" +
+	"\vbroken_lock\x18\x05 \x01(\fR\n" +
+	"brokenLock\"\x93\x01\n" +
+	"\n" +
+	"LockCharge\x120\n" +
+	"\x05share\x18\x01 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x122\n" +
+	"\x05owner\x18\x02 \x01(\v2\x1c.holdfast.wire.FileReferenceR\x05owner\x12\x1f\n" +
+	"\vbroken_lock\x18\x03 \x01(\fR\n" +
+	"brokenLock\"\x8f\x02\n" +
 	"\x0fBeginFileDelete\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x1e\n" +
@@ -3718,11 +3830,12 @@ const file_wire_names_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
 	"references\x12(\n" +
-	"\x0fincludes_recent\x18\xbc\x05 \x01(\bR\x0eincludesRecent\"\xc2\x01\n" +
+	"\x0fincludes_recent\x18\xbc\x05 \x01(\bR\x0eincludesRecent\"\xec\x01\n" +
 	"\x10SettleReferences\x126\n" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\"\x9c\f\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\x12(\n" +
+	"\x0flists_remaining\x18\xbc\x05 \x01(\bR\x0elistsRemaining\"\xb7\f\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3754,7 +3867,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\x12\x1e\n" +
 	"\n" +
 	"charge_ids\x18\x8b\x04 \x03(\fR\tchargeIds\x12S\n" +
-	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\xcf\x03\n" +
+	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\xea\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3773,7 +3886,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14STATUS_FILE_DELETING\x10\xf4\x03\x12\x1a\n" +
 	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03\x12\x1a\n" +
 	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04\x12\x19\n" +
-	"\x14STATUS_SHARE_ABORTED\x10\x89\x04\x12\x1d\n" +
+	"\x14STATUS_SHARE_ABORTED\x10\x89\x04\x12\x19\n" +
+	"\x14STATUS_CHARGE_LOCKED\x10\x8a\x04\x12\x1d\n" +
 	"\x18STATUS_REFERENCE_ABORTED\x10\xbc\x05B\x16\n" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"K\n" +
 	"\x12FindRequestRequest\x12\x14\n" +
@@ -3853,7 +3967,7 @@ func file_wire_names_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_names_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_wire_names_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_names_proto_goTypes = []any{
 	(NameTable)(0),                // 0: holdfast.wire.NameTable
 	(BucketRecord_State)(0),       // 1: holdfast.wire.BucketRecord.State
@@ -3870,42 +3984,43 @@ var file_wire_names_proto_goTypes = []any{
 	(*FileReference)(nil),         // 12: holdfast.wire.FileReference
 	(*NameCommand)(nil),           // 13: holdfast.wire.NameCommand
 	(*AddShare)(nil),              // 14: holdfast.wire.AddShare
-	(*BeginFileDelete)(nil),       // 15: holdfast.wire.BeginFileDelete
-	(*RecordClock)(nil),           // 16: holdfast.wire.RecordClock
-	(*ClockHistory)(nil),          // 17: holdfast.wire.ClockHistory
-	(*SweepCutoffs)(nil),          // 18: holdfast.wire.SweepCutoffs
-	(*SetBucket)(nil),             // 19: holdfast.wire.SetBucket
-	(*ChangeName)(nil),            // 20: holdfast.wire.ChangeName
-	(*LeaderTime)(nil),            // 21: holdfast.wire.LeaderTime
-	(*ChangeLog)(nil),             // 22: holdfast.wire.ChangeLog
-	(*RecentChange)(nil),          // 23: holdfast.wire.RecentChange
-	(*NameCondition)(nil),         // 24: holdfast.wire.NameCondition
-	(*AbortReferences)(nil),       // 25: holdfast.wire.AbortReferences
-	(*SettleReferences)(nil),      // 26: holdfast.wire.SettleReferences
-	(*NameResult)(nil),            // 27: holdfast.wire.NameResult
-	(*FindRequestRequest)(nil),    // 28: holdfast.wire.FindRequestRequest
-	(*ApplyNameRequest)(nil),      // 29: holdfast.wire.ApplyNameRequest
-	(*GetNamesRequest)(nil),       // 30: holdfast.wire.GetNamesRequest
-	(*GetNamesResponse)(nil),      // 31: holdfast.wire.GetNamesResponse
-	(*ScanNamesRequest)(nil),      // 32: holdfast.wire.ScanNamesRequest
-	(*ScanNamesResponse)(nil),     // 33: holdfast.wire.ScanNamesResponse
-	(*NameCursor)(nil),            // 34: holdfast.wire.NameCursor
-	(*ReleaseLostReferences)(nil), // 35: holdfast.wire.ReleaseLostReferences
-	(*ClockHistory_Period)(nil),   // 36: holdfast.wire.ClockHistory.Period
-	(*VersionRetention)(nil),      // 37: holdfast.wire.VersionRetention
-	(*ChargeShare)(nil),           // 38: holdfast.wire.ChargeShare
-	(*PurgeVersions)(nil),         // 39: holdfast.wire.PurgeVersions
-	(*ExpireVersions)(nil),        // 40: holdfast.wire.ExpireVersions
-	(*ExtendNameIndex)(nil),       // 41: holdfast.wire.ExtendNameIndex
-	(*SetTakedown)(nil),           // 42: holdfast.wire.SetTakedown
-	(*RemoveBlockedNames)(nil),    // 43: holdfast.wire.RemoveBlockedNames
-	(*ConsumeVersion)(nil),        // 44: holdfast.wire.ConsumeVersion
-	(*FinishMove)(nil),            // 45: holdfast.wire.FinishMove
-	(*GrantCredit)(nil),           // 46: holdfast.wire.GrantCredit
-	(*VersionName)(nil),           // 47: holdfast.wire.VersionName
-	(*RestoredVersion)(nil),       // 48: holdfast.wire.RestoredVersion
-	(*PendingMove)(nil),           // 49: holdfast.wire.PendingMove
-	(*FileGeneration)(nil),        // 50: holdfast.wire.FileGeneration
+	(*LockCharge)(nil),            // 15: holdfast.wire.LockCharge
+	(*BeginFileDelete)(nil),       // 16: holdfast.wire.BeginFileDelete
+	(*RecordClock)(nil),           // 17: holdfast.wire.RecordClock
+	(*ClockHistory)(nil),          // 18: holdfast.wire.ClockHistory
+	(*SweepCutoffs)(nil),          // 19: holdfast.wire.SweepCutoffs
+	(*SetBucket)(nil),             // 20: holdfast.wire.SetBucket
+	(*ChangeName)(nil),            // 21: holdfast.wire.ChangeName
+	(*LeaderTime)(nil),            // 22: holdfast.wire.LeaderTime
+	(*ChangeLog)(nil),             // 23: holdfast.wire.ChangeLog
+	(*RecentChange)(nil),          // 24: holdfast.wire.RecentChange
+	(*NameCondition)(nil),         // 25: holdfast.wire.NameCondition
+	(*AbortReferences)(nil),       // 26: holdfast.wire.AbortReferences
+	(*SettleReferences)(nil),      // 27: holdfast.wire.SettleReferences
+	(*NameResult)(nil),            // 28: holdfast.wire.NameResult
+	(*FindRequestRequest)(nil),    // 29: holdfast.wire.FindRequestRequest
+	(*ApplyNameRequest)(nil),      // 30: holdfast.wire.ApplyNameRequest
+	(*GetNamesRequest)(nil),       // 31: holdfast.wire.GetNamesRequest
+	(*GetNamesResponse)(nil),      // 32: holdfast.wire.GetNamesResponse
+	(*ScanNamesRequest)(nil),      // 33: holdfast.wire.ScanNamesRequest
+	(*ScanNamesResponse)(nil),     // 34: holdfast.wire.ScanNamesResponse
+	(*NameCursor)(nil),            // 35: holdfast.wire.NameCursor
+	(*ReleaseLostReferences)(nil), // 36: holdfast.wire.ReleaseLostReferences
+	(*ClockHistory_Period)(nil),   // 37: holdfast.wire.ClockHistory.Period
+	(*VersionRetention)(nil),      // 38: holdfast.wire.VersionRetention
+	(*ChargeShare)(nil),           // 39: holdfast.wire.ChargeShare
+	(*PurgeVersions)(nil),         // 40: holdfast.wire.PurgeVersions
+	(*ExpireVersions)(nil),        // 41: holdfast.wire.ExpireVersions
+	(*ExtendNameIndex)(nil),       // 42: holdfast.wire.ExtendNameIndex
+	(*SetTakedown)(nil),           // 43: holdfast.wire.SetTakedown
+	(*RemoveBlockedNames)(nil),    // 44: holdfast.wire.RemoveBlockedNames
+	(*ConsumeVersion)(nil),        // 45: holdfast.wire.ConsumeVersion
+	(*FinishMove)(nil),            // 46: holdfast.wire.FinishMove
+	(*GrantCredit)(nil),           // 47: holdfast.wire.GrantCredit
+	(*VersionName)(nil),           // 48: holdfast.wire.VersionName
+	(*RestoredVersion)(nil),       // 49: holdfast.wire.RestoredVersion
+	(*PendingMove)(nil),           // 50: holdfast.wire.PendingMove
+	(*FileGeneration)(nil),        // 51: holdfast.wire.FileGeneration
 }
 var file_wire_names_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.BucketRecord.state:type_name -> holdfast.wire.BucketRecord.State
@@ -3914,64 +4029,67 @@ var file_wire_names_proto_depIdxs = []int32{
 	7,  // 3: holdfast.wire.BucketSettings.tags:type_name -> holdfast.wire.Tag
 	9,  // 4: holdfast.wire.ObjectRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 5: holdfast.wire.ObjectRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
-	37, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
-	38, // 7: holdfast.wire.ObjectRecord.share:type_name -> holdfast.wire.ChargeShare
+	38, // 6: holdfast.wire.ObjectRecord.retention:type_name -> holdfast.wire.VersionRetention
+	39, // 7: holdfast.wire.ObjectRecord.share:type_name -> holdfast.wire.ChargeShare
 	7,  // 8: holdfast.wire.ObjectRecord.tags:type_name -> holdfast.wire.Tag
 	9,  // 9: holdfast.wire.MultipartRecord.headers:type_name -> holdfast.wire.ObjectHeader
 	10, // 10: holdfast.wire.MultipartRecord.checksum:type_name -> holdfast.wire.ObjectChecksum
 	7,  // 11: holdfast.wire.MultipartRecord.tags:type_name -> holdfast.wire.Tag
-	19, // 12: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
-	20, // 13: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
+	20, // 12: holdfast.wire.NameCommand.set_bucket:type_name -> holdfast.wire.SetBucket
+	21, // 13: holdfast.wire.NameCommand.change_name:type_name -> holdfast.wire.ChangeName
 	12, // 14: holdfast.wire.NameCommand.add_reference:type_name -> holdfast.wire.FileReference
-	25, // 15: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
-	26, // 16: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
+	26, // 15: holdfast.wire.NameCommand.abort_references:type_name -> holdfast.wire.AbortReferences
+	27, // 16: holdfast.wire.NameCommand.settle_references:type_name -> holdfast.wire.SettleReferences
 	12, // 17: holdfast.wire.NameCommand.cancel_change:type_name -> holdfast.wire.FileReference
-	39, // 18: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
-	40, // 19: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
-	41, // 20: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
-	42, // 21: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
-	43, // 22: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
-	15, // 23: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
-	44, // 24: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
-	16, // 25: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
-	45, // 26: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
-	46, // 27: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
+	40, // 18: holdfast.wire.NameCommand.purge_versions:type_name -> holdfast.wire.PurgeVersions
+	41, // 19: holdfast.wire.NameCommand.expire_versions:type_name -> holdfast.wire.ExpireVersions
+	42, // 20: holdfast.wire.NameCommand.extend_name_index:type_name -> holdfast.wire.ExtendNameIndex
+	43, // 21: holdfast.wire.NameCommand.set_takedown:type_name -> holdfast.wire.SetTakedown
+	44, // 22: holdfast.wire.NameCommand.remove_blocked_names:type_name -> holdfast.wire.RemoveBlockedNames
+	16, // 23: holdfast.wire.NameCommand.begin_file_delete:type_name -> holdfast.wire.BeginFileDelete
+	45, // 24: holdfast.wire.NameCommand.consume_version:type_name -> holdfast.wire.ConsumeVersion
+	17, // 25: holdfast.wire.NameCommand.record_clock:type_name -> holdfast.wire.RecordClock
+	46, // 26: holdfast.wire.NameCommand.finish_move:type_name -> holdfast.wire.FinishMove
+	47, // 27: holdfast.wire.NameCommand.grant_credit:type_name -> holdfast.wire.GrantCredit
 	14, // 28: holdfast.wire.NameCommand.add_share:type_name -> holdfast.wire.AddShare
-	35, // 29: holdfast.wire.NameCommand.release_lost_references:type_name -> holdfast.wire.ReleaseLostReferences
-	12, // 30: holdfast.wire.NameCommand.add_dangling_reference:type_name -> holdfast.wire.FileReference
-	47, // 31: holdfast.wire.AddShare.version:type_name -> holdfast.wire.VersionName
-	21, // 32: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
-	36, // 33: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
-	4,  // 34: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
-	21, // 35: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
-	2,  // 36: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
-	8,  // 37: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
-	11, // 38: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
-	24, // 39: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
-	21, // 40: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
-	48, // 41: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
-	49, // 42: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
-	38, // 43: holdfast.wire.ChangeName.share:type_name -> holdfast.wire.ChargeShare
-	12, // 44: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 45: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 46: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 47: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 48: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 49: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 50: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 51: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	18, // 52: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
-	38, // 53: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
-	12, // 54: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
-	50, // 55: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
-	13, // 56: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	34, // 57: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	21, // 58: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	15, // 29: holdfast.wire.NameCommand.lock_charge:type_name -> holdfast.wire.LockCharge
+	36, // 30: holdfast.wire.NameCommand.release_lost_references:type_name -> holdfast.wire.ReleaseLostReferences
+	12, // 31: holdfast.wire.NameCommand.add_dangling_reference:type_name -> holdfast.wire.FileReference
+	48, // 32: holdfast.wire.AddShare.version:type_name -> holdfast.wire.VersionName
+	39, // 33: holdfast.wire.LockCharge.share:type_name -> holdfast.wire.ChargeShare
+	12, // 34: holdfast.wire.LockCharge.owner:type_name -> holdfast.wire.FileReference
+	22, // 35: holdfast.wire.BeginFileDelete.deadline:type_name -> holdfast.wire.LeaderTime
+	37, // 36: holdfast.wire.ClockHistory.periods:type_name -> holdfast.wire.ClockHistory.Period
+	4,  // 37: holdfast.wire.SetBucket.record:type_name -> holdfast.wire.BucketRecord
+	22, // 38: holdfast.wire.SetBucket.deadline:type_name -> holdfast.wire.LeaderTime
+	2,  // 39: holdfast.wire.ChangeName.kind:type_name -> holdfast.wire.ChangeName.Kind
+	8,  // 40: holdfast.wire.ChangeName.object:type_name -> holdfast.wire.ObjectRecord
+	11, // 41: holdfast.wire.ChangeName.upload:type_name -> holdfast.wire.MultipartRecord
+	25, // 42: holdfast.wire.ChangeName.condition:type_name -> holdfast.wire.NameCondition
+	22, // 43: holdfast.wire.ChangeName.deadline:type_name -> holdfast.wire.LeaderTime
+	49, // 44: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
+	50, // 45: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
+	39, // 46: holdfast.wire.ChangeName.share:type_name -> holdfast.wire.ChargeShare
+	12, // 47: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 48: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 49: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 50: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 51: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 52: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 53: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 54: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	19, // 55: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	39, // 56: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
+	12, // 57: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
+	51, // 58: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
+	13, // 59: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	35, // 60: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	22, // 61: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }
@@ -4001,18 +4119,19 @@ func file_wire_names_proto_init() {
 		(*NameCommand_FinishMove)(nil),
 		(*NameCommand_GrantCredit)(nil),
 		(*NameCommand_AddShare)(nil),
+		(*NameCommand_LockCharge)(nil),
 		(*NameCommand_ReleaseLostReferences)(nil),
 		(*NameCommand_AddDanglingReference)(nil),
 	}
-	file_wire_names_proto_msgTypes[16].OneofWrappers = []any{}
-	file_wire_names_proto_msgTypes[23].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[17].OneofWrappers = []any{}
+	file_wire_names_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_names_proto_rawDesc), len(file_wire_names_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
