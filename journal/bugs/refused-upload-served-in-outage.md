@@ -31,3 +31,12 @@ The fix withholds, because a wrong answer is worse than a 503. That takes all of
 A peer of an earlier release has no marks, and one that restarts loses them (`TestRefusedUploadIsNotServedAfterItsHolderRestarts`). Both answer as before the fix.
 
 **Left to try.** A copy's record has three unused bytes, which could hold the mark. The announcement must then be synced too, or a power loss would hide acknowledged files. That is a second record and a second sync on a volunteer's disk before each acknowledgement.
+
+## Uploads by name
+
+A model tester killed the coordinator during 24 uploads by name. All got 503, 8 or 9 were served by hash in the outage, and 4 or 5 of those answered 404 after it. `tools/known-issues/refused_named_upload_is_served.py` repeats that.
+
+These files were committed: a write commits its file, then its name in another shard, and deletes the file if it cannot commit the name. The peers' answer is thus the catalog's, which also serves the hash between the two commits.
+
+No fix was built. An announcement after the name's commit would not suffice, because the leader's inventory and the location indexes pass on every committed file. They would have to withhold a file until its shard has learned of a name.
+That is a third commit before each acknowledgement. Keeping the file instead would leave content without a name after every failed upload, outside any quota.

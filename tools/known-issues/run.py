@@ -26,6 +26,7 @@ SETUP_FAILURE_EXIT_CODE = 2
 # The symptom is a regular expression for the script's output. The slowest scripts come first.
 SYMPTOM_AND_PREREQUISITE_BY_SCRIPT = {
     "restarted_gateways_serve_nothing": (r"served: False", "true"),
+    "refused_named_upload_is_served": (r"and [1-9][0-9]* of those 404 afterwards", "true"),
 }
 
 

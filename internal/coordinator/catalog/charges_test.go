@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -103,4 +105,36 @@ func TestLockedChargeGetsNoShareUntilItsLockIsBroken(t *testing.T) {
 	requireStatus(newAddition(later), wire.NameResult_STATUS_OK)
 	requireStatus(newAddition(nil), wire.NameResult_STATUS_OK)
 	shard.requireCountedBytes(7)
+}
+
+// putSharedObject gives the key "moved" the content of openShardWithCharge.
+func (s *fencedShard) putSharedObject(share *wire.ChargeShare) {
+	s.changeAt(110, 7, func(change *wire.ChangeName) { change.Key, change.Share = "moved", share })
+}
+
+// The backup of the charge's shard can be from before the move, and that of the destination's from after it.
+func TestRestoreCountsObjectWhoseChargeIsLost(t *testing.T) {
+	_, share := openShardWithCharge(t)
+	shard := openVersion5Shard(t)
+	for !shard.extendNameIndex() {
+	}
+	shard.putSharedObject(share)
+	shard.requireCountedBytes(0)
+	shard.restore(time.UnixMilli(150))
+	shard.requireCountedBytes(7)
+}
+
+func TestRestoreCountsBothNamesOfMoveOnce(t *testing.T) {
+	shard, share := openShardWithCharge(t)
+	shard.putSharedObject(share)
+	shard.requireCountedBytes(7)
+	shard.restore(time.UnixMilli(150))
+	var symptom error
+	usage := &wire.BucketUsage{}
+	if shard.readInto(makeUsageKey("bucket"), usage); usage.SumBytes() == 14 {
+		symptom = errors.New("two names of one moved object of 7 bytes count 14 bytes")
+	} else {
+		shard.requireCountedBytes(7)
+	}
+	testutil.ExpectFailure(t, "after a restore, both names of an undone or interrupted move count toward the quota", symptom)
 }
