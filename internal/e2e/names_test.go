@@ -233,7 +233,12 @@ func TestNamesSweepFencesStalledGatewayAndExpiresUploads(t *testing.T) {
 	mustSucceed(c.applyName(wire.GetFileShard(fileID, c.Options.Settings.ShardCount), &wire.NameCommand{
 		Command: &wire.NameCommand_AddReference{AddReference: &wire.FileReference{FileId: fileID[:], Reference: object.Reference}},
 	}))(t)
-	c.putObject("source", "text/plain", []byte("kept")) // A delete would abort the reference before the sweep.
+	// Another gateway deletes the source, and is killed before it aborts that reference.
+	sourceShard := c.computeNameShard("source")
+	deleted := mustSucceed(c.applyName(sourceShard, &wire.NameCommand{Command: &wire.NameCommand_ChangeName{ChangeName: &wire.ChangeName{
+		Kind: wire.ChangeName_KIND_DELETE, OperationId: wire.NewReference(sourceShard, time.Now()), Bucket: *s3Bucket, Key: "source", RetentionMs: new(int64),
+	}}}))(t)
+	expectS3Value(t, "references that the delete released", len(deleted.References), 1)
 	c.Require(store.Sweep(ctx, time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)))
 	c.waitForFileCount(3)
 	c.Require(store.Sweep(ctx, time.Now(), time.Now()))
