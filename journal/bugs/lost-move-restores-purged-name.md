@@ -20,3 +20,4 @@ have such a tombstone, and no online peer has a copy. A generation from before a
 **Cost.** About 15 bytes in a move's commands and history record, and no further call. Three peers that forge tombstones, while every honest holder is offline, can have such a name removed. Its content stays, and its SHA-256 is logged.
 
 **What remains.** The name answers 503 until that run of `recover`. It has no evidence, and stays as a dangling name, if the move's copy was answered as a repetition, or after a second accepted loss, which includes the rerun of a partly committed one.
+`TestLostMoveOfPurgedContentRestoresNoNameBeforeRecover` and `TestRecoverRemovesFormerNameOfPurgedContentAfterSecondLoss` are expected failures. No test has the repetition.

@@ -25,4 +25,4 @@ Pinning every later upload would end purges.
 
 **Cost.** After a loss, a delete by hash needs every shard and three more calls to each, and a new file's commit one more seek.
 
-**What remains.** If a dangling name's content is uploaded under another name and purged before the first `recover`, the name dangles again. Copies from the lost time are not affected, and `recover` still records them.
+**What remains.** If a dangling name's content is uploaded under another name and purged before the first `recover`, the name dangles again: `TestUploadBeforeRecoverGivesDanglingNameItsReference` is an expected failure. Copies from the lost time are not affected, and `recover` still records them.

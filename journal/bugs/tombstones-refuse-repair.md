@@ -12,7 +12,7 @@ The old generation ends only at the acknowledgement, and only one from before th
 **Rejected, by argument.** An order that lifts a tombstone needs a new kind of record in the packs, which released peers lack. If it were delayed past a second delete, it would also lift that one.
 A leader could start the upload by itself, but after a loss it also learns of forgotten files only from `recover`.
 
-**Tests.** `TestRecoverRestoresCopiesOnOnlyPeersThatHaveTombstones` in `internal/e2e/recovery` fails without the fix. It replaces the simulation's expected failure, which cannot run `recover`.
+**Tests.** `TestRecoverRestoresCopiesOnOnlyPeersThatHaveTombstones` in `internal/e2e/recovery` fails without the fix. The simulation's `TestRepairRestoresCopiesOnOnlyPeersThatHaveTombstones` runs no `recover`, and stays an expected failure.
 `TestFileThatAllOtherPeersRefuseGetsReplacement` covers the leader's part in that simulation, with an abandoned replacement.
 
 **Cost.** In a cluster with fewer than `floor` online peers beyond a volume's holders, each `recover` lists that volume. Larger clusters list none.

@@ -1,12 +1,14 @@
 package shardleader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -135,4 +137,18 @@ func TestFileThatAllOtherPeersRefuseGetsReplacement(t *testing.T) {
 		s.require(s.commitFile(file))
 		s.requireReadable(3, file)
 	})
+}
+
+func TestRepairRestoresCopiesOnOnlyPeersThatHaveTombstones(t *testing.T) {
+	var symptom error
+	runSimulation(t, layout{peerCount: 3, groupCount: 3, target: 3, spare: 1}, func(s *simulation) {
+		file := s.uploadFiles(2, smallFileSize)[0]
+		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).removeFile(0, file.generation, "") }, 2, 3)
+		s.acceptLoss(s.saveShard())
+		time.Sleep(2 * policyDay)
+		if s.requireReadable(1, file); len(s.listReadableCopies(file)) < 3 {
+			symptom = fmt.Errorf("after two days the file is on peers %v; expected all 3", s.listReadableCopies(file))
+		}
+	})
+	testutil.ExpectFailure(t, "peers that removed a file in the lost time refuse a new copy of it until recover runs", symptom)
 }

@@ -216,36 +216,39 @@ func (c testCluster) requireCrash(ctx context.Context, commandErr error) {
 }
 
 func TestCrashAtEachStepOfRecoverLosesNothing(t *testing.T) {
-	runForCrashTargets(t, func(t *testing.T, selectNodes func(testCluster) []string) {
-		c := startCluster(t, useThreeOfEachServer)
-		contents, backupPath := c.putObjects(namedContents{}, 2), c.TakeBackup()
-		files := []clustertest.File{c.makeFile(0), c.makeFile(1)}
-		for _, file := range files {
-			c.uploadToAll(file.Content)
+	runForCrashTargets(t, testCrashesOfRecover)
+	t.Run("every coordinator", func(t *testing.T) { testCrashesOfRecover(t, func(c testCluster) []string { return c.coordinators }) })
+}
+
+func testCrashesOfRecover(t *testing.T, selectNodes func(testCluster) []string) {
+	c := startCluster(t, useThreeOfEachServer)
+	contents, backupPath := c.putObjects(namedContents{}, 2), c.TakeBackup()
+	files := []clustertest.File{c.makeFile(0), c.makeFile(1)}
+	for _, file := range files {
+		c.uploadToAll(file.Content)
+	}
+	c.loseServers(backupPath)
+	// Once every file is recorded, a run reports the first after it has finished shard 0.
+	const lastStep = "no line, but the end of the first shard"
+	for _, step := range []string{"peers listed", "no line, but the first recovered file", lastStep} {
+		if step == lastStep {
+			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover")
 		}
-		c.loseServers(backupPath)
-		// Once every file is recorded, a run reports the first after it has finished shard 0.
-		const lastStep = "no line, but the end of the first shard"
-		for _, step := range []string{"peers listed", "no line, but the first recovered file", lastStep} {
-			if step == lastStep {
-				c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover")
-			}
-			ctx, crash := c.crashWithCommand(selectNodes(c))
-			options := operator.RecoveryOptions{MinCopies: 1, ForgetsLostFiles: true, Finishes: true, OnFile: func(operator.RecoveredFile) error {
-				crash()
-				return nil
-			}}
-			_, err := c.openCrashingSession(step, crash).Recover(ctx, options)
-			c.requireCrash(ctx, err)
-			c.startPeers()
-		}
-		listPath := filepath.Join(t.TempDir(), "recovered.txt")
-		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--forget-lost", "--finish", "--file-list", listPath)
-		c.requireListed(listPath, files...)
-		c.requireFiles(files...)
-		c.requireObjects(contents)
-		c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(absentFile), nil)
-	})
+		ctx, crash := c.crashWithCommand(selectNodes(c))
+		options := operator.RecoveryOptions{MinCopies: 1, ForgetsLostFiles: true, Finishes: true, OnFile: func(operator.RecoveredFile) error {
+			crash()
+			return nil
+		}}
+		_, err := c.openCrashingSession(step, crash).Recover(ctx, options)
+		c.requireCrash(ctx, err)
+		c.startPeers()
+	}
+	listPath := filepath.Join(t.TempDir(), "recovered.txt")
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--forget-lost", "--finish", "--file-list", listPath)
+	c.requireListed(listPath, files...)
+	c.requireFiles(files...)
+	c.requireObjects(contents)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(absentFile), nil)
 }
 
 // The command repeats one request until the groups serve, so its only step is the wait.

@@ -20,7 +20,6 @@ func TestDisconnectDelayCoversRoundTripOfRecentRequest(t *testing.T) {
 	}
 }
 
-// A shard refuses a silence that began before its records, so an unbounded one would fail every upload that takes hours.
 func TestPassedProbeEndsSilence(t *testing.T) {
 	state := socketState{idleTime: time.Minute}
 	if duration, err := state.computeProbeDuration(time.Second); err != nil || duration != maxProbeTime {
@@ -31,6 +30,7 @@ func TestPassedProbeEndsSilence(t *testing.T) {
 	}
 }
 
+// A shard refuses a silence that began before its records, so an unbounded one would fail every upload that takes hours.
 func TestSilenceOfLongUploadIsUnderOneHour(t *testing.T) {
 	if duration := (socketState{idleTime: 3 * time.Hour}).computeSilence(); duration <= unresponsiveTimeout || duration >= time.Hour {
 		t.Errorf("the silence is %v; expected between %v and an hour", duration, unresponsiveTimeout)

@@ -303,7 +303,10 @@ func (v *verifier) mayRepeatUnreportedCopy(f *fileHistory, s *span, put interval
 		return false
 	}
 	reportDeadline := max(put.end, previous.from) + copyReportTime
-	return v.hasMatchingFault(anyOutage, previous.until-v.recoveryTime, reportDeadline, func(fault *Fault) bool { return fault.affectsAny(v.isServer) })
+	return v.hasMatchingFault(anyOutage, previous.until-v.recoveryTime, reportDeadline, func(fault *Fault) bool {
+		// A server that was down before the upload began has lost no report of it.
+		return fault.affectsAny(v.isServer) && max(fault.Start, fault.Injected) >= put.start-copyReportTime
+	})
 }
 
 // mayBeReindexed reports whether a copy can be one that bit rot hid, until its peer rewrote the index from memory.

@@ -550,14 +550,18 @@ func TestRules(t *testing.T) {
 		"UnreportedCopyIsDeliveredAgain": {"", func(s *script) { replaceWipedCopy(s, 10.135, 13.5, "p3") }},
 		"UnreportedCopyGoesToOtherPeer":  {RuleRepairStorm, func(s *script) { replaceWipedCopy(s, 10.135, 13.5, "p4") }},
 		"ReportedCopyIsDeliveredAgain":   {RuleRepairStorm, func(s *script) { replaceWipedCopy(s, 11.5, 13.5, "p3") }},
-		"CopyIsWipedAfterRecovery":       {RuleFloor, func(s *script) { replaceWipedCopy(s, 10.135, 25, "p3") }},
-		"KeyIsListed":                    {"", func(s *script) { listKey(s, "value") }},
-		"KeyIsNotListed":                 {RuleNameOrder, func(s *script) { listKey(s, "") }},
-		"ChangeIsNotFound":               {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
-		"PhantomCopy":                    {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
-		"DeletedCopyStays":               {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
-		"CatalogStaysDown":               {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
-		"Crash":                          {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
+		"CopyIsWipedAfterEarlyOutage": {RuleRepairStorm, func(s *script) {
+			replaceWipedCopy(s, 2, 13.5, "p3")
+			s.Faults[0].Nodes = []string{"c0"}
+		}},
+		"CopyIsWipedAfterRecovery": {RuleFloor, func(s *script) { replaceWipedCopy(s, 10.135, 25, "p3") }},
+		"KeyIsListed":              {"", func(s *script) { listKey(s, "value") }},
+		"KeyIsNotListed":           {RuleNameOrder, func(s *script) { listKey(s, "") }},
+		"ChangeIsNotFound":         {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
+		"PhantomCopy":              {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
+		"DeletedCopyStays":         {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
+		"CatalogStaysDown":         {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
+		"Crash":                    {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()

@@ -1,0 +1,61 @@
+//go:build unix
+
+package recovery
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+)
+
+// checkNameIsAbsent returns an error if a listing has key. Unlike a read, a listing does not depend on the name's file.
+func (c testCluster) checkNameIsAbsent(key string) error {
+	c.T.Helper()
+	if strings.Contains(string(c.RequireStatus(http.StatusOK, http.MethodGet, bucketPath, nil).Body), strconv.Quote(key)) {
+		return fmt.Errorf("the bucket lists %q, whose content was purged", key)
+	}
+	return nil
+}
+
+func TestLostMoveOfPurgedContentRestoresNoNameBeforeRecover(t *testing.T) {
+	c, source, _ := loseMove(t, 0, func(c testCluster, _, destination string) { c.purgeObject(destination) })
+	testutil.ExpectFailure(t, "an accepted loss restores the former name of purged content", c.checkNameIsAbsent(source))
+}
+
+func TestRecoverRemovesFormerNameOfPurgedContentAfterSecondLoss(t *testing.T) {
+	c, source, _ := loseMove(t, 0, func(c testCluster, _, destination string) { c.purgeObject(destination) })
+	c.loseLogStores()
+	c.AcceptLoss()
+	c.startPeers()
+	// The exit code becomes ExitSuccess once no name dangles.
+	c.waitForExitCode(cliutil.ExitDegraded, "recover", "--forget-lost", "--finish")
+	testutil.ExpectFailure(t, "after a second accepted loss, recover keeps the former name of purged content", c.checkNameIsAbsent(source))
+}
+
+// This is TestUploadGivesDanglingNameItsReference without its run of recover.
+func TestUploadBeforeRecoverGivesDanglingNameItsReference(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	file, path := c.makeFile(0), getObjectPath(c.makeKey("kept", 1))
+	c.RequireStatus(http.StatusOK, http.MethodPut, path, file.Content)
+	c.loseChangesOfShard(func() {
+		c.RequireStatus(http.StatusNoContent, http.MethodDelete, path, nil)
+		c.WaitForDiskCopies(file, 0)
+	})
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("other"), file.Content)
+	c.requireContent(path, file.Content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("other")+"?purge=true", nil)
+	c.sweepReferences()
+
+	response, symptom := c.SendRequest(0, http.MethodGet, path, nil)
+	if c.Require(symptom); response.StatusCode != http.StatusOK {
+		symptom = fmt.Errorf("the name has status %d after the purge of another; expected 200", response.StatusCode)
+	}
+	testutil.ExpectIntermittentFailure(t, "before recover, the purge of one name deletes the content of another", symptom)
+}
