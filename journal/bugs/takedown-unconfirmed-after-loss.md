@@ -13,4 +13,4 @@ A resumed takedown deletes only the recorded generation, which precedes it. The 
 
 **Cost.** After a loss, each complete takedown costs one read of every shard, and one command.
 
-**What remains.** A takedown that shard 0 has lost is not listed, and must be repeated like any change of the lost time. Shard 0 resumes nothing if its history is from before catalog version 5.
+**What remained** is in [the next bug](inherited-takedown.md), whose rule replaces these two cases.

@@ -127,6 +127,9 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	}
 	defer r.view.Close()
 	peerIDs, err := s.waitForPeers(ctx, r.view, s.timeout, s.client.GetDirectory)
+	if err == nil {
+		err = r.restoreTakedowns(ctx)
+	}
 	if err == nil && options.ForgetsLostFiles {
 		err = r.forgetLostFiles(ctx)
 	}

@@ -47,7 +47,7 @@ func (x deadCopyIndex) putVolume(id uint64, volume *Volume) {
 const deadCopyBytesPerEntry = 128
 
 // ListDeadCopies returns a page of at most limit entries: the tombstones of the requested recent deletes, then the volumes with dead generations whose
-// removal a holder has not confirmed, and then the bounds of deletes by hash. A cursor is a key of one of those tables.
+// removal a holder has not confirmed, the bounds of deletes by hash, and then those of takedowns. A cursor is a key of one of those tables.
 func (s *Shard) ListDeadCopies(reader pebble.Reader, request *wire.ListDeadCopiesRequest, limit int) (*wire.ListDeadCopiesResponse, error) {
 	cursor, deleteCount := request.Cursor, s.GetMeta().DeleteCount
 	if recentCount := min(request.RecentDeleteCount, deleteCount, deleteLogLength); len(cursor) == 0 && recentCount > 0 {
@@ -64,10 +64,16 @@ func (s *Shard) ListDeadCopies(reader pebble.Reader, request *wire.ListDeadCopie
 			return page, nil
 		}
 		cursor = makeKey(prefixHashDelete)
+	case cursor[0] == byte(wire.NameTable_NAME_TABLE_TAKEDOWNS):
+		return page, s.listBlockTombstones(reader, cursor, limit, page)
 	case cursor[0] != prefixHashDelete:
 		return nil, link.Errorf(link.CodeInvalid, "cursor is %x; expected a next_cursor", cursor)
 	}
-	return page, s.listDeleteBounds(reader, cursor, limit-len(page.VolumeIds), page)
+	limit -= len(page.VolumeIds)
+	if err := s.listDeleteBounds(reader, cursor, limit, page); err != nil || page.NextCursor != nil {
+		return page, err
+	}
+	return page, s.listBlockTombstones(reader, makeTakedownKey(nil), limit-len(page.Tombstones), page)
 }
 
 func (s *Shard) listUnremoved(firstVolumeID uint64, limit int, page *wire.ListDeadCopiesResponse) {

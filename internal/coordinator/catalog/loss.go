@@ -71,7 +71,7 @@ func (t *shardTransaction) recordLoss(now time.Time) {
 	t.meta.RestoreTimeMs = max(now.UnixMilli(), t.meta.History.GetRollbackTimeMs()+1)
 	t.meta.History = &wire.ShardHistory{ChangeCount: t.meta.History.GetChangeCount(), RollbackTimeMs: t.meta.RestoreTimeMs, MayLackFiles: true}
 	t.clearRecoveryTables()
-	t.resumeCompleteTakedowns()
+	t.resumeInheritedTakedowns()
 	// The next fsck --verify must not take the lost history's results for its own.
 	if job := t.meta.Verification; job.IsRunning() {
 		job.EndedMs, job.IsCancelled = t.meta.RestoreTimeMs, true

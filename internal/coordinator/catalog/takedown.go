@@ -2,6 +2,7 @@ package catalog
 
 // Takedowns. The command that blocks a file in its own shard also deletes it, and that shard then issues no generation of it.
 // Any shard that has the block accepts no name of the file, so the names that it has yet to remove only become fewer.
+// See inheritedtakedown.go for those from before an accepted loss.
 
 import (
 	"cmp"
@@ -91,69 +92,31 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	}
 	record := cmp.Or(t.readTakedown(next.FileId), &wire.TakedownRecord{})
 	previous, isFileShard := record.Takedown, next.FileShard == t.meta.Shard
+	followsLoss := isFileShard && t.hasCatalogVersion5() && t.meta.History.GetRollbackTimeMs() != 0
 	if previous.Follows(next) {
-		return nil
+		// A resumption can overtake a client's request, which must still delete the unrecorded copies.
+		if !followsLoss || !command.IsRequested || !previous.IsBlocking() {
+			return nil
+		}
+		next = previous
 	}
-	startsAgain := isFileShard && t.needsNewConfirmation(previous, command)
-	if startsAgain {
-		next = proto.CloneOf(next)
-		next.Number, next.Stage, next.CompletedMs = next.Number+1, wire.Takedown_STAGE_STARTED, 0
+	if followsLoss && next.IsBlocking() && t.isInheritedTakedown(record, next, command.IsRequested) {
+		next = t.restartTakedown(next, command.IsRequested)
 	}
 	if next.Follows(previous) {
 		record.Takedown, record.NeedsGateway, record.HasNames = next, isFileShard, next.IsBlocking() && t.mayHaveNames(next.FileId)
-		if startsAgain {
+		record.PrecedesLoss = false
+		switch {
+		case !isFileShard || !next.IsBlocking() || next.Number == previous.GetNumber():
+		case followsLoss && !command.IsRequested:
 			t.deleteRecordedGeneration(record)
-		} else if isFileShard && next.IsBlocking() && next.Number != previous.GetNumber() {
+		default:
 			t.deleteBlockedFile(record)
 		}
 	}
-	if command.IsRepeated && isFileShard && t.hasCatalogVersion5() {
-		t.recordAbsentDelete(&catalogpb.RemoveReference{FileId: next.FileId}, t.readFile(next.FileId))
-	}
-	record.NeedsGateway = record.NeedsGateway && !command.IsReplicated
+	record.NeedsGateway = record.NeedsGateway && (!command.IsReplicated || next.Follows(command.Takedown))
 	t.writeTakedown(record)
 	return nil
-}
-
-// needsNewConfirmation reports whether command deletes copies that no gateway has confirmed for its takedown, which then starts
-// again under the next number. Only an accepted loss causes that: the file's shard has missed a whole takedown, or a client repeats
-// one from before the loss.
-func (t *shardTransaction) needsNewConfirmation(previous *wire.Takedown, command *wire.SetTakedown) bool {
-	switch next := command.Takedown; {
-	case !t.hasCatalogVersion5() || !next.IsBlocking() || t.meta.History.GetRollbackTimeMs() == 0:
-		return false
-	case next.Number != previous.GetNumber():
-		return next.Stage == wire.Takedown_STAGE_COMPLETE
-	}
-	isDeleted, err := IsDeletedSinceRollback(t.batch, t.meta, command.Takedown.FileId)
-	t.fail(err)
-	return command.IsRepeated && !isDeleted
-}
-
-// deleteRecordedGeneration is deleteBlockedFile for a takedown from before the loss. The lost time may have lifted that, so unrecorded
-// copies stay until a client repeats it.
-func (t *shardTransaction) deleteRecordedGeneration(record *wire.TakedownRecord) {
-	key, bound := makeIDKey(prefixHashDelete, record.Takedown.FileId), &catalogpb.HashDeleteRecord{}
-	hadBound := t.read(key, bound)
-	if t.deleteBlockedFile(record); hadBound {
-		t.write(key, bound)
-	} else {
-		t.remove(key)
-	}
-}
-
-// resumeCompleteTakedowns follows a loss. It has the gateways compare every shard with shard 0, whose takedowns are listed.
-func (t *shardTransaction) resumeCompleteTakedowns() {
-	if t.meta.Shard != 0 || !t.hasCatalogVersion5() {
-		return
-	}
-	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_TAKEDOWNS), func(_ []byte, record *wire.TakedownRecord) error {
-		if record.Takedown.GetStage() == wire.Takedown_STAGE_COMPLETE {
-			record.NeedsGateway = true
-			t.writeTakedown(record)
-		}
-		return t.err
-	}))
 }
 
 // deleteBlockedFile is a delete by hash that ignores the file's names, and also aborts its pending upload.

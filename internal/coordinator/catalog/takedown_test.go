@@ -151,7 +151,7 @@ func TestUnrecordedCopyOfBlockedFileCountsAsDeletedOnceTakedownIsRepeated(t *tes
 	requireClass(wire.CopyClass_COPY_CLASS_BLOCKED)
 	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
 	requireClass(wire.CopyClass_COPY_CLASS_BLOCKED)
-	repeated := &wire.SetTakedown{Takedown: shard.readTakedown().Takedown, IsRepeated: true}
+	repeated := &wire.SetTakedown{Takedown: shard.readTakedown().Takedown, IsRequested: true}
 	requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: repeated}}).Err)
 	requireClass(wire.CopyClass_COPY_CLASS_DELETED)
 }
@@ -167,7 +167,7 @@ func TestTakedownStartsAgainIfGatewaysHaveNotConfirmedItSinceLoss(t *testing.T) 
 		}
 	}
 	repeatTakedown := func() {
-		repeated := &wire.SetTakedown{Takedown: shard.readTakedown().Takedown, IsRepeated: true}
+		repeated := &wire.SetTakedown{Takedown: shard.readTakedown().Takedown, IsRequested: true}
 		requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: repeated}}).Err)
 	}
 	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
@@ -183,5 +183,62 @@ func TestTakedownStartsAgainIfGatewaysHaveNotConfirmedItSinceLoss(t *testing.T) 
 	for range 2 {
 		shard.setTakedown(3, wire.Takedown_STAGE_COMPLETE)
 		requireState(4, wire.Takedown_STAGE_STARTED)
+	}
+}
+
+func TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest(t *testing.T) {
+	for _, stage := range []wire.Takedown_Stage{wire.Takedown_STAGE_STARTED, wire.Takedown_STAGE_COMPLETE} {
+		for _, isInFileShard := range []bool{false, true} {
+			t.Run(fmt.Sprint(stage, "/isInFileShard=", isInFileShard), func(t *testing.T) {
+				shard := openTestShard(t)
+				defer shard.close()
+				shard.raiseVersion(wire.CatalogVersion5)
+				requireDeleted := func(expected bool) {
+					t.Helper()
+					isDeleted, err := isFoundCopyDeleted(shard.db, shard.GetMeta(), makeFileID(1), 100)
+					if requireSuccess(t, err); isDeleted != expected {
+						t.Errorf("isFoundCopyDeleted is %t; expected %t", isDeleted, expected)
+					}
+				}
+				file := shard.upload(makeFileID(1), 1, "")
+				if isInFileShard {
+					shard.setTakedown(1, stage)
+				}
+				shard.restore(time.Now())
+				record := shard.setTakedown(1, stage)
+				if record.Takedown.Number != 2 || record.Takedown.Stage != wire.Takedown_STAGE_STARTED || !record.NeedsGateway || record.PrecedesLoss {
+					t.Errorf("the record is {%v}; expected the start of takedown 2", record)
+				}
+				if shard.GetVolume(file.VolumeId).Live.Contains(file.Generation) {
+					t.Error("the inherited generation is live")
+				}
+				requireDeleted(false)
+				page, err := shard.ListDeadCopies(shard.db, &wire.ListDeadCopiesRequest{}, 10)
+				if requireSuccess(t, err); len(page.Tombstones) != 1 || !page.Tombstones[0].IsRevocable {
+					t.Errorf("the tombstones are %v; expected a revocable one", page.Tombstones)
+				}
+				// The client has read the state before the resumption.
+				request := &wire.SetTakedown{Takedown: &wire.Takedown{FileId: makeFileID(1), Number: 1, Stage: stage}, IsRequested: true}
+				requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_SetTakedown{SetTakedown: request}}).Err)
+				requireDeleted(true)
+			})
+		}
+	}
+}
+
+func TestInheritedTakedownKeepsUploadSinceLoss(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.raiseVersion(wire.CatalogVersion5)
+	volumeID := shard.upload(makeFileID(2), 1, "").VolumeId
+	shard.restore(time.Now())
+	file := shard.execute(&catalogpb.BeginUpload{FileId: makeFileID(1), SealedSize: 100, VolumeId: volumeID}).File
+	commit := &catalogpb.CommitUpload{FileId: makeFileID(1), VolumeId: file.VolumeId, Generation: file.Generation}
+	for _, holder := range shard.GetVolume(file.VolumeId).Holders {
+		commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
+	}
+	requireSuccess(t, shard.execute(commit).Err)
+	if record := shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE); record.Takedown.IsBlocking() || !shard.GetVolume(file.VolumeId).Live.Contains(file.Generation) {
+		t.Errorf("the record is {%v}; expected a lift that keeps the upload", record)
 	}
 }

@@ -35,6 +35,8 @@ func (t *shardTransaction) raiseCatalogVersion(version uint32) {
 	}
 	if version >= wire.CatalogVersion5 && !t.hasCatalogVersion5() {
 		t.convertFirstReleaseRestore()
+		t.meta.CatalogVersion = version
+		t.resumeInheritedTakedowns()
 	}
 	t.meta.CatalogVersion = max(t.meta.CatalogVersion, version)
 }

@@ -41,7 +41,7 @@ func TestTakedownRemovesUnrecordedCopies(t *testing.T) {
 		time.Sleep(time.Minute)
 		leader := s.leader.Load()
 		takedown := &wire.Takedown{FileId: lost[0].id, Number: 1, Stage: wire.Takedown_STAGE_STARTED, FileShard: s.group.shard.GetMeta().Shard}
-		response, err := leader.SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: lost[0].id, Command: &wire.SetTakedown{Takedown: takedown}})
+		response, err := leader.SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: lost[0].id, Command: &wire.SetTakedown{Takedown: takedown, IsRequested: true}})
 		s.require(err)
 		if time.Sleep(time.Second); !response.MayHaveUnrecordedHolders || !slices.Equal(s.listDiskCopies(lost[0]), []uint64{absentID}) {
 			s.t.Fatalf("peers %v have copies, and the response is %v; expected only peer %d, and may_have_unrecorded_holders", s.listDiskCopies(lost[0]), response, absentID)

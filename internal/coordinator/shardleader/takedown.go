@@ -13,6 +13,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -61,7 +62,7 @@ func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTa
 
 // commitTakedown also removes the first names, which for most files are all.
 func (s *takedownService) commitTakedown(ctx context.Context, request *wire.SyncTakedownRequest) error {
-	if err := s.nameService.term.checkDeadline(request.Deadline); err != nil {
+	if err := cmp.Or(s.nameService.term.checkDeadline(request.Deadline), s.checkInheritedTakedown(request)); err != nil {
 		return err
 	}
 	defer syncutil.Notify(s.hasNames)
@@ -71,6 +72,23 @@ func (s *takedownService) commitTakedown(ctx context.Context, request *wire.Sync
 	}
 	_, err := s.removeNames(ctx, request.BlockedFileId)
 	return err
+}
+
+// checkInheritedTakedown refuses a takedown that the file's shard has lost while its catalog version would delete the unrecorded
+// copies too. A gateway of an earlier release marks a client's request only by its deadline.
+func (s *takedownService) checkInheritedTakedown(request *wire.SyncTakedownRequest) error {
+	meta, next := s.Shard.GetMeta(), request.Command.Takedown
+	if meta.CatalogVersion >= wire.CatalogVersion5 || meta.History.GetRollbackTimeMs() == 0 || request.Deadline != nil || request.Command.IsRequested ||
+		!next.IsBlocking() || next.FileShard != meta.Shard {
+		return nil
+	}
+	return s.Group.View(func(reader pebble.Reader) error {
+		record, err := catalog.ReadTakedown(reader, next.FileId)
+		if err == nil && next.Number > record.GetTakedown().GetNumber() {
+			err = link.Errorf(link.CodeUnavailable, "shard %d has catalog version %d; a takedown from before its loss needs %d", meta.Shard, meta.CatalogVersion, wire.CatalogVersion5)
+		}
+		return err
+	})
 }
 
 func (s *takedownService) proposeName(command *wire.NameCommand) (*wire.NameResult, error) {
@@ -90,6 +108,9 @@ func (s *takedownService) describeTakedown(reader pebble.Reader, fileID []byte) 
 	bound, err := catalog.ReadDeleteBound(reader, fileID)
 	if bound != nil {
 		response.Tombstones = append(response.Tombstones, &wire.Tombstone{Epoch: wire.DeleteBoundFlag, FileId: fileID, Generation: bound.Generation})
+	}
+	if block := catalog.MakeBlockTombstone(s.Shard.GetMeta(), record); block != nil {
+		response.Tombstones = append(response.Tombstones, block)
 	}
 	response.PendingCopies = s.listPendingCopies(record)
 	response.MayHaveUnrecordedHolders = s.Shard.GetMeta().History.GetRollbackTimeMs() != 0

@@ -144,18 +144,77 @@ func TestTakedownThatOnlyOtherShardsKeptIsResumed(t *testing.T) {
 		}
 	})
 	c.startPeers(c.peers[0])
-	c.WaitUntil(func() error {
-		if listing := c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/takedowns", nil).Body; bytes.Count(listing, []byte(`"complete"`)) != 2 {
-			return fmt.Errorf("the takedowns are %s; expected 2 complete ones", listing)
-		}
-		return nil
-	})
-	response, err := c.SendRequest(0, http.MethodGet, getFilePath(recorded), nil)
-	if c.Require(err); response.StatusCode == http.StatusOK {
-		t.Fatal("content whose takedown is listed as complete is served")
+	c.waitForCompleteTakedowns(2)
+	for _, file := range []clustertest.File{recorded, forgotten} {
+		c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 	}
 	c.WaitForDiskCopies(recorded, 0)
 	// The lost time may have lifted the takedown before it stored this copy.
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RemovedCopies != 0 {
+		t.Errorf("recover reported %+v; expected 1 blocked file and no removal", report)
+	}
+}
+
+func (c testCluster) waitForCompleteTakedowns(expectedCount int) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		if listing := c.WaitForAnswer(0, http.MethodGet, "/v1/takedowns", nil).Body; bytes.Count(listing, []byte(`"complete"`)) != expectedCount {
+			return fmt.Errorf("the takedowns are %s; expected %d complete ones", listing, expectedCount)
+		}
+		return nil
+	})
+}
+
+func TestRestoredTakedownHidesLaterUploadInOutage(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) {
+		useTwelvePeers(options)
+		options.GatewayCount = 2
+	})
+	file := c.makeFile(0)
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+	backupPath := c.TakeBackup()
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--lift")
+	_, holders := c.uploadToAll(file.Content)
+	c.killHolders(holders...)
+	c.loseServers(backupPath)
+	c.waitForCompleteTakedowns(1)
+	c.requireUnservedInOutage(file, holders)
+}
+
+// Shard 0 keeps a pending takedown of a file of shard 1, and the lift of one that shard 1 still has.
+func TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount, options.GatewayCount = 2, 2 })
+	pending, lifted := c.makeFile(1), c.makeFile(1)
+	c.uploadToAll(pending.Content)
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", lifted.Hash, "--reason=Disputed")
+	c.loseChangesOfShard(func() {
+		c.RequireCommand(cliutil.ExitSuccess, "takedown", lifted.Hash, "--lift")
+		c.ApplyToNodes(c.KillNode, c.gateways[1])
+		c.RequireCommand(cliutil.ExitUnavailable, "takedown", pending.Hash, "--reason=Disputed")
+	})
+	c.waitForCompleteTakedowns(1)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(pending), nil)
+	c.WaitUntil(func() error {
+		response, err := c.SendRequest(0, http.MethodPut, "/v1/files", lifted.Content)
+		if err == nil && response.StatusCode != http.StatusCreated {
+			err = fmt.Errorf("the upload after the lift has status %d; expected 201", response.StatusCode)
+		}
+		return err
+	})
+}
+
+// The recovery starts at once, without awaiting the resumption of the takedown.
+func TestRecoverAdoptsNoFileThatAnotherShardBlocks(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	file := c.makeFile(1)
+	c.loseChangesOfShard(func() {
+		_, holders := c.uploadToAll(file.Content)
+		c.ApplyToNodes(c.KillNode, holders...)
+		c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+		c.ApplyToNodes(c.KillNode, c.coordinators...)
+		c.ApplyToNodes(c.StartNode, holders...)
+	})
 	var report operator.RecoveryReport
 	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RemovedCopies != 0 {
 		t.Errorf("recover reported %+v; expected 1 blocked file and no removal", report)

@@ -14,6 +14,8 @@ import (
 type tombstone struct {
 	volumeID, generation uint64
 	isBound              bool
+	// isRevocable is that of wire.Tombstone.
+	isRevocable bool
 }
 
 func (t tombstone) covers(volumeID, generation uint64) bool {
@@ -30,7 +32,7 @@ func (t tombstone) encode(id crypt.FileID) *wire.Tombstone {
 
 func decodeTombstone(message *wire.Tombstone) (crypt.FileID, tombstone, error) {
 	id, err := crypt.ParseFileID(message.GetFileId())
-	return id, tombstone{message.GetVolumeId(), message.GetGeneration(), message.GetEpoch()&wire.DeleteBoundFlag != 0}, err
+	return id, tombstone{message.GetVolumeId(), message.GetGeneration(), message.GetEpoch()&wire.DeleteBoundFlag != 0, message.GetIsRevocable()}, err
 }
 
 type tombstoneEntry struct {
@@ -78,7 +80,7 @@ func (t *tombstoneTable) add(id crypt.FileID, added tombstone) bool {
 	defer t.mutex.Unlock()
 	entries := t.entries[id]
 	index := slices.IndexFunc(entries, func(entry tombstoneEntry) bool {
-		return entry.volumeID == added.volumeID && entry.isBound == added.isBound
+		return entry.volumeID == added.volumeID && entry.isBound == added.isBound && entry.isRevocable == added.isRevocable
 	})
 	if index >= 0 {
 		if added.generation <= entries[index].generation {
@@ -98,11 +100,14 @@ func (t *tombstoneTable) covers(id crypt.FileID, volumeID, generation uint64) bo
 	return t.loaded[volumeID].Contains(generation) || slices.ContainsFunc(t.entries[id], func(entry tombstoneEntry) bool { return entry.covers(volumeID, generation) })
 }
 
+// appendMessages omits the revocable tombstones, which gateways would otherwise keep returning to each other.
 func (t *tombstoneTable) appendMessages(messages []*wire.Tombstone, id crypt.FileID) []*wire.Tombstone {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, entry := range t.entries[id] {
-		messages = append(messages, entry.encode(id))
+		if !entry.isRevocable {
+			messages = append(messages, entry.encode(id))
+		}
 	}
 	return messages
 }
@@ -121,7 +126,7 @@ func (t *tombstoneTable) beginLoad() {
 	t.loadCount++
 }
 
-// finishLoad follows the last page. It evicts the tombstones that have not arrived since beginLoad, except the latest. Their deletes
+// finishLoad follows the last page. It evicts the tombstones that have not arrived since beginLoad, except the latest irrevocable ones. Their deletes
 // preceded the load, so loaded covers them unless every holder has removed its copy.
 func (t *tombstoneTable) finishLoad(loaded deadCopies) {
 	t.mutex.Lock()
@@ -129,7 +134,7 @@ func (t *tombstoneTable) finishLoad(loaded deadCopies) {
 	t.loaded = loaded
 	for id, entries := range t.entries {
 		if t.entries[id] = slices.DeleteFunc(entries, func(entry tombstoneEntry) bool {
-			return entry.loadNumber < t.loadCount && entry.sequence+t.retainedCount <= t.additionCount
+			return entry.loadNumber < t.loadCount && (entry.isRevocable || entry.sequence+t.retainedCount <= t.additionCount)
 		}); len(t.entries[id]) == 0 {
 			delete(t.entries, id)
 		}

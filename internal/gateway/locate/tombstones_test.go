@@ -46,3 +46,16 @@ func TestLoadEvictsOnlyOldTombstonesThatItOmits(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocableTombstoneEndsWithLoadThatOmitsIt(t *testing.T) {
+	table, id := newTombstoneTable(10), crypt.FileID{1}
+	table.add(id, tombstone{generation: 9, isBound: true, isRevocable: true})
+	table.add(id, tombstone{generation: 5, isBound: true})
+	if messages := table.appendMessages(nil, id); !table.covers(id, 1, 9) || len(messages) != 1 || messages[0].Generation != 5 {
+		t.Errorf("the messages are %v; expected generation 9 to be covered, and only 5 to be passed on", messages)
+	}
+	table.beginLoad()
+	if table.finishLoad(deadCopies{}); table.covers(id, 1, 6) || !table.covers(id, 1, 5) {
+		t.Error("expected the load to leave only the irrevocable bound of generation 5")
+	}
+}

@@ -90,10 +90,11 @@ func (r *takedownRun) getLatest() *wire.Takedown {
 	return latest
 }
 
-// replicateState commits takedown in the shards that have an earlier state, first in the file's own.
+// replicateState commits takedown in the shards that have an earlier state, first in the file's own. That one replaces a
+// blocking state from before an accepted loss, and the others get its result.
 func (r *takedownRun) replicateState(ctx context.Context, takedown *wire.Takedown) error {
 	updateShard := func(ctx context.Context, shard *shard) error {
-		if !takedown.Follows(r.getRecord(shard).GetTakedown()) {
+		if record := r.getRecord(shard); !takedown.Follows(record.GetTakedown()) && !record.GetPrecedesLoss() {
 			return nil
 		}
 		return r.syncShard(ctx, shard, &wire.SetTakedown{Takedown: takedown}, nil)
@@ -164,7 +165,7 @@ func (r *takedownRun) commitRequest(ctx context.Context, next *wire.Takedown, re
 	subject = append([]any{"sha256", fmt.Sprintf("%x", next.Sha256)}, subject...)
 	actor.LogIntent(logger, action, subject...)
 	_, err := r.store.sendFenced(ctx, r.fileShard, changeGuard{}, func(_ uint64, deadline *wire.LeaderTime) (*wire.NameResult, error) {
-		return nil, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: next, RequestKey: request.RequestKey}, deadline)
+		return nil, r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: next, RequestKey: request.RequestKey, IsRequested: next.IsBlocking()}, deadline)
 	})
 	actor.LogChange(logger, action, err, subject...)
 	return err
@@ -187,7 +188,7 @@ func (r *takedownRun) isRepetition(ctx context.Context, request, latest *wire.Ta
 
 // recordRequest commits the key of a request that finds its state in current, so that no later attempt changes that.
 func (r *takedownRun) recordRequest(ctx context.Context, current *wire.Takedown, request *wire.TakedownRequest) error {
-	return r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: current, RequestKey: request.RequestKey, IsRepeated: current.IsBlocking()}, nil)
+	return r.syncShard(ctx, r.fileShard, &wire.SetTakedown{Takedown: current, RequestKey: request.RequestKey, IsRequested: current.IsBlocking()}, nil)
 }
 
 // TakeDown deletes a file with all its names and retained versions, and refuses it until LiftTakedown. A file that is blocked

@@ -27,10 +27,12 @@ const (
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only wire.DeleteBoundFlag has an effect.
-	Epoch         uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FileId        []byte `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	VolumeId      uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Epoch      uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FileId     []byte `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	VolumeId   uint64 `protobuf:"fixed64,3,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The generations are only blocked by a takedown. The tombstone ends with the first load of ListDeadCopies that omits it.
+	IsRevocable   bool `protobuf:"varint,5,opt,name=is_revocable,json=isRevocable,proto3" json:"is_revocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *Tombstone) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Tombstone) GetIsRevocable() bool {
+	if x != nil {
+		return x.IsRevocable
+	}
+	return false
 }
 
 // ConfirmDeleteRequest follows a successful DeleteFile. It succeeds once the gateway cannot serve the file.
@@ -399,14 +408,15 @@ var File_wire_confirm_proto protoreflect.FileDescriptor
 
 const file_wire_confirm_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/confirm.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\"w\n" +
+	"\x12wire/confirm.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\"\x9a\x01\n" +
 	"\tTombstone\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1b\n" +
 	"\tvolume_id\x18\x03 \x01(\x06R\bvolumeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xc0\x01\n" +
+	"generation\x12!\n" +
+	"\fis_revocable\x18\x05 \x01(\bR\visRevocable\"\xc0\x01\n" +
 	"\x14ConfirmDeleteRequest\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x128\n" +
 	"\n" +

@@ -279,15 +279,17 @@ type TakedownRecord struct {
 	// The entries in NAME_TABLE_REMOVED_NAMES.
 	RemovedNameCount int64 `protobuf:"varint,3,opt,name=removed_name_count,json=removedNameCount,proto3" json:"removed_name_count,omitempty"`
 	// This field and the following are set only in the file's shard. True until every shard has the stage complete or lifted.
-	// An accepted loss sets it in shard 0 too.
+	// An accepted loss sets it in every shard.
 	NeedsGateway bool `protobuf:"varint,4,opt,name=needs_gateway,json=needsGateway,proto3" json:"needs_gateway,omitempty"`
 	// The file's last generation, or zero.
 	VolumeId   uint64 `protobuf:"fixed64,5,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The holders that left the volume's record before they confirmed the removal of that generation.
 	ForgottenPeerIds []uint64 `protobuf:"fixed64,7,rep,packed,name=forgotten_peer_ids,json=forgottenPeerIds,proto3" json:"forgotten_peer_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The takedown blocks the file, and has not started again since an accepted loss. It needs catalog version 5.
+	PrecedesLoss  bool `protobuf:"varint,8,opt,name=precedes_loss,json=precedesLoss,proto3" json:"precedes_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakedownRecord) Reset() {
@@ -369,6 +371,13 @@ func (x *TakedownRecord) GetForgottenPeerIds() []uint64 {
 	return nil
 }
 
+func (x *TakedownRecord) GetPrecedesLoss() bool {
+	if x != nil {
+		return x.PrecedesLoss
+	}
+	return false
+}
+
 // SetTakedown replaces an earlier state. A state that blocks the file also deletes it in its shard.
 type SetTakedown struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -377,8 +386,8 @@ type SetTakedown struct {
 	IsReplicated bool `protobuf:"varint,2,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
 	// As in ChangeName. It is recorded even if takedown is no later state. It needs catalog version 5.
 	RequestKey []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	// A client has asked for takedown again, which so also deletes the copies that an accepted loss left unrecorded. It needs catalog version 5.
-	IsRepeated    bool `protobuf:"varint,460,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// A client has asked for takedown, which so also deletes the copies that an accepted loss left unrecorded. It needs catalog version 5.
+	IsRequested   bool `protobuf:"varint,460,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,9 +443,9 @@ func (x *SetTakedown) GetRequestKey() []byte {
 	return nil
 }
 
-func (x *SetTakedown) GetIsRepeated() bool {
+func (x *SetTakedown) GetIsRequested() bool {
 	if x != nil {
-		return x.IsRepeated
+		return x.IsRequested
 	}
 	return false
 }
@@ -532,7 +541,7 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
 	"access_key\x18\x03 \x01(\tR\taccessKey\x12\x1f\n" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
-	"requestKey\"\xa0\x02\n" +
+	"requestKey\"\xc5\x02\n" +
 	"\x0eTakedownRecord\x123\n" +
 	"\btakedown\x18\x01 \x01(\v2\x17.holdfast.wire.TakedownR\btakedown\x12\x1b\n" +
 	"\thas_names\x18\x02 \x01(\bR\bhasNames\x12,\n" +
@@ -542,14 +551,14 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\"\xaa\x01\n" +
+	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\x12#\n" +
+	"\rprecedes_loss\x18\b \x01(\bR\fprecedesLoss\"\xac\x01\n" +
 	"\vSetTakedown\x123\n" +
 	"\btakedown\x18\x01 \x01(\v2\x17.holdfast.wire.TakedownR\btakedown\x12#\n" +
 	"\ris_replicated\x18\x02 \x01(\bR\fisReplicated\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
-	"requestKey\x12 \n" +
-	"\vis_repeated\x18\xcc\x03 \x01(\bR\n" +
-	"isRepeated\"|\n" +
+	"requestKey\x12\"\n" +
+	"\fis_requested\x18\xcc\x03 \x01(\bR\visRequested\"|\n" +
 	"\x12RemoveBlockedNames\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x124\n" +
 	"\aobjects\x18\x02 \x03(\v2\x1a.holdfast.wire.VersionNameR\aobjects\x12\x17\n" +

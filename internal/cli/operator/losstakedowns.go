@@ -1,0 +1,77 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+// restoreTakedowns gives every shard the latest state of each unfinished takedown. The gateways do the same, but it must precede the
+// adoption of a file, which a takedown would otherwise delete as the generation that it covers.
+func (r *recovery) restoreTakedowns(ctx context.Context) error {
+	latest, isUnfinished := map[string]*wire.Takedown{}, map[string]bool{}
+	for shard := range r.shardCount {
+		err := r.scanTakedowns(ctx, shard, func(record *wire.TakedownRecord) {
+			fileID := string(record.Takedown.FileId)
+			if record.Takedown.Follows(latest[fileID]) {
+				latest[fileID] = record.Takedown
+			}
+			isUnfinished[fileID] = isUnfinished[fileID] || record.NeedsGateway
+		})
+		if err != nil {
+			return fmt.Errorf("list the takedowns of shard %d: %w", shard, err)
+		}
+	}
+	for fileID, takedown := range latest {
+		if !isUnfinished[fileID] {
+			continue
+		}
+		if err := r.replicateTakedown(ctx, takedown); err != nil {
+			return fmt.Errorf("restore the takedown of %x: %w; run recover again to continue", takedown.Sha256, err)
+		}
+	}
+	return nil
+}
+
+// replicateTakedown commits takedown in its file's shard, and that shard's resulting state in the others.
+func (r *recovery) replicateTakedown(ctx context.Context, takedown *wire.Takedown) error {
+	commitState := func(ctx context.Context, shard uint32, state *wire.Takedown) (*wire.SyncTakedownResponse, error) {
+		request := &wire.SyncTakedownRequest{Shard: shard, BlockedFileId: state.FileId, Command: &wire.SetTakedown{Takedown: state}}
+		return wire.SyncTakedown.Call(ctx, r.getShardLeader(shard), request)
+	}
+	response, err := commitState(ctx, takedown.FileShard, takedown)
+	if err != nil {
+		return err
+	}
+	return visitConcurrently(ctx, r.shardCount, volumeConcurrency, func(ctx context.Context, shard uint32) (err error) {
+		if shard != takedown.FileShard {
+			_, err = commitState(ctx, shard, response.Record.Takedown)
+		}
+		return err
+	})
+}
+
+func (s *Session) scanTakedowns(ctx context.Context, shard uint32, visit func(*wire.TakedownRecord)) error {
+	request := &wire.ScanNamesRequest{Shard: shard, Prefix: wire.MakeNameKey(wire.NameTable_NAME_TABLE_TAKEDOWNS), Limit: namePageSize}
+	for {
+		page, err := wire.ScanNames.Call(ctx, s.getShardLeader(shard), request)
+		if err != nil {
+			return err
+		}
+		for _, value := range page.Values {
+			record := &wire.TakedownRecord{}
+			if err := proto.Unmarshal(value, record); err != nil {
+				return err
+			}
+			visit(record)
+		}
+		if !page.IsTruncated {
+			return nil
+		}
+		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
+	}
+}

@@ -1,0 +1,27 @@
+# A takedown from before a loss deleted later uploads, or blocked nothing
+
+**Found by** a model tester of [the previous fix](takedown-unconfirmed-after-loss.md), on real processes, after mixed losses.
+
+| Symptom | Cause |
+| --- | --- |
+| The lift of a takedown that was pending in the surviving shard made `recover` remove the uploads that followed its lost lift. | The file's shard took the copied state for a client's new takedown, because its stage was the same. |
+| A receipt or a lift deleted files and names that were uploaded after `recover --finish`. | Only shard 0 resumed takedowns. Another shard's spread at the first read, and deleted whichever generation was recorded by then. |
+| A resumed takedown was complete, but every gateway served the unrecorded copies. | Only a delete hid them, and a resumed takedown must not delete them. |
+| A pending takedown never finished, and a lifted one still refused some names. | Only complete ones were resumed. |
+
+**Fix.** One rule for every stage, in `catalog/inheritedtakedown.go`:
+
+- Every shard resumes all its takedowns after a loss, or when it then reaches catalog version 5. `recover` spreads them before it adopts a file.
+- A blocking state starts again in the file's shard, so every gateway confirms it anew.
+- A command says whether a client has requested it. Only such a one records a delete of the unrecorded copies.
+- Any other deletes only an inherited generation. If another was committed since the loss, the takedown ends as lifted, because the catalog cannot hide a recorded file.
+- The leader answers that a blocked file is absent. For outages, gateways get a bound that is revocable: it ends with the first load that omits it.
+
+**Rejected.** Starting again within the loss's own command: the higher number would override a lift that another shard has kept. An ordinary bound: gateways keep it, so a file recovered after the lift would be unreadable in every outage.
+
+**Tests.** `TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest`, `TestInheritedTakedownKeepsUploadSinceLoss`, `TestRevocableTombstoneEndsWithLoadThatOmitsIt`, and in `e2e/recovery`: `TestTakedownThatOnlyOtherShardsKeptIsResumed`, `TestRestoredTakedownHidesLaterUploadInOutage`, `TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss` and `TestRecoverAdoptsNoFileThatAnotherShardBlocks`.
+
+**Cost.** After a loss, each takedown costs a few commands in every shard, and each load of tombstones reads the shard's takedowns. A takedown whose lift was lost blocks until it is lifted again. For up to ten minutes after that lift, a gateway serves a copy from before the loss only with the catalog's answer.
+Below catalog version 5, a file's shard refuses a takedown that it has lost, so that and `recover` wait for the upgrade.
+
+**What remains.** A takedown that no shard has kept must be repeated, like any change of the lost time. Until its resumption, seconds after the loss, the older shards accept the content, and the takedown then deletes the inherited generation with its new names too. Nothing resumes a finished takedown for a shard that alone has had a loss and lacks it, until its receipt is read.
