@@ -16,7 +16,7 @@ import (
 // clock, and invalidates the tokens of other boots.
 func makeFencingToken(bootID uint64, now time.Time) int64 { return int64(bootID>>2) + now.UnixMilli() }
 
-// checkFencingToken accepts 0, which a leader sends for dead generations.
+// checkFencingToken accepts 0, which recover and the leaders of earlier releases send for dead generations.
 func checkFencingToken(bootID uint64, token int64, now time.Time) error {
 	if current := makeFencingToken(bootID, now); token != 0 && (token > current || token < current-wire.FencingTokenLifetime.Milliseconds()) {
 		return link.Errorf(link.CodeAborted, "fencing_token was not issued in the last %v", wire.FencingTokenLifetime)

@@ -16,4 +16,18 @@ A later request for them is decided afterwards, on evidence of its own.
 
 **Cost.** Two calls for each such removal, and two fields in the protocol. A peer of the third or fourth release revokes nothing, so its evicted bytes justify no removal, and the excess lasts until a recorded copy is reachable.
 
-**What remains.** The removal of deleted content has no token. If it is delayed until that content has been uploaded again and all the new holders have left, its bytes can still be taken for evidence.
+## The removal of deleted content
+
+**Symptom.** That request had no token. A model reviewer delayed one in the simulation until the content had been uploaded again and all the new holders had left. The leader removed the other earlier holders' bytes
+on the evidence of the delayed request's holder, and the request then removed the last reachable ones. It was not reproduced on real processes.
+
+**Fix.** Every request for dead generations has a token. The leader gets it, confirms its leadership, and then checks whether the content is live. A revocation before the token follows the new upload's commit, so the check
+finds that upload. A later revocation voids the token.
+
+**Rejected, by argument.** If dead generations justified no removal, the excess that [they once caused](evicted-copies-stay-over-limit.md) would return. A peer could refuse requests without a token after a revocation, but would have to remember that across restarts.
+
+**Test.** `TestDelayedRemovalOfDeletedContentKeepsLastBytes` fails without the fix. Its token has expired, so no test depends on the order of the three steps.
+
+**Cost.** Each request that removes deleted files from a holder needs one more call to that holder, and a confirmation of the leadership. That was not measured. A peer that gets the request over 20 s late refuses it, and the leader sends another.
+
+**What remains.** Requests of an earlier release's leader have no token. Neither has the request with which `recover` removes an unrecorded generation.

@@ -57,14 +57,24 @@ func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uin
 		if err != nil {
 			return err
 		}
-		if files, err = r.omitNeededDeadFiles(peerID, files); err != nil {
-			return err
-		}
 		for batch := range slices.Chunk(files, maxRemovalFiles) {
-			if _, err := wire.Remove.Call(ctx, r.Network.Route(peerID), &wire.RemoveRequest{VolumeId: volumeID, Files: batch}); err != nil {
+			if err := r.removeUnneededFiles(ctx, holderKey{volumeID, peerID}, batch); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// removeUnneededFiles sends one request for those of a peer's unrecorded deadFiles whose bytes no live file needs.
+func (r *reconciler) removeUnneededFiles(ctx context.Context, key holderKey, deadFiles []*wire.FileEntry) error {
+	token, err := r.peerClient.fetchDeadRemovalToken(ctx, key)
+	if err != nil {
+		return err
+	}
+	if deadFiles, err = r.omitNeededDeadFiles(key.peerID, deadFiles); err != nil || len(deadFiles) == 0 {
+		return err
+	}
+	_, err = wire.Remove.Call(ctx, r.Network.Route(key.peerID), &wire.RemoveRequest{VolumeId: key.volumeID, Files: deadFiles, FencingToken: token})
+	return err
 }

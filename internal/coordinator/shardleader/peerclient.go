@@ -180,6 +180,20 @@ func (c *peerClient) fetchFencingToken(ctx context.Context, key holderKey) (int6
 	return response.GetFencingToken(), nil
 }
 
+// fetchDeadRemovalToken returns the fencing token for a removal of dead generations, or 0 for a peer that issues none.
+// Their content can become live again, and their bytes then justify other removals. So the caller must look for successors
+// after this call: it finds each one for which the holder key has revoked its tokens, and a later revocation voids the request.
+func (c *peerClient) fetchDeadRemovalToken(ctx context.Context, key holderKey) (int64, error) {
+	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	response, err := wire.ListDamagedCopies.Call(callContext, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
+	// A peer that does not know the method answers CodeInvalid.
+	if err != nil && link.GetCode(err) != link.CodeInvalid {
+		return 0, fmt.Errorf("get a fencing token from peer %016x: %w: %w", key.peerID, errPeerRequestFailed, err)
+	}
+	return response.GetFencingToken(), c.Group.ConfirmLeadership(ctx)
+}
+
 // listCopiesAfterRevocation returns the intact copies of the holder key, which no request with an earlier fencing token can remove.
 func (c *peerClient) listCopiesAfterRevocation(ctx context.Context, key holderKey) (seqset.Set, error) {
 	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)

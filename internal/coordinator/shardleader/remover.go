@@ -99,6 +99,10 @@ func (r *remover) removeDeadGenerations(ctx context.Context, volume *catalog.Vol
 		if err != nil {
 			return "", err
 		}
+		var token int64
+		if token, failure = r.peerClient.fetchDeadRemovalToken(ctx, makeHolderKey(volume, holder)); failure != nil {
+			break
+		}
 		found, err := r.findSuccessors(files)
 		if err != nil {
 			return "", err
@@ -111,7 +115,7 @@ func (r *remover) removeDeadGenerations(ctx context.Context, volume *catalog.Vol
 				deleted = append(deleted, file)
 			}
 		}
-		if failure = r.sendRemoval(ctx, holder, &wire.RemoveRequest{VolumeId: volume.ID, Files: deleted}); failure != nil {
+		if failure = r.sendRemoval(ctx, holder, &wire.RemoveRequest{VolumeId: volume.ID, Files: deleted, FencingToken: token}); failure != nil {
 			break
 		}
 	}
@@ -126,6 +130,10 @@ func (r *remover) removeDeadGenerations(ctx context.Context, volume *catalog.Vol
 
 // removeSupersededFiles sends one request for those of the dead files whose bytes the live generations do not need, and returns the others.
 func (r *remover) removeSupersededFiles(ctx context.Context, key holderKey, holder *catalog.Holder, files []*wire.FileEntry) (seqset.Set, error) {
+	token, err := r.peerClient.fetchDeadRemovalToken(ctx, key)
+	if err != nil {
+		return "", err
+	}
 	found, err := r.findSuccessors(files)
 	if err != nil {
 		return "", err
@@ -137,7 +145,7 @@ func (r *remover) removeSupersededFiles(ctx context.Context, key holderKey, hold
 	if err != nil {
 		return "", err
 	}
-	var verdict removalVerdict
+	verdict := removalVerdict{fencingToken: token}
 	if guarded := live.Subtract(kept); !guarded.IsEmpty() {
 		if verdict, err = r.guard.guardBytes(ctx, key, guarded, guarded); err != nil {
 			return "", err

@@ -247,3 +247,51 @@ func TestBytesWithRemovalInFlightJustifyNoRemoval(t *testing.T) {
 		})
 	}
 }
+
+// The request for the lower peer ID is sent while the content is deleted, and arrives after its next upload has lost all holders.
+func TestDelayedRemovalOfDeletedContentKeepsLastBytes(t *testing.T) {
+	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+		var delayedPeerID uint64
+		var deliver func()
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Network = delayingNetwork{config.Network, func(peerID uint64, send func()) (err error) {
+				s.withLock(func() {
+					if peerID == delayedPeerID {
+						deliver, err = send, link.Errorf(link.CodeUnavailable, "the route to peer %d failed", peerID)
+					}
+				})
+				return err
+			}}
+		}
+		s.stopLeader()
+		s.startLeader()
+		first := s.uploadFiles(2, smallFileSize)[0]
+		deadHolderIDs := s.listDiskCopies(first)
+		for _, peerID := range deadHolderIDs {
+			s.setOnline(false, peerID)
+			time.Sleep(departureTimeout + policyDay)
+		}
+		s.require(s.deleteFile(first))
+		time.Sleep(policyHour)
+		s.withLock(func() { delayedPeerID = deadHolderIDs[0] })
+		s.setOnline(true, deadHolderIDs[0])
+		s.waitForCondition("a removal is in flight", policyHour, func() (isDelayed bool) {
+			s.withLock(func() { isDelayed = deliver != nil })
+			return isDelayed
+		})
+		s.setOnline(false, deadHolderIDs[0])
+		time.Sleep(departureTimeout + policyDay)
+		s.withLock(func() { delayedPeerID = 0 })
+
+		file, err := s.storeFile(first.id, smallFileSize, 3)
+		s.require(err)
+		s.require(s.commitFile(file))
+		s.setOnline(false, s.listDiskCopies(file)...)
+		time.Sleep(time.Second)
+		s.setOnline(true, deadHolderIDs...)
+		time.Sleep(reconcileTimeout)
+		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+		deliver()
+		s.requireOnlineContentHolders(file, deadHolderIDs[0])
+	})
+}
