@@ -12,7 +12,7 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 | `e2e/recovery` `TestLostMoveOfPurgedContentRestoresNoName` | It runs `recover` before it expects 404. | No: the name still returns, and that had become a limit. | **Weaker.** The old order is an expected failure again, `TestLostMoveOfPurgedContentRestoresNoNameBeforeRecover`. |
 | `shardleader` `TestRepairRestoresCopiesOnOnlyPeersThatHaveTombstones` | Replaced by two tests in which `recover`, or its call, starts the upload | No: the file is on record, and no repair restores it. That too had become a limit. | **Weaker.** The old test is back, unchanged, as an expected failure. |
 | `e2e/recovery` crashes of `recover` | Three coordinators instead of one, and more steps and targets | No | **It had lost the crash of all coordinators beside a running gateway.** That is a case again, and passes. |
-| `e2e/recovery` other crashes | More steps and targets | No | Stricter |
+| `e2e/recovery` other crashes | More steps and targets | No | Stricter. That of a coordinator change failed once on a loaded machine, because its last command ran before any restarted coordinator listened. It now first waits for the cluster, and still runs that command once. |
 | `e2e/namechanges` `TestInterruptedMoveStaysWithinQuota`, `TestInterruptedMovesExceedQuotaOnlyOnce`, `TestInterruptedMoveEndsCreditsOfOtherGateway` | Both names of a move count once, so further moves and a write that fits succeed. | The first, yes: it forbade two names in a full bucket, which `TestMoveIsUndoneInFullBucketWhileItsDestinationExists` required. The others asserted the rule of one charge for each name. | **The rule is looser**, and [the tests are as exact](shared-charges.md): each checks the usage, and that one more byte is refused. The number of such names is no longer bounded. The changelog lists that as a break. |
 | `e2e/versions` three tests of an undone move, and `TestUndeletesUnderShortenedRetentionStayWithinQuota`; `e2e/credentials` `TestQuotaCountsEveryRouteAtEveryGateway`; `e2e/collections` dry run | An undelete within the bucket needs no space. | They asserted refusals of that same rule. | As exact, in buckets without free space. The last two still require the refusal, for an object that has left the bucket. |
 | `e2e/namechanges` two `TestLateStepOf...` tests | They forbid the command that they used to delay. | Their step no longer exists. | Stricter. They keep the final undelete, and `TestLateMoveStepKeepsVersionOfLaterDelete` still delays that command. |

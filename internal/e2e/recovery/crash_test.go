@@ -297,6 +297,7 @@ func TestCrashAtEachStepOfCoordinatorChangeLosesNothing(t *testing.T) {
 				killAdded = c.startServerAt("coordinator", added, addedDirectory)
 			}
 		}
+		c.startPeers() // The command fails at once while no restarted coordinator listens.
 		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "coordinators", "replace", removed, added)
 		c.ApplyToNodes(c.KillNode, c.coordinators[0])
 		c.startPeers()
