@@ -19,7 +19,7 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 | `transfer` `TestRefusedMovesAreRetriedAfterLeadingRequests` | Deleted with the retry, which no release had | Its mock refused moves beside an interrupted one, as no gateway now does. | Justified. `TestInterruptedMoveStaysWithinQuota` requires that those moves succeed. |
 | `catalog` `TestChargeEndsWithItsLastShareAndRefusesLateCommands` | `24659a0d` gave one refusal its own status. | No | As strict |
 | `e2e/recovery` `TestPutToDanglingNameKeepsItsFile` | An overwrite instead of a delete | Its set-up: a delete now aborts the reference that the case needs. | As strict, with the same assertions. The old version still passed in one run. |
-| `e2e` `TestNamesSweepFencesStalledGatewayAndExpiresUploads` | The same | Yes, for the same reason | As strict, with the same counts. `TestPurgeDeletesContentOfInterruptedCopy` covers the delete. |
+| `e2e` `TestNamesSweepFencesStalledGatewayAndExpiresUploads` | The same. Since `fd0d1f26`, it sends the delete directly to the shard. | Yes, for the same reason | As strict, with the same counts. `TestPurgeDeletesContentOfInterruptedCopy` covers the delete. |
 | `gateway` `TestSlowPeersDelayOtherWritesBriefly` | One more round trip to the peers | It excluded the announcement, which a fix needs. | As strict. The upload took 607 of 620 ms in three runs, so a wait for another batch still fails. |
 | `gateway` `TestRetryAtAnotherGatewayContinuesUpload` | An ordinary test, in which one copy is damaged and its holder fast | It was an expected failure. | As strict: the other two copies must still be reused. Unfinished copies have an expected failure. |
 | `reachability` `TestGatewayThatReachesOnlyPeersReportsIt` | The gateway had all peers before the cut. With a quarter left, it must stay healthy. | Its set-up: a gateway that never had more peers cannot be told from the last server. | As strict for 3 of 100 peers. The other case follows from the promise that `/healthz` stays 200 without the catalog. |
