@@ -25,6 +25,7 @@ func describeDanglingNames(report operator.NameReport) string {
 	for _, name := range report.FirstDanglingNames {
 		fmt.Fprintf(&text, "  %q\n", name)
 	}
+	text.WriteString("Delete an object with 'rm', and a retained version with 'rm --purge --version ID'. Without --version, a purge also ends the key's intact object and versions.\n")
 	return text.String()
 }
 

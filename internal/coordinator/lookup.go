@@ -46,7 +46,7 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 		return nil, err
 	}
 	response, err := c.readLocation(group, request.FileId)
-	if err != nil || response.Found {
+	if err != nil || response.Found || request.AcceptsUnconfirmedAbsence {
 		return response, err
 	}
 	leader := c.getLeader(request.Shard)

@@ -76,7 +76,9 @@ func (g *Gateway) deleteFile(ctx context.Context, sha256 [32]byte, isBegun bool)
 // buffer cannot delete a later upload. For an absent file it only waits for earlier deletes to reach the gateways.
 // deleted covers the generations that this call or an earlier one deleted.
 func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.Shard, id crypt.FileID, isBegun bool) (found bool, deleted []*wire.Tombstone, err error) {
-	current, err := wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})
+	// The purge of a begun delete's last version has removed the file's record.
+	lookup := &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true, AcceptsUnconfirmedAbsence: isBegun}
+	current, err := wire.Lookup.Call(ctx, shard.GetLeader(), lookup)
 	if err != nil {
 		return false, nil, err
 	}
@@ -94,7 +96,7 @@ func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.S
 	answer, err := g.sendDelete(ctx, shard, &wire.DeleteFileRequest{Shard: shard.Index, FileId: id[:], Expected: expected, Pending: current.Pending, IsBegun: isBegun})
 	if answer.GetIsRepeated() {
 		// The expected version may be a later upload, which stays.
-		current, err = wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})
+		current, err = wire.Lookup.Call(ctx, shard.GetLeader(), lookup)
 	} else if current.Found {
 		current.Deleted = expected
 	} else if answer.GetIsPendingDead() {

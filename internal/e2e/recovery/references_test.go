@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
@@ -60,11 +59,7 @@ func (c testCluster) loseChangesOfShard(makeChanges func()) {
 }
 
 func TestDeleteByHashFollowsNamesAfterMixedLoss(t *testing.T) {
-	c := startCluster(t, func(options *localcluster.Options) {
-		options.Settings.ShardCount = 2
-		options.Settings.SetRetention(time.Hour)
-	})
-	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c := startClusterWithRetention(t)
 	putObject := func(prefix string, shard uint32, file clustertest.File) {
 		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(c.makeKey(prefix, shard)), file.Content)
 	}

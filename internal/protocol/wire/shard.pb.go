@@ -83,9 +83,11 @@ type LookupRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FileId []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	// True requires the catalog's current state for a present file too.
-	Linearizable  bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linearizable bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// True reports a file without a record as absent even while the catalog may lack files, for a delete that is already decided.
+	AcceptsUnconfirmedAbsence bool `protobuf:"varint,4,opt,name=accepts_unconfirmed_absence,json=acceptsUnconfirmedAbsence,proto3" json:"accepts_unconfirmed_absence,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -135,6 +137,13 @@ func (x *LookupRequest) GetFileId() []byte {
 func (x *LookupRequest) GetLinearizable() bool {
 	if x != nil {
 		return x.Linearizable
+	}
+	return false
+}
+
+func (x *LookupRequest) GetAcceptsUnconfirmedAbsence() bool {
+	if x != nil {
+		return x.AcceptsUnconfirmedAbsence
 	}
 	return false
 }
@@ -1757,11 +1766,12 @@ var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"h\n" +
+	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"\xa8\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
-	"\flinearizable\x18\x03 \x01(\bR\flinearizableJ\x04\b(\x10)\"\x9b\x03\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12>\n" +
+	"\x1baccepts_unconfirmed_absence\x18\x04 \x01(\bR\x19acceptsUnconfirmedAbsenceJ\x04\b(\x10)\"\x9b\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
