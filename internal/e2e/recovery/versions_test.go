@@ -44,7 +44,7 @@ func TestAdviceForDanglingVersionKeepsItsObject(t *testing.T) {
 	version := regexp.MustCompile(`retained version (\S+) of`).FindStringSubmatch(string(result.Output))
 	advice := regexp.MustCompile(`retained version with '([^']+)'`).FindStringSubmatch(string(result.Output))
 	if result.ExitCode != cliutil.ExitDegraded || version == nil || advice == nil {
-		t.Fatalf("recover returned %+v; expected a dangling version, and the command that deletes it", result)
+		t.Fatalf("recover exited with %d and printed %q; expected a dangling version, and the command that deletes it", result.ExitCode, result.Output)
 	}
 	arguments := append(strings.Fields(strings.Replace(advice[1], "ID", version[1], 1)), "archive/"+key)
 	if result := c.RunCommand(arguments...); result.ExitCode != 0 {

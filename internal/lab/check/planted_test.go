@@ -137,7 +137,7 @@ var plantedBugs = []struct {
 	{"DuplicateDeleteRemovesLaterUpload", RuleNotFound, smallCluster, duplicateDelete, []SourceEdit{
 		{"internal/gateway/names/filedelete.go", "d.beginDelete(ctx)", "false, error(nil)"},
 		{"internal/gateway/delete.go", "answer, err := wire.DeleteFile.Call(", "request.Deadline, request.RequestKey = nil, nil\nanswer, err := wire.DeleteFile.Call("},
-		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, shard.GetLeader(), &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true})", "current := &wire.LookupResponse{}"},
+		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, shard.GetLeader(), lookup)", "current := &wire.LookupResponse{}"},
 		{"internal/gateway/delete.go", "wire.GetNames.Call(ctx, shard.GetLeader(), &wire.GetNamesRequest{Shard: shard.Index})", "&wire.GetNamesResponse{LeaderTime: &wire.LeaderTime{}}, error(nil)"},
 		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
 	}},
