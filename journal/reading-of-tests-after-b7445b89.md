@@ -23,10 +23,17 @@ It asked whether the old test was wrong, and whether the new one is as strict. A
 | `gateway` `TestSlowPeersDelayOtherWritesBriefly` | One more round trip to the peers | It excluded the announcement, which a fix needs. | As strict. The upload took 607 of 620 ms in three runs, so a wait for another batch still fails. |
 | `gateway` `TestRetryAtAnotherGatewayContinuesUpload` | An ordinary test, in which one copy is damaged and its holder fast | It was an expected failure. | As strict: the other two copies must still be reused. Unfinished copies have an expected failure. |
 | `reachability` `TestGatewayThatReachesOnlyPeersReportsIt` | The gateway had all peers before the cut. With a quarter left, it must stay healthy. | Its set-up: a gateway that never had more peers cannot be told from the last server. | As strict for 3 of 100 peers. The other case follows from the promise that `/healthz` stays 200 without the catalog. |
-| `http2conn` `TestClientWithinStallTimeoutGetsNoOtherRequestsRefused` | Real frames instead of internal calls | It was an expected failure. | Stricter. No response that has begun may be reset. |
+| `http2conn` `TestClientWithinStallTimeoutGetsNoOtherRequestsRefused` | Real frames instead of internal calls | It was an expected failure. | Stricter. `188cb83c` then reverted the fix, and the old test is back unchanged. |
 | `httpserver` `TestRefusalOfUploadCostsLikeRefusalOfRead` | An ordinary test | It was an expected failure. | As strict, but it counts only allocations. The goodput [still misses its target](bugs/refusals-take-cpu-time.md). |
 | `gateway` `TestRefusedUploadIsNotServedDuringCatalogOutage`; `locate` `TestReadFindsExpiredHolderAtItsReturnInLargeCluster`; `recovery` `TestSimulationOfSeedsWithoutProgress`; the test of an immediate upload after a silent client's change | Each is split into a fixed and an open case. | They were expected failures. | As strict. Each open case has an expected failure. |
 | `gateway` `TestReadFailsWhenSessionsOfSilentHoldersEnd` | Its gateway has no socket samples. | No | As strict. The case with samples has a lower bound of time. |
 | `e2e/versions` `TestRandomChangesApplyOnceAndCanAllBeUndone` | More rounds and kinds of change, and a full bucket | No | Stricter, although its seeds give other sequences. |
 | `gateway` `TestCongestedGatewayRepeatsFewRequests`; `flowcontrol`; `e2e/failover` stopping gateway; `transfer` `TestOnlyAnOutageStopsBatch`; the other former expected failures | More cases or assertions | No | Stricter |
 | The other changed files | A signature, a helper, or an ability of a mock | No | No effect on an assertion |
+
+## A change of the reviewer to the simulation's oracle
+
+Seed 192 of `TestRandomFaultsKeepPromisesAndConverge` failed once with `promise 3, removal`. A peer hid its copies, the leader evicted its apparently empty slot, and the peer was healed 63 ms before that removal took effect.
+The oracle excused a removal only if the peer still hid its copies. It now also excuses it if that peer denied that file to the leader's probe within the 20 s of a fencing token.
+
+The cause is from the run's events, which do not show the probe. The seed then passed 75 reruns with the old oracle, and 80 without [the tokens for deleted content](bugs/removal-in-flight-justified-removal.md#the-removal-of-deleted-content), so no run shows that the change prevents the failure.

@@ -137,6 +137,8 @@ type mockPeer struct {
 	downlink int64
 	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and applies requests.
 	hidesCopies bool
+	// deniedAt maps a file ID to the last time at which hidesCopies denied it to the probe before a removal.
+	deniedAt sync.Map
 	// hasReadErrors makes the peer omit its copies from its listings, and mark those as incomplete.
 	hasReadErrors bool
 	// keepsClaims fails each removal that names a generation in claims, once the real copies are removed.
@@ -514,6 +516,9 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 	mux := link.NewMux()
 	wire.Ping.Handle(mux, func(context.Context, *wire.PingRequest) (*wire.PeerHealth, error) { return nil, nil })
 	wire.Read.Handle(mux, func(_ context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+		if peer.hidesCopies {
+			peer.deniedAt.Store(string(request.FileId), time.Now())
+		}
 		if peer.hidesCopies || peer.getPack(request.VolumeId).files.Intersect(n.fileGenerations[string(request.FileId)][request.VolumeId]).IsEmpty() {
 			return nil, link.Errorf(link.CodeNotFound, "the file is not stored")
 		}

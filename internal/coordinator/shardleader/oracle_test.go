@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
@@ -248,8 +249,9 @@ func (o *oracle) checkRemoval(removed *diskCopy) {
 	if file.state != contentPresent || removed.volumeID != file.location.volumeID {
 		return
 	}
-	// A peer that denies a copy has lost it, as far as anybody else can tell.
-	if removed.disk.hidesCopies {
+	// A peer that denies a copy has lost it, as far as anybody else can tell. A request that relies on the denial can arrive after the peer's healing.
+	deniedAt, isDenied := removed.disk.deniedAt.Load(string(file.fileID))
+	if removed.disk.hidesCopies || isDenied && time.Since(deniedAt.(time.Time)) <= wire.FencingTokenLifetime {
 		removed.lostAt, file.lostCopies = time.Now(), append(file.lostCopies, removed)
 		return
 	}
