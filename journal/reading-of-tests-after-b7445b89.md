@@ -37,3 +37,5 @@ Seed 192 of `TestRandomFaultsKeepPromisesAndConverge` failed once with `promise 
 The oracle excused a removal only if the peer still hid its copies. It now also excuses it if that peer denied that file to the leader's probe within the 20 s of a fencing token.
 
 The cause is from the run's events, which do not show the probe. The seed then passed 75 reruns with the old oracle, and 80 without [the tokens for deleted content](bugs/removal-in-flight-justified-removal.md#the-removal-of-deleted-content), so no run shows that the change prevents the failure.
+
+A second model read that change and `5e1975ea`, and accepted both. The oracle already excused a peer that denies its copies, but tested that when the request arrived, not when it was decided. The exemption is wider by those 20 s, for a file that this peer has denied.
