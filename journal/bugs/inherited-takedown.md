@@ -19,7 +19,7 @@
 
 **Rejected.** Starting again within the loss's own command: the higher number would override a lift that another shard has kept. An ordinary bound: gateways keep it, so a file recovered after the lift would be unreadable in every outage.
 
-**Tests.** `TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest`, `TestInheritedTakedownKeepsUploadSinceLoss`, `TestRevocableTombstoneEndsWithLoadThatOmitsIt`, and in `e2e/recovery`: `TestTakedownThatOnlyOtherShardsKeptIsResumed`, `TestRestoredTakedownHidesLaterUploadInOutage`, `TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss` and `TestRecoverAdoptsNoFileThatAnotherShardBlocks`.
+**Tests.** `TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest`, `TestInheritedTakedownKeepsUploadSinceLoss`, `TestRevocableTombstoneEndsWithLoadThatOmitsIt`, and in `e2e/recovery`: `TestTakedownThatOnlyOtherShardsKeptIsResumed`, `TestRestoredTakedownHidesLaterUploadInOutage`, `TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss` and `TestRecoverAdoptsNoFileThatAnotherShardBlocks`. The last also passes without the fix, because it cannot make `recover` precede the gateways.
 
 **Cost.** After a loss, each takedown costs a few commands in every shard, and each load of tombstones reads the shard's takedowns. A takedown whose lift was lost blocks until it is lifted again. For up to ten minutes after that lift, a gateway serves a copy from before the loss only with the catalog's answer.
 Below catalog version 5, a file's shard refuses a takedown that it has lost, so that and `recover` wait for the upgrade.
