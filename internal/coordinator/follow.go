@@ -211,7 +211,7 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 			if group.ID() == wire.RootGroup {
 				worker.Go(func() {
 					if waitForLogStore(serveContext, group) {
-						c.newPositionMonitor(group, current).Run(serveContext)
+						c.newPositionMonitor(group, current, nil).Run(serveContext)
 					}
 				})
 				worker.Go(func() { c.recordStandaloneStores(serveContext, group) })

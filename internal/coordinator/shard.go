@@ -3,10 +3,12 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/peerposition"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -93,11 +95,21 @@ func (c *coordinator) makeRedirect(shard uint32) error {
 }
 
 func (c *coordinator) leadShard(ctx, raftTerm context.Context, group *consensus.Group, current *loadedPeerTable) {
-	if !waitForLogStore(ctx, group) {
-		return
+	for waitForLogStore(ctx, group) && ctx.Err() == nil {
+		leaderContext, stopLeader := context.WithCancelCause(ctx)
+		c.runShardLeader(leaderContext, raftTerm, group, current, c.newPositionMonitor(group, current, stopLeader))
+		stopLeader(nil)
+		// The leader has stopped, so none of its removals can follow the command.
+		var diverged divergedHistoryError
+		if !errors.As(context.Cause(leaderContext), &diverged) {
+			return
+		}
+		c.reopenDeadGenerations(ctx, group, diverged)
 	}
+}
+
+func (c *coordinator) runShardLeader(ctx, raftTerm context.Context, group *consensus.Group, current *loadedPeerTable, monitor *peerposition.Monitor) {
 	shard := wire.GetGroupShard(group.ID())
-	monitor := c.newPositionMonitor(group, current)
 	var worker sync.WaitGroup
 	defer worker.Wait()
 	worker.Go(func() { monitor.Run(ctx) })

@@ -62,10 +62,7 @@ func (t *shardTransaction) reopenGeneration(volumeID, generation uint64) {
 		volume.LastGeneration, volume.Purged = t.meta.GenerationBase, seqset.Range(1, t.meta.GenerationBase+1)
 		t.setPurgedVolumes(t.shard.nextPurgedVolumes.Subtract(seqset.Of(truncateVolumeID(volumeID))))
 	}
-	volume.Unknown, volume.Purged = volume.Unknown.Union(reopened), volume.Purged.Subtract(reopened)
-	for index := range volume.Holders {
-		volume.Holders[index].Unremoved = volume.Holders[index].Unremoved.Subtract(reopened)
-	}
+	volume.reopenGenerations(reopened)
 }
 
 // A tombstone without a wire.TombstoneMAC is either forged, or from a delete that an earlier release ordered. Recovery

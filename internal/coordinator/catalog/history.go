@@ -36,6 +36,8 @@ func (t *shardTransaction) applyHistoryCommand(command *wire.HistoryCommand) Res
 		}
 	case *wire.HistoryCommand_SkipPlacements:
 		t.skipLostPlacements(command.SkipPlacements)
+	case *wire.HistoryCommand_ReopenDeadGenerations:
+		t.reopenDeadGenerations(command.ReopenDeadGenerations, now)
 	case *wire.HistoryCommand_RecordProgress:
 		return t.recordRecoveryProgress(command.RecordProgress)
 	case *wire.HistoryCommand_PinFiles:

@@ -38,7 +38,7 @@ func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) erro
 	}
 	t.meta.Epoch = epoch
 	t.dropCharges()
-	t.recordLoss(restoreTime)
+	t.recordLossWithLineage(restoreTime)
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)
 		t.restoreVolume(volume)
@@ -90,7 +90,11 @@ func (t *shardTransaction) acceptLoss(command *catalogpb.AcceptLoss) Result {
 	}
 	t.meta.TrustedBallot = command.Ballot
 	t.forgetUndoneMoves()
-	t.recordLoss(now)
+	if t.hasCatalogVersion5() {
+		t.recordLossWithLineage(now)
+	} else {
+		t.recordLoss(now)
+	}
 	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
 	t.fail(err)
 	for _, volumeID := range volumeIDs {

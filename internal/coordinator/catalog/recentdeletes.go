@@ -16,8 +16,8 @@ func (s *Shard) listRecentDeletes(reader pebble.Reader, afterCount uint64, limit
 		if err != nil {
 			return err
 		}
-		// Before catalog version 4, a recovery could make a deleted generation live again.
-		if volume := s.GetVolume(entry.VolumeId); isFound && (volume == nil || !volume.Live.Contains(entry.File.GetGeneration())) {
+		// A recovery can make a deleted generation live again; see reopenDeadGenerations.
+		if isFound && s.isGenerationDead(entry.VolumeId, entry.File.GetGeneration()) {
 			page.Tombstones = append(page.Tombstones, &wire.Tombstone{
 				Epoch: meta.Epoch, FileId: entry.File.GetFileId(), VolumeId: entry.VolumeId, Generation: entry.File.GetGeneration(),
 			})
@@ -27,4 +27,12 @@ func (s *Shard) listRecentDeletes(reader pebble.Reader, afterCount uint64, limit
 		page.NextCursor = makeKey(prefixDelete, lastCount)
 	}
 	return nil
+}
+
+// isGenerationDead takes a generation that the shard has issued.
+func (s *Shard) isGenerationDead(volumeID, generation uint64) bool {
+	if volume := s.GetVolume(volumeID); volume != nil {
+		return !volume.Live.Contains(generation) && !volume.Unknown.Contains(generation)
+	}
+	return s.IsVolumePurged(volumeID)
 }

@@ -176,6 +176,14 @@ func (v *Volume) killGeneration(generation uint64) {
 	}
 }
 
+// reopenGenerations makes dead generations unknown, and cancels the orders to remove them.
+func (v *Volume) reopenGenerations(generations seqset.Set) {
+	v.Unknown, v.Purged = v.Unknown.Union(generations), v.Purged.Subtract(generations)
+	for index := range v.Holders {
+		v.Holders[index].Unremoved = v.Holders[index].Unremoved.Subtract(generations)
+	}
+}
+
 // countUnremoved counts the unexpired holders that have yet to confirm the removal of a dead generation.
 func (v *Volume) countUnremoved(generation uint64) (count int) {
 	for index := range v.Holders {

@@ -3,34 +3,90 @@
 package recovery
 
 import (
-	"fmt"
+	"errors"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
 
-// The later backup has the file's removal pending. The restore of the earlier one abandons that history.
+// abandonDelete returns a file and a backup that has its removal pending. The cluster has restored an earlier backup, and
+// has acknowledged the file again while its first offlineCount peers were offline.
+func (c testCluster) abandonDelete(offlineCount int) (file clustertest.File, abandonedPath string) {
+	c.T.Helper()
+	file, _ = c.uploadNewFile()
+	earlierPath := c.TakeBackup()
+	c.ApplyToNodes(c.KillNode, c.peers...)
+	c.deleteByHash(file)
+	abandonedPath = c.TakeBackup()
+	c.loseServers(earlierPath, c.peers[offlineCount:]...)
+	c.runPut("photo", file.Content)
+	for _, peer := range c.peers[offlineCount:] {
+		c.waitForPeerPosition(peer, 0)
+	}
+	return file, abandonedPath
+}
+
+// The second restore meets only positions of the first one's history, which has reopened the generation.
 func TestAbandonedBackupKeepsLaterUpload(t *testing.T) {
 	c := startCluster(t, nil)
-	file, holders := c.uploadNewFile()
-	earlierPath := c.TakeBackup()
-	c.ApplyToNodes(c.KillNode, holders...)
-	c.deleteByHash(file)
-	laterPath := c.TakeBackup()
-	c.loseServers(earlierPath, holders...)
-	c.requireRecovery(0, "--finish")
-	c.runPut("photo", file.Content)
-	c.waitForPosition(0)
-
-	c.loseServers(laterPath)
-	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "recover", "--finish")
-	var symptom error
-	if code := c.WaitForAnswer(0, http.MethodGet, getFilePath(file), nil).StatusCode; code == http.StatusNotFound {
-		symptom = fmt.Errorf("the acknowledged file has status %d", code)
-	} else {
+	file, abandonedPath := c.abandonDelete(0)
+	for range 2 {
+		c.loseServers(abandonedPath)
+		c.requireRecovery(1, "--finish")
 		c.requireFiles(file)
+		c.requireDiskCopies(file, c.peers...)
+		c.waitForPosition(0)
 	}
-	testutil.ExpectFailure(t, "an abandoned backup removes a later upload", symptom)
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+}
+
+func TestLatePositionReopensDeletesOfAbandonedBackup(t *testing.T) {
+	c := startCluster(t, nil)
+	file, abandonedPath := c.abandonDelete(0)
+	c.killHolders(c.peers...)
+	c.loseServers(abandonedPath)
+	c.WaitForAnswer(0, http.MethodGet, "/v1/buckets", nil)
+	pendingPath := c.TakeBackup()
+	c.startPeers(c.peers...)
+	c.waitForPosition(0)
+	c.requireRecovery(1, "--finish")
+	c.requireFiles(file)
+
+	c.loseServers(pendingPath)
+	c.requireRecovery(1, "--finish")
+	c.requireFiles(file)
+	c.requireDiskCopies(file, c.peers...)
+}
+
+func TestRepeatedRestoreOfOneBackupKeepsItsDeletes(t *testing.T) {
+	c := startCluster(t, nil)
+	file, _ := c.uploadNewFile()
+	c.ApplyToNodes(c.KillNode, c.peers[1])
+	c.deleteByHash(file)
+	backupPath := c.TakeBackup()
+	c.loseServers(backupPath)
+	c.waitForPosition(0)
+	c.killHolders()
+	c.loseServers(backupPath, c.peers[1])
+	c.requireRecovery(0, "--finish")
+	c.WaitForDiskCopies(file, 0)
+}
+
+// The only online peer was offline throughout the history that acknowledged the file again.
+func TestAbandonedBackupKeepsCopyWithoutLaterPosition(t *testing.T) {
+	c := startCluster(t, nil)
+	file, abandonedPath := c.abandonDelete(1)
+	c.killHolders(c.peers[1:]...)
+	c.loseServers(abandonedPath, c.peers[0])
+	c.WaitUntil(func() error {
+		if slices.Contains(c.ListDiskCopies(file), c.peers[0]) {
+			return errors.New("the copy remains; if the known issue is fixed, make this an ordinary test")
+		}
+		return nil
+	})
+	testutil.ExpectFailure(t, "an abandoned backup removes copies until a later position is online", errors.New("the online peer has removed its copy"))
 }

@@ -104,8 +104,14 @@ func TestOldDisksOfEveryServerHaltUntilLossIsAccepted(t *testing.T) {
 	c.waitForExitCode(cliutil.ExitSuccess, "fsck")
 }
 
-// waitForPosition waits until the first peer has a position that includes the shard's applied entries.
+// waitForPosition is waitForPeerPosition for the first peer.
 func (c testCluster) waitForPosition(shard uint32) {
+	c.T.Helper()
+	c.waitForPeerPosition(c.peers[0], shard)
+}
+
+// waitForPeerPosition waits until a peer has a position that includes the shard's applied entries.
+func (c testCluster) waitForPeerPosition(peer string, shard uint32) {
 	c.T.Helper()
 	const macBytes = 16
 	directory, view, appliedIndex := c.Client().GetDirectory(), presence.NewView(c.GetPool(), nil), uint64(0)
@@ -118,7 +124,7 @@ func (c testCluster) waitForPosition(shard uint32) {
 	}
 	c.WaitUntil(func() error {
 		position := &wire.LogPosition{}
-		stored, err := wire.ReadPosition.Call(c.T.Context(), view.Route(c.GetPeerID(c.peers[0])), &wire.PeerPosition{RecordIndex: shard})
+		stored, err := wire.ReadPosition.Call(c.T.Context(), view.Route(c.GetPeerID(peer)), &wire.PeerPosition{RecordIndex: shard})
 		if len(stored.GetSealed()) > macBytes {
 			err = proto.Unmarshal(stored.Sealed[macBytes:], position)
 		}

@@ -209,7 +209,9 @@ type LogPosition struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The chain's hash at that entry.
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Absent for the root group, for a shard without an accepted loss, and from releases before catalog version 5.
+	LossOrigin    *LossOrigin `protobuf:"bytes,4,opt,name=loss_origin,json=lossOrigin,proto3" json:"loss_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,78 @@ func (x *LogPosition) GetHash() []byte {
 	return nil
 }
 
+func (x *LogPosition) GetLossOrigin() *LossOrigin {
+	if x != nil {
+		return x.LossOrigin
+	}
+	return nil
+}
+
+// LossOrigin describes the last event that may have undone deletes in a shard's history: an accepted loss, or the reopening
+// of its dead generations.
+type LossOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix time of the event, which identifies it.
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// time_ms and ShardHistory.change_count of the state from which an accepted loss continued. Both are zero if that
+	// state is unknown, and after a reopening.
+	PreviousTimeMs      int64  `protobuf:"varint,2,opt,name=previous_time_ms,json=previousTimeMs,proto3" json:"previous_time_ms,omitempty"`
+	PreviousChangeCount uint64 `protobuf:"varint,3,opt,name=previous_change_count,json=previousChangeCount,proto3" json:"previous_change_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LossOrigin) Reset() {
+	*x = LossOrigin{}
+	mi := &file_wire_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossOrigin) ProtoMessage() {}
+
+func (x *LossOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossOrigin.ProtoReflect.Descriptor instead.
+func (*LossOrigin) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LossOrigin) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *LossOrigin) GetPreviousTimeMs() int64 {
+	if x != nil {
+		return x.PreviousTimeMs
+	}
+	return 0
+}
+
+func (x *LossOrigin) GetPreviousChangeCount() uint64 {
+	if x != nil {
+		return x.PreviousChangeCount
+	}
+	return 0
+}
+
 // ShardHistory is a shard's position, and the state of its last rollback: a restore, or a majority of old disks.
 type ShardHistory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -282,7 +356,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +368,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[4]
+	mi := &file_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +381,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardHistory) GetTermId() uint64 {
@@ -357,6 +431,7 @@ type HistoryCommand struct {
 	//	*HistoryCommand_RecordProgress
 	//	*HistoryCommand_PinFiles
 	//	*HistoryCommand_SkipPlacements
+	//	*HistoryCommand_ReopenDeadGenerations
 	Command       isHistoryCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -364,7 +439,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +451,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +464,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryCommand) GetTimeMs() int64 {
@@ -451,6 +526,15 @@ func (x *HistoryCommand) GetSkipPlacements() *HistoryPosition {
 	return nil
 }
 
+func (x *HistoryCommand) GetReopenDeadGenerations() *LossOrigin {
+	if x != nil {
+		if x, ok := x.Command.(*HistoryCommand_ReopenDeadGenerations); ok {
+			return x.ReopenDeadGenerations
+		}
+	}
+	return nil
+}
+
 type isHistoryCommand_Command interface {
 	isHistoryCommand_Command()
 }
@@ -476,6 +560,11 @@ type HistoryCommand_SkipPlacements struct {
 	SkipPlacements *HistoryPosition `protobuf:"bytes,30,opt,name=skip_placements,json=skipPlacements,proto3,oneof"`
 }
 
+type HistoryCommand_ReopenDeadGenerations struct {
+	// The origin in a peer's position. Only a shard with ShardMeta.lineage gets this command.
+	ReopenDeadGenerations *LossOrigin `protobuf:"bytes,31,opt,name=reopen_dead_generations,json=reopenDeadGenerations,proto3,oneof"`
+}
+
 func (*HistoryCommand_BeginTermId) isHistoryCommand_Command() {}
 
 func (*HistoryCommand_BeginRollback) isHistoryCommand_Command() {}
@@ -485,6 +574,8 @@ func (*HistoryCommand_RecordProgress) isHistoryCommand_Command() {}
 func (*HistoryCommand_PinFiles) isHistoryCommand_Command() {}
 
 func (*HistoryCommand_SkipPlacements) isHistoryCommand_Command() {}
+
+func (*HistoryCommand_ReopenDeadGenerations) isHistoryCommand_Command() {}
 
 type BeginRollback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +589,7 @@ type BeginRollback struct {
 
 func (x *BeginRollback) Reset() {
 	*x = BeginRollback{}
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +601,7 @@ func (x *BeginRollback) String() string {
 func (*BeginRollback) ProtoMessage() {}
 
 func (x *BeginRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +614,7 @@ func (x *BeginRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRollback.ProtoReflect.Descriptor instead.
 func (*BeginRollback) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginRollback) GetLostPosition() *HistoryPosition {
@@ -558,7 +649,7 @@ type RecoveryProgress struct {
 
 func (x *RecoveryProgress) Reset() {
 	*x = RecoveryProgress{}
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +661,7 @@ func (x *RecoveryProgress) String() string {
 func (*RecoveryProgress) ProtoMessage() {}
 
 func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +674,7 @@ func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProgress.ProtoReflect.Descriptor instead.
 func (*RecoveryProgress) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryProgress) GetShard() uint32 {
@@ -639,7 +730,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +742,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +755,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -694,7 +785,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +797,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +810,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -758,24 +849,32 @@ const file_wire_history_proto_rawDesc = "" +
 	"\frecord_index\x18\x01 \x01(\rR\vrecordIndex\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"Q\n" +
 	"\x13EarlierPeerPosition\x12:\n" +
-	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\"K\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\bposition\"\x87\x01\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xc0\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12:\n" +
+	"\vloss_origin\x18\x04 \x01(\v2\x19.holdfast.wire.LossOriginR\n" +
+	"lossOrigin\"\x83\x01\n" +
+	"\n" +
+	"LossOrigin\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
+	"\x10previous_time_ms\x18\x02 \x01(\x03R\x0epreviousTimeMs\x122\n" +
+	"\x15previous_change_count\x18\x03 \x01(\x04R\x13previousChangeCount\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
 	"\x10rollback_time_ms\x18\x03 \x01(\x03R\x0erollbackTimeMs\x12$\n" +
 	"\x0emay_lack_names\x18\x04 \x01(\bR\fmayLackNames\x12$\n" +
-	"\x0emay_lack_files\x18\x05 \x01(\bR\fmayLackFiles\"\xf7\x02\n" +
+	"\x0emay_lack_files\x18\x05 \x01(\bR\fmayLackFiles\"\xcc\x03\n" +
 	"\x0eHistoryCommand\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\rbegin_term_id\x18\x02 \x01(\x06H\x00R\vbeginTermId\x12E\n" +
 	"\x0ebegin_rollback\x18\x03 \x01(\v2\x1c.holdfast.wire.BeginRollbackH\x00R\rbeginRollback\x12J\n" +
 	"\x0frecord_progress\x18\x04 \x01(\v2\x1f.holdfast.wire.RecoveryProgressH\x00R\x0erecordProgress\x12=\n" +
 	"\tpin_files\x18\x05 \x01(\v2\x1e.holdfast.wire.PinFilesRequestH\x00R\bpinFiles\x12I\n" +
-	"\x0fskip_placements\x18\x1e \x01(\v2\x1e.holdfast.wire.HistoryPositionH\x00R\x0eskipPlacementsB\t\n" +
+	"\x0fskip_placements\x18\x1e \x01(\v2\x1e.holdfast.wire.HistoryPositionH\x00R\x0eskipPlacements\x12S\n" +
+	"\x17reopen_dead_generations\x18\x1f \x01(\v2\x19.holdfast.wire.LossOriginH\x00R\x15reopenDeadGenerationsB\t\n" +
 	"\acommand\"\x88\x01\n" +
 	"\rBeginRollback\x12C\n" +
 	"\rlost_position\x18\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\flostPosition\x122\n" +
@@ -810,34 +909,37 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_history_proto_goTypes = []any{
 	(*HistoryPosition)(nil),     // 0: holdfast.wire.HistoryPosition
 	(*PeerPosition)(nil),        // 1: holdfast.wire.PeerPosition
 	(*EarlierPeerPosition)(nil), // 2: holdfast.wire.EarlierPeerPosition
 	(*LogPosition)(nil),         // 3: holdfast.wire.LogPosition
-	(*ShardHistory)(nil),        // 4: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),      // 5: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),       // 6: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil),    // 7: holdfast.wire.RecoveryProgress
-	(*PinFilesRequest)(nil),     // 8: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),      // 9: holdfast.wire.RecoveryStatus
-	nil,                         // 10: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*LossOrigin)(nil),          // 4: holdfast.wire.LossOrigin
+	(*ShardHistory)(nil),        // 5: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),      // 6: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),       // 7: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil),    // 8: holdfast.wire.RecoveryProgress
+	(*PinFilesRequest)(nil),     // 9: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),      // 10: holdfast.wire.RecoveryStatus
+	nil,                         // 11: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
 	0,  // 0: holdfast.wire.EarlierPeerPosition.position:type_name -> holdfast.wire.HistoryPosition
-	6,  // 1: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	7,  // 2: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	8,  // 3: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0,  // 4: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
-	0,  // 5: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	4,  // 6: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	10, // 7: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 1: holdfast.wire.LogPosition.loss_origin:type_name -> holdfast.wire.LossOrigin
+	7,  // 2: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	8,  // 3: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	9,  // 4: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0,  // 5: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
+	4,  // 6: holdfast.wire.HistoryCommand.reopen_dead_generations:type_name -> holdfast.wire.LossOrigin
+	0,  // 7: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	5,  // 8: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	11, // 9: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -845,12 +947,13 @@ func file_wire_history_proto_init() {
 	if File_wire_history_proto != nil {
 		return
 	}
-	file_wire_history_proto_msgTypes[5].OneofWrappers = []any{
+	file_wire_history_proto_msgTypes[6].OneofWrappers = []any{
 		(*HistoryCommand_BeginTermId)(nil),
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
 		(*HistoryCommand_PinFiles)(nil),
 		(*HistoryCommand_SkipPlacements)(nil),
+		(*HistoryCommand_ReopenDeadGenerations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -858,7 +961,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,7 +74,7 @@ func (x FileRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileRecord_State.Descriptor instead.
 func (FileRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{3, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type ChangeHolder_Change int32
@@ -154,7 +154,7 @@ func (x ChangeHolder_Change) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeHolder_Change.Descriptor instead.
 func (ChangeHolder_Change) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15, 0}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type ShardMeta struct {
@@ -193,7 +193,9 @@ type ShardMeta struct {
 	// Absent until the first change of an object at catalog version 4.
 	Feed *wire.FeedRange `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`
 	// Absent until the first job of fsck --verify.
-	Verification  *wire.VerificationJob `protobuf:"bytes,370,opt,name=verification,proto3" json:"verification,omitempty"`
+	Verification *wire.VerificationJob `protobuf:"bytes,370,opt,name=verification,proto3" json:"verification,omitempty"`
+	// Absent until a program with catalog version 5 records an accepted loss.
+	Lineage       *Lineage `protobuf:"bytes,520,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,84 @@ func (x *ShardMeta) GetVerification() *wire.VerificationJob {
 	return nil
 }
 
+func (x *ShardMeta) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage tells a shard's own accepted losses from those of other histories.
+type Lineage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Origin *wire.LossOrigin       `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The shard's rollback_time_ms and generation_base after its last accepted loss.
+	RollbackTimeMs int64  `protobuf:"varint,2,opt,name=rollback_time_ms,json=rollbackTimeMs,proto3" json:"rollback_time_ms,omitempty"`
+	GenerationBase uint64 `protobuf:"varint,3,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	// LossOrigin.time_ms of this history's earlier origins, and of the others for which it has reopened its dead generations.
+	KnownTimesMs  []int64 `protobuf:"varint,4,rep,packed,name=known_times_ms,json=knownTimesMs,proto3" json:"known_times_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetOrigin() *wire.LossOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Lineage) GetRollbackTimeMs() int64 {
+	if x != nil {
+		return x.RollbackTimeMs
+	}
+	return 0
+}
+
+func (x *Lineage) GetGenerationBase() uint64 {
+	if x != nil {
+		return x.GenerationBase
+	}
+	return 0
+}
+
+func (x *Lineage) GetKnownTimesMs() []int64 {
+	if x != nil {
+		return x.KnownTimesMs
+	}
+	return nil
+}
+
 // TargetPeriod is the setting target for the volumes from a counter on.
 type TargetPeriod struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +482,7 @@ type TargetPeriod struct {
 
 func (x *TargetPeriod) Reset() {
 	*x = TargetPeriod{}
-	mi := &file_catalog_catalog_proto_msgTypes[1]
+	mi := &file_catalog_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +494,7 @@ func (x *TargetPeriod) String() string {
 func (*TargetPeriod) ProtoMessage() {}
 
 func (x *TargetPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[1]
+	mi := &file_catalog_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +507,7 @@ func (x *TargetPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TargetPeriod.ProtoReflect.Descriptor instead.
 func (*TargetPeriod) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TargetPeriod) GetFirstVolumeCounter() uint64 {
@@ -464,7 +544,7 @@ type HashDeleteRecord struct {
 
 func (x *HashDeleteRecord) Reset() {
 	*x = HashDeleteRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[2]
+	mi := &file_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +556,7 @@ func (x *HashDeleteRecord) String() string {
 func (*HashDeleteRecord) ProtoMessage() {}
 
 func (x *HashDeleteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[2]
+	mi := &file_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +569,7 @@ func (x *HashDeleteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashDeleteRecord.ProtoReflect.Descriptor instead.
 func (*HashDeleteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HashDeleteRecord) GetRollbackTimeMs() int64 {
@@ -539,7 +619,7 @@ type FileRecord struct {
 
 func (x *FileRecord) Reset() {
 	*x = FileRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[3]
+	mi := &file_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +631,7 @@ func (x *FileRecord) String() string {
 func (*FileRecord) ProtoMessage() {}
 
 func (x *FileRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[3]
+	mi := &file_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +644,7 @@ func (x *FileRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRecord.ProtoReflect.Descriptor instead.
 func (*FileRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileRecord) GetState() FileRecord_State {
@@ -672,7 +752,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[4]
+	mi := &file_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +764,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[4]
+	mi := &file_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +777,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VolumeRecord) GetVersion() uint64 {
@@ -794,7 +874,7 @@ type EmptiedHolder struct {
 
 func (x *EmptiedHolder) Reset() {
 	*x = EmptiedHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +886,7 @@ func (x *EmptiedHolder) String() string {
 func (*EmptiedHolder) ProtoMessage() {}
 
 func (x *EmptiedHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[5]
+	mi := &file_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +899,7 @@ func (x *EmptiedHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptiedHolder.ProtoReflect.Descriptor instead.
 func (*EmptiedHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EmptiedHolder) GetPeerId() uint64 {
@@ -856,7 +936,7 @@ type HolderRecord struct {
 
 func (x *HolderRecord) Reset() {
 	*x = HolderRecord{}
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +948,7 @@ func (x *HolderRecord) String() string {
 func (*HolderRecord) ProtoMessage() {}
 
 func (x *HolderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[6]
+	mi := &file_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +961,7 @@ func (x *HolderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderRecord.ProtoReflect.Descriptor instead.
 func (*HolderRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HolderRecord) GetPeerId() uint64 {
@@ -1001,7 +1081,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1093,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[7]
+	mi := &file_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1106,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardCommand) GetCommand() isShardCommand_Command {
@@ -1386,7 +1466,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1478,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[8]
+	mi := &file_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1491,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptLoss) GetBallot() uint64 {
@@ -1438,7 +1518,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1530,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[9]
+	mi := &file_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1543,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommandBatch) GetCommands() []*ShardCommand {
@@ -1494,7 +1574,7 @@ type BeginUpload struct {
 
 func (x *BeginUpload) Reset() {
 	*x = BeginUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1586,7 @@ func (x *BeginUpload) String() string {
 func (*BeginUpload) ProtoMessage() {}
 
 func (x *BeginUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[10]
+	mi := &file_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1599,7 @@ func (x *BeginUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginUpload.ProtoReflect.Descriptor instead.
 func (*BeginUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginUpload) GetFileId() []byte {
@@ -1598,7 +1678,7 @@ type CommitUpload struct {
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1690,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[11]
+	mi := &file_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1703,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitUpload) GetFileId() []byte {
@@ -1720,7 +1800,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1812,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[12]
+	mi := &file_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1825,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortUpload) GetVolumeId() uint64 {
@@ -1780,7 +1860,7 @@ type RemoveReference struct {
 
 func (x *RemoveReference) Reset() {
 	*x = RemoveReference{}
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1872,7 @@ func (x *RemoveReference) String() string {
 func (*RemoveReference) ProtoMessage() {}
 
 func (x *RemoveReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[13]
+	mi := &file_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1885,7 @@ func (x *RemoveReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReference.ProtoReflect.Descriptor instead.
 func (*RemoveReference) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveReference) GetFileId() []byte {
@@ -1865,7 +1945,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1957,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[14]
+	mi := &file_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1970,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddHolder) GetVolumeId() uint64 {
@@ -1936,7 +2016,7 @@ type ChangeHolder struct {
 
 func (x *ChangeHolder) Reset() {
 	*x = ChangeHolder{}
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2028,7 @@ func (x *ChangeHolder) String() string {
 func (*ChangeHolder) ProtoMessage() {}
 
 func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[15]
+	mi := &file_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2041,7 @@ func (x *ChangeHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolder.ProtoReflect.Descriptor instead.
 func (*ChangeHolder) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeHolder) GetVolumeId() uint64 {
@@ -2019,7 +2099,7 @@ type EvictCopies struct {
 
 func (x *EvictCopies) Reset() {
 	*x = EvictCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2111,7 @@ func (x *EvictCopies) String() string {
 func (*EvictCopies) ProtoMessage() {}
 
 func (x *EvictCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[16]
+	mi := &file_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2124,7 @@ func (x *EvictCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictCopies.ProtoReflect.Descriptor instead.
 func (*EvictCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EvictCopies) GetVolumeId() uint64 {
@@ -2106,7 +2186,7 @@ type PurgeRecords struct {
 
 func (x *PurgeRecords) Reset() {
 	*x = PurgeRecords{}
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2198,7 @@ func (x *PurgeRecords) String() string {
 func (*PurgeRecords) ProtoMessage() {}
 
 func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[17]
+	mi := &file_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2211,7 @@ func (x *PurgeRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecords.ProtoReflect.Descriptor instead.
 func (*PurgeRecords) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PurgeRecords) GetVolumeId() uint64 {
@@ -2152,7 +2232,7 @@ type UpdateCopies struct {
 
 func (x *UpdateCopies) Reset() {
 	*x = UpdateCopies{}
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2244,7 @@ func (x *UpdateCopies) String() string {
 func (*UpdateCopies) ProtoMessage() {}
 
 func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[18]
+	mi := &file_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2257,7 @@ func (x *UpdateCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopies.ProtoReflect.Descriptor instead.
 func (*UpdateCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateCopies) GetUpdates() []*CopyUpdate {
@@ -2234,7 +2314,7 @@ type CopyUpdate struct {
 
 func (x *CopyUpdate) Reset() {
 	*x = CopyUpdate{}
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2326,7 @@ func (x *CopyUpdate) String() string {
 func (*CopyUpdate) ProtoMessage() {}
 
 func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[19]
+	mi := &file_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2339,7 @@ func (x *CopyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyUpdate.ProtoReflect.Descriptor instead.
 func (*CopyUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyUpdate) GetVolumeId() uint64 {
@@ -2378,7 +2458,7 @@ type RootMeta struct {
 
 func (x *RootMeta) Reset() {
 	*x = RootMeta{}
-	mi := &file_catalog_catalog_proto_msgTypes[20]
+	mi := &file_catalog_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2470,7 @@ func (x *RootMeta) String() string {
 func (*RootMeta) ProtoMessage() {}
 
 func (x *RootMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[20]
+	mi := &file_catalog_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2483,7 @@ func (x *RootMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootMeta.ProtoReflect.Descriptor instead.
 func (*RootMeta) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RootMeta) GetFormatVersion() uint32 {
@@ -2474,7 +2554,7 @@ type RootCommand struct {
 
 func (x *RootCommand) Reset() {
 	*x = RootCommand{}
-	mi := &file_catalog_catalog_proto_msgTypes[21]
+	mi := &file_catalog_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2566,7 @@ func (x *RootCommand) String() string {
 func (*RootCommand) ProtoMessage() {}
 
 func (x *RootCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[21]
+	mi := &file_catalog_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2579,7 @@ func (x *RootCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootCommand.ProtoReflect.Descriptor instead.
 func (*RootCommand) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RootCommand) GetCommand() isRootCommand_Command {
@@ -2644,7 +2724,7 @@ type RecordHistory struct {
 
 func (x *RecordHistory) Reset() {
 	*x = RecordHistory{}
-	mi := &file_catalog_catalog_proto_msgTypes[22]
+	mi := &file_catalog_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2736,7 @@ func (x *RecordHistory) String() string {
 func (*RecordHistory) ProtoMessage() {}
 
 func (x *RecordHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_catalog_proto_msgTypes[22]
+	mi := &file_catalog_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2749,7 @@ func (x *RecordHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordHistory.ProtoReflect.Descriptor instead.
 func (*RecordHistory) Descriptor() ([]byte, []int) {
-	return file_catalog_catalog_proto_rawDescGZIP(), []int{22}
+	return file_catalog_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordHistory) GetHistoryVersion() uint64 {
@@ -2690,7 +2770,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x17wire/verification.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\x88\b\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x17wire/verification.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\xbe\b\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2716,7 +2796,13 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10upgrade_position\x18\xc8\x01 \x01(\v2\x1e.holdfast.wire.HistoryPositionR\x0fupgradePosition\x12F\n" +
 	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\x12-\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.holdfast.wire.FeedRangeR\x04feed\x12C\n" +
-	"\fverification\x18\xf2\x02 \x01(\v2\x1e.holdfast.wire.VerificationJobR\fverification\"\x83\x01\n" +
+	"\fverification\x18\xf2\x02 \x01(\v2\x1e.holdfast.wire.VerificationJobR\fverification\x124\n" +
+	"\alineage\x18\x88\x04 \x01(\v2\x19.holdfast.catalog.LineageR\alineage\"\xb5\x01\n" +
+	"\aLineage\x121\n" +
+	"\x06origin\x18\x01 \x01(\v2\x19.holdfast.wire.LossOriginR\x06origin\x12(\n" +
+	"\x10rollback_time_ms\x18\x02 \x01(\x03R\x0erollbackTimeMs\x12'\n" +
+	"\x0fgeneration_base\x18\x03 \x01(\x04R\x0egenerationBase\x12$\n" +
+	"\x0eknown_times_ms\x18\x04 \x03(\x03R\fknownTimesMs\"\x83\x01\n" +
 	"\fTargetPeriod\x120\n" +
 	"\x14first_volume_counter\x18\x01 \x01(\x04R\x12firstVolumeCounter\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12)\n" +
@@ -2951,104 +3037,108 @@ func file_catalog_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_catalog_catalog_proto_goTypes = []any{
 	(FileRecord_State)(0),                 // 0: holdfast.catalog.FileRecord.State
 	(ChangeHolder_Change)(0),              // 1: holdfast.catalog.ChangeHolder.Change
 	(*ShardMeta)(nil),                     // 2: holdfast.catalog.ShardMeta
-	(*TargetPeriod)(nil),                  // 3: holdfast.catalog.TargetPeriod
-	(*HashDeleteRecord)(nil),              // 4: holdfast.catalog.HashDeleteRecord
-	(*FileRecord)(nil),                    // 5: holdfast.catalog.FileRecord
-	(*VolumeRecord)(nil),                  // 6: holdfast.catalog.VolumeRecord
-	(*EmptiedHolder)(nil),                 // 7: holdfast.catalog.EmptiedHolder
-	(*HolderRecord)(nil),                  // 8: holdfast.catalog.HolderRecord
-	(*ShardCommand)(nil),                  // 9: holdfast.catalog.ShardCommand
-	(*AcceptLoss)(nil),                    // 10: holdfast.catalog.AcceptLoss
-	(*CommandBatch)(nil),                  // 11: holdfast.catalog.CommandBatch
-	(*BeginUpload)(nil),                   // 12: holdfast.catalog.BeginUpload
-	(*CommitUpload)(nil),                  // 13: holdfast.catalog.CommitUpload
-	(*AbortUpload)(nil),                   // 14: holdfast.catalog.AbortUpload
-	(*RemoveReference)(nil),               // 15: holdfast.catalog.RemoveReference
-	(*AddHolder)(nil),                     // 16: holdfast.catalog.AddHolder
-	(*ChangeHolder)(nil),                  // 17: holdfast.catalog.ChangeHolder
-	(*EvictCopies)(nil),                   // 18: holdfast.catalog.EvictCopies
-	(*PurgeRecords)(nil),                  // 19: holdfast.catalog.PurgeRecords
-	(*UpdateCopies)(nil),                  // 20: holdfast.catalog.UpdateCopies
-	(*CopyUpdate)(nil),                    // 21: holdfast.catalog.CopyUpdate
-	(*RootMeta)(nil),                      // 22: holdfast.catalog.RootMeta
-	(*RootCommand)(nil),                   // 23: holdfast.catalog.RootCommand
-	(*RecordHistory)(nil),                 // 24: holdfast.catalog.RecordHistory
-	nil,                                   // 25: holdfast.catalog.CopyUpdate.MarksEntry
-	(*wire.ShardHistory)(nil),             // 26: holdfast.wire.ShardHistory
-	(*wire.VersionState)(nil),             // 27: holdfast.wire.VersionState
-	(*wire.HistoryPosition)(nil),          // 28: holdfast.wire.HistoryPosition
-	(*wire.FeedRange)(nil),                // 29: holdfast.wire.FeedRange
-	(*wire.VerificationJob)(nil),          // 30: holdfast.wire.VerificationJob
-	(*wire.RecoverVolumeRequest)(nil),     // 31: holdfast.wire.RecoverVolumeRequest
-	(*wire.HistoryCommand)(nil),           // 32: holdfast.wire.HistoryCommand
-	(*wire.NameCommand)(nil),              // 33: holdfast.wire.NameCommand
-	(*wire.GenerationRequest)(nil),        // 34: holdfast.wire.GenerationRequest
-	(*wire.AdoptFilesRequest)(nil),        // 35: holdfast.wire.AdoptFilesRequest
-	(*wire.ForgetFilesRequest)(nil),       // 36: holdfast.wire.ForgetFilesRequest
-	(*wire.Empty)(nil),                    // 37: holdfast.wire.Empty
-	(*wire.VerificationCommand)(nil),      // 38: holdfast.wire.VerificationCommand
-	(*wire.FileVersion)(nil),              // 39: holdfast.wire.FileVersion
-	(*wire.UpdateDirectoryRequest)(nil),   // 40: holdfast.wire.UpdateDirectoryRequest
-	(*wire.ImportHistoryRequest)(nil),     // 41: holdfast.wire.ImportHistoryRequest
-	(*wire.RecordInvitationsRequest)(nil), // 42: holdfast.wire.RecordInvitationsRequest
-	(*wire.UseInvitationRequest)(nil),     // 43: holdfast.wire.UseInvitationRequest
-	(*wire.RecordRollout)(nil),            // 44: holdfast.wire.RecordRollout
-	(*wire.Observation)(nil),              // 45: holdfast.wire.Observation
+	(*Lineage)(nil),                       // 3: holdfast.catalog.Lineage
+	(*TargetPeriod)(nil),                  // 4: holdfast.catalog.TargetPeriod
+	(*HashDeleteRecord)(nil),              // 5: holdfast.catalog.HashDeleteRecord
+	(*FileRecord)(nil),                    // 6: holdfast.catalog.FileRecord
+	(*VolumeRecord)(nil),                  // 7: holdfast.catalog.VolumeRecord
+	(*EmptiedHolder)(nil),                 // 8: holdfast.catalog.EmptiedHolder
+	(*HolderRecord)(nil),                  // 9: holdfast.catalog.HolderRecord
+	(*ShardCommand)(nil),                  // 10: holdfast.catalog.ShardCommand
+	(*AcceptLoss)(nil),                    // 11: holdfast.catalog.AcceptLoss
+	(*CommandBatch)(nil),                  // 12: holdfast.catalog.CommandBatch
+	(*BeginUpload)(nil),                   // 13: holdfast.catalog.BeginUpload
+	(*CommitUpload)(nil),                  // 14: holdfast.catalog.CommitUpload
+	(*AbortUpload)(nil),                   // 15: holdfast.catalog.AbortUpload
+	(*RemoveReference)(nil),               // 16: holdfast.catalog.RemoveReference
+	(*AddHolder)(nil),                     // 17: holdfast.catalog.AddHolder
+	(*ChangeHolder)(nil),                  // 18: holdfast.catalog.ChangeHolder
+	(*EvictCopies)(nil),                   // 19: holdfast.catalog.EvictCopies
+	(*PurgeRecords)(nil),                  // 20: holdfast.catalog.PurgeRecords
+	(*UpdateCopies)(nil),                  // 21: holdfast.catalog.UpdateCopies
+	(*CopyUpdate)(nil),                    // 22: holdfast.catalog.CopyUpdate
+	(*RootMeta)(nil),                      // 23: holdfast.catalog.RootMeta
+	(*RootCommand)(nil),                   // 24: holdfast.catalog.RootCommand
+	(*RecordHistory)(nil),                 // 25: holdfast.catalog.RecordHistory
+	nil,                                   // 26: holdfast.catalog.CopyUpdate.MarksEntry
+	(*wire.ShardHistory)(nil),             // 27: holdfast.wire.ShardHistory
+	(*wire.VersionState)(nil),             // 28: holdfast.wire.VersionState
+	(*wire.HistoryPosition)(nil),          // 29: holdfast.wire.HistoryPosition
+	(*wire.FeedRange)(nil),                // 30: holdfast.wire.FeedRange
+	(*wire.VerificationJob)(nil),          // 31: holdfast.wire.VerificationJob
+	(*wire.LossOrigin)(nil),               // 32: holdfast.wire.LossOrigin
+	(*wire.RecoverVolumeRequest)(nil),     // 33: holdfast.wire.RecoverVolumeRequest
+	(*wire.HistoryCommand)(nil),           // 34: holdfast.wire.HistoryCommand
+	(*wire.NameCommand)(nil),              // 35: holdfast.wire.NameCommand
+	(*wire.GenerationRequest)(nil),        // 36: holdfast.wire.GenerationRequest
+	(*wire.AdoptFilesRequest)(nil),        // 37: holdfast.wire.AdoptFilesRequest
+	(*wire.ForgetFilesRequest)(nil),       // 38: holdfast.wire.ForgetFilesRequest
+	(*wire.Empty)(nil),                    // 39: holdfast.wire.Empty
+	(*wire.VerificationCommand)(nil),      // 40: holdfast.wire.VerificationCommand
+	(*wire.FileVersion)(nil),              // 41: holdfast.wire.FileVersion
+	(*wire.UpdateDirectoryRequest)(nil),   // 42: holdfast.wire.UpdateDirectoryRequest
+	(*wire.ImportHistoryRequest)(nil),     // 43: holdfast.wire.ImportHistoryRequest
+	(*wire.RecordInvitationsRequest)(nil), // 44: holdfast.wire.RecordInvitationsRequest
+	(*wire.UseInvitationRequest)(nil),     // 45: holdfast.wire.UseInvitationRequest
+	(*wire.RecordRollout)(nil),            // 46: holdfast.wire.RecordRollout
+	(*wire.Observation)(nil),              // 47: holdfast.wire.Observation
 }
 var file_catalog_catalog_proto_depIdxs = []int32{
-	26, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
-	27, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
-	28, // 2: holdfast.catalog.ShardMeta.upgrade_position:type_name -> holdfast.wire.HistoryPosition
-	3,  // 3: holdfast.catalog.ShardMeta.target_periods:type_name -> holdfast.catalog.TargetPeriod
-	29, // 4: holdfast.catalog.ShardMeta.feed:type_name -> holdfast.wire.FeedRange
-	30, // 5: holdfast.catalog.ShardMeta.verification:type_name -> holdfast.wire.VerificationJob
-	0,  // 6: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
-	5,  // 7: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
-	8,  // 8: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
-	7,  // 9: holdfast.catalog.VolumeRecord.emptied_holders:type_name -> holdfast.catalog.EmptiedHolder
-	12, // 10: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
-	13, // 11: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
-	14, // 12: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
-	15, // 13: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
-	16, // 14: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
-	17, // 15: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
-	20, // 16: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
-	31, // 17: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
-	32, // 18: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
-	33, // 19: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
-	11, // 20: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
-	18, // 21: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
-	19, // 22: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
-	34, // 23: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
-	35, // 24: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
-	36, // 25: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
-	37, // 26: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
-	10, // 27: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	38, // 28: holdfast.catalog.ShardCommand.verification:type_name -> holdfast.wire.VerificationCommand
-	9,  // 29: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
-	39, // 30: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
-	39, // 31: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
-	1,  // 32: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
-	21, // 33: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
-	25, // 34: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
-	40, // 35: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
-	41, // 36: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
-	24, // 37: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
-	10, // 38: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
-	42, // 39: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
-	43, // 40: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
-	44, // 41: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
-	45, // 42: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 0: holdfast.catalog.ShardMeta.history:type_name -> holdfast.wire.ShardHistory
+	28, // 1: holdfast.catalog.ShardMeta.versions:type_name -> holdfast.wire.VersionState
+	29, // 2: holdfast.catalog.ShardMeta.upgrade_position:type_name -> holdfast.wire.HistoryPosition
+	4,  // 3: holdfast.catalog.ShardMeta.target_periods:type_name -> holdfast.catalog.TargetPeriod
+	30, // 4: holdfast.catalog.ShardMeta.feed:type_name -> holdfast.wire.FeedRange
+	31, // 5: holdfast.catalog.ShardMeta.verification:type_name -> holdfast.wire.VerificationJob
+	3,  // 6: holdfast.catalog.ShardMeta.lineage:type_name -> holdfast.catalog.Lineage
+	32, // 7: holdfast.catalog.Lineage.origin:type_name -> holdfast.wire.LossOrigin
+	0,  // 8: holdfast.catalog.FileRecord.state:type_name -> holdfast.catalog.FileRecord.State
+	6,  // 9: holdfast.catalog.FileRecord.replacement:type_name -> holdfast.catalog.FileRecord
+	9,  // 10: holdfast.catalog.VolumeRecord.holders:type_name -> holdfast.catalog.HolderRecord
+	8,  // 11: holdfast.catalog.VolumeRecord.emptied_holders:type_name -> holdfast.catalog.EmptiedHolder
+	13, // 12: holdfast.catalog.ShardCommand.begin_upload:type_name -> holdfast.catalog.BeginUpload
+	14, // 13: holdfast.catalog.ShardCommand.commit_upload:type_name -> holdfast.catalog.CommitUpload
+	15, // 14: holdfast.catalog.ShardCommand.abort_upload:type_name -> holdfast.catalog.AbortUpload
+	16, // 15: holdfast.catalog.ShardCommand.remove_reference:type_name -> holdfast.catalog.RemoveReference
+	17, // 16: holdfast.catalog.ShardCommand.add_holder:type_name -> holdfast.catalog.AddHolder
+	18, // 17: holdfast.catalog.ShardCommand.change_holder:type_name -> holdfast.catalog.ChangeHolder
+	21, // 18: holdfast.catalog.ShardCommand.update_copies:type_name -> holdfast.catalog.UpdateCopies
+	33, // 19: holdfast.catalog.ShardCommand.recover_volume:type_name -> holdfast.wire.RecoverVolumeRequest
+	34, // 20: holdfast.catalog.ShardCommand.history:type_name -> holdfast.wire.HistoryCommand
+	35, // 21: holdfast.catalog.ShardCommand.name:type_name -> holdfast.wire.NameCommand
+	12, // 22: holdfast.catalog.ShardCommand.batch:type_name -> holdfast.catalog.CommandBatch
+	19, // 23: holdfast.catalog.ShardCommand.evict_copies:type_name -> holdfast.catalog.EvictCopies
+	20, // 24: holdfast.catalog.ShardCommand.purge_records:type_name -> holdfast.catalog.PurgeRecords
+	36, // 25: holdfast.catalog.ShardCommand.acknowledge_file:type_name -> holdfast.wire.GenerationRequest
+	37, // 26: holdfast.catalog.ShardCommand.adopt_files:type_name -> holdfast.wire.AdoptFilesRequest
+	38, // 27: holdfast.catalog.ShardCommand.forget_files:type_name -> holdfast.wire.ForgetFilesRequest
+	39, // 28: holdfast.catalog.ShardCommand.close_public_buckets:type_name -> holdfast.wire.Empty
+	11, // 29: holdfast.catalog.ShardCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	40, // 30: holdfast.catalog.ShardCommand.verification:type_name -> holdfast.wire.VerificationCommand
+	10, // 31: holdfast.catalog.CommandBatch.commands:type_name -> holdfast.catalog.ShardCommand
+	41, // 32: holdfast.catalog.BeginUpload.refused:type_name -> holdfast.wire.FileVersion
+	41, // 33: holdfast.catalog.RemoveReference.expected:type_name -> holdfast.wire.FileVersion
+	1,  // 34: holdfast.catalog.ChangeHolder.change:type_name -> holdfast.catalog.ChangeHolder.Change
+	22, // 35: holdfast.catalog.UpdateCopies.updates:type_name -> holdfast.catalog.CopyUpdate
+	26, // 36: holdfast.catalog.CopyUpdate.marks:type_name -> holdfast.catalog.CopyUpdate.MarksEntry
+	42, // 37: holdfast.catalog.RootCommand.update_directory:type_name -> holdfast.wire.UpdateDirectoryRequest
+	43, // 38: holdfast.catalog.RootCommand.import_history:type_name -> holdfast.wire.ImportHistoryRequest
+	25, // 39: holdfast.catalog.RootCommand.record_history:type_name -> holdfast.catalog.RecordHistory
+	11, // 40: holdfast.catalog.RootCommand.accept_loss:type_name -> holdfast.catalog.AcceptLoss
+	44, // 41: holdfast.catalog.RootCommand.record_invitations:type_name -> holdfast.wire.RecordInvitationsRequest
+	45, // 42: holdfast.catalog.RootCommand.use_invitation:type_name -> holdfast.wire.UseInvitationRequest
+	46, // 43: holdfast.catalog.RootCommand.record_rollout:type_name -> holdfast.wire.RecordRollout
+	47, // 44: holdfast.catalog.RecordHistory.observations:type_name -> holdfast.wire.Observation
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_catalog_catalog_proto_init() }
@@ -3056,7 +3146,7 @@ func file_catalog_catalog_proto_init() {
 	if File_catalog_catalog_proto != nil {
 		return
 	}
-	file_catalog_catalog_proto_msgTypes[7].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[8].OneofWrappers = []any{
 		(*ShardCommand_BeginUpload)(nil),
 		(*ShardCommand_CommitUpload)(nil),
 		(*ShardCommand_AbortUpload)(nil),
@@ -3080,7 +3170,7 @@ func file_catalog_catalog_proto_init() {
 		(*ShardCommand_RaiseTarget)(nil),
 		(*ShardCommand_Verification)(nil),
 	}
-	file_catalog_catalog_proto_msgTypes[21].OneofWrappers = []any{
+	file_catalog_catalog_proto_msgTypes[22].OneofWrappers = []any{
 		(*RootCommand_UpdateDirectory)(nil),
 		(*RootCommand_ImportHistory)(nil),
 		(*RootCommand_RecordHistory)(nil),
@@ -3096,7 +3186,7 @@ func file_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_catalog_proto_rawDesc), len(file_catalog_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
+)
+
+func (s *historyShard) reopenFor(other *wire.LossOrigin) {
+	s.applyHistory(&wire.HistoryCommand{Command: &wire.HistoryCommand_ReopenDeadGenerations{ReopenDeadGenerations: other}})
+}
+
+func TestOnlyOriginsThatMayLackDeletesAreReported(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	s.restoreAndBeginTerm()
+	ancestor := GetLossOrigin(s.GetMeta())
+	s.restoreAndBeginTerm()
+	own := GetLossOrigin(s.GetMeta())
+	makeOrigin := func(previousTimeMs int64, changeCount uint64) *wire.LossOrigin {
+		return &wire.LossOrigin{TimeMs: own.TimeMs - 1, PreviousTimeMs: previousTimeMs, PreviousChangeCount: changeCount}
+	}
+	for name, test := range map[string]struct {
+		other    *wire.LossOrigin
+		expected bool
+	}{
+		"no loss":         {nil, false},
+		"own":             {own, false},
+		"ancestor":        {ancestor, false},
+		"same backup":     {makeOrigin(ancestor.TimeMs, own.PreviousChangeCount), false},
+		"later backup":    {makeOrigin(ancestor.TimeMs, own.PreviousChangeCount+1), false},
+		"earlier backup":  {makeOrigin(ancestor.TimeMs, own.PreviousChangeCount-1), true},
+		"another history": {makeOrigin(0, own.PreviousChangeCount), true},
+		"unknown state":   {makeOrigin(0, 0), true},
+	} {
+		if actual := MayLackDeletes(test.other, s.GetMeta()); actual != test.expected {
+			t.Errorf("%s: MayLackDeletes is %v; expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestReopeningUndoesOnlyDeletesFromBeforeLoss(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	// After this loss, a delete by hash has a bound.
+	s.restoreAndBeginTerm()
+	purged := s.uploadTo(1, 0)
+	s.uploadAndDelete(1, 0)
+	s.execute(&catalogpb.PurgeRecords{VolumeId: purged.VolumeId})
+	pending, inherited := s.uploadTo(2, 0), s.uploadTo(3, 0)
+	requireSuccess(t, s.execute(&catalogpb.RemoveReference{FileId: makeFileID(2)}).Err)
+	other := &wire.LossOrigin{TimeMs: s.now.Add(time.Millisecond).UnixMilli()}
+	s.restoreAndBeginTerm()
+	requireSuccess(t, s.execute(&catalogpb.RemoveReference{FileId: makeFileID(3)}).Err)
+	s.uploadAndDelete(4, 0)
+	s.beginTerm()
+
+	s.reopenFor(other)
+	s.expectClass(purged.VolumeId, 1, purged.Generation, wire.CopyClass_COPY_CLASS_ADOPTABLE)
+	s.expectClass(pending.VolumeId, 2, pending.Generation, wire.CopyClass_COPY_CLASS_ADOPTABLE)
+	s.expectClass(inherited.VolumeId, 3, inherited.Generation, wire.CopyClass_COPY_CLASS_RECORDED)
+	later, err := ReadFile(s.db, makeFileID(4))
+	requireSuccess(t, err)
+	s.expectClass(later.VolumeId, 4, later.Generation, wire.CopyClass_COPY_CLASS_RECORDED)
+	if unremoved := s.GetVolume(pending.VolumeId).Holders[0].Unremoved; unremoved.Contains(pending.Generation) || !unremoved.Contains(inherited.Generation) {
+		t.Errorf("the unremoved generations are %v; expected only %d", unremoved, inherited.Generation)
+	}
+	if MayLackDeletes(other, s.GetMeta()) {
+		t.Error("the origin is reported again after its command")
+	}
+	page, err := s.ListDeadCopies(s.db, &wire.ListDeadCopiesRequest{RecentDeleteCount: 4}, 10)
+	if requireSuccess(t, err); len(page.Tombstones) != 2 {
+		t.Errorf("the gateways get the tombstones %v; expected those of the 2 deletes since the loss", page.Tombstones)
+	}
+}
