@@ -27,6 +27,6 @@ The shard's leader restarts once. A position grows by at most 28 bytes, and the 
 
 ## What remains
 
-The rule needs a position of the other history, which at least eight peers have. A leader waits for most of 32 peers, or for 6 seconds after the first answer.
+The rule needs a position of the other history, which its leader stored on eight online peers. A leader waits for most of 32 peers, or for 6 seconds after the first answer.
 If none of those has such a position, removals begin, and a later witness saves only the copies that remain (`TestAbandonedBackupKeepsCopyWithoutLaterPosition`, an expected failure).
 Positions of earlier releases have no origin. Without a witness, the case cannot be told from an ordinary restore, so only a longer delay of every restore's removals would narrow it.
