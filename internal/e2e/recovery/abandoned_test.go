@@ -4,13 +4,29 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	raftrecovery "github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
+
+// waitForLaterLossBallot waits until a restore that finds no server gets a higher ballot than the current history's. That ballot
+// is from the clock's seconds.
+func (c testCluster) waitForLaterLossBallot() {
+	c.T.Helper()
+	term := c.waitForRootTerm(c.getAddresses(c.coordinators...)[0])
+	c.WaitUntil(func() error {
+		if ballot := raftrecovery.MakeLossBallot(uint64(time.Now().Unix()), 0); ballot <= term {
+			return fmt.Errorf("the clock's ballot is %d; expected more than the term %d", ballot, term)
+		}
+		return nil
+	})
+}
 
 // abandonDelete returns a file and a backup that has its removal pending. The cluster has restored an earlier backup, and
 // has acknowledged the file again while its first offlineCount peers were offline.
@@ -26,6 +42,7 @@ func (c testCluster) abandonDelete(offlineCount int) (file clustertest.File, aba
 	for _, peer := range c.peers[offlineCount:] {
 		c.waitForPeerPosition(peer, 0)
 	}
+	c.waitForLaterLossBallot()
 	return file, abandonedPath
 }
 
@@ -39,6 +56,7 @@ func TestAbandonedBackupKeepsLaterUpload(t *testing.T) {
 		c.requireFiles(file)
 		c.requireDiskCopies(file, c.peers...)
 		c.waitForPosition(0)
+		c.waitForLaterLossBallot()
 	}
 	c.deleteByHash(file)
 	c.WaitForDiskCopies(file, 0)
@@ -56,6 +74,7 @@ func TestLatePositionReopensDeletesOfAbandonedBackup(t *testing.T) {
 	c.requireRecovery(1, "--finish")
 	c.requireFiles(file)
 
+	c.waitForLaterLossBallot()
 	c.loseServers(pendingPath)
 	c.requireRecovery(1, "--finish")
 	c.requireFiles(file)
@@ -70,6 +89,7 @@ func TestRepeatedRestoreOfOneBackupKeepsItsDeletes(t *testing.T) {
 	backupPath := c.TakeBackup()
 	c.loseServers(backupPath)
 	c.waitForPosition(0)
+	c.waitForLaterLossBallot()
 	c.killHolders()
 	c.loseServers(backupPath, c.peers[1])
 	c.requireRecovery(0, "--finish")
