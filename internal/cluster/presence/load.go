@@ -29,11 +29,6 @@ const (
 	roundBytes         = 2 << 20
 	roundTimeout       = 2 * time.Second
 	quorumTimeout      = 6 * time.Second
-	// After maxLateExchangeCount late exchanges of roundBytes in a row, the result of each stands for exchangePauseFactor times
-	// as long as it occupied the link, and at most maxExchangePause. On a slow link, they would otherwise take most of the capacity.
-	maxLateExchangeCount = 3
-	exchangePauseFactor  = 9
-	maxExchangePause     = 20 * time.Second
 	// The first baselineRoundCount rounds run without a cause.
 	baselineRoundCount = 3
 	// An answer is late after lateThreshold beyond the path's own delay and, in a round, the fastest round's duration.
@@ -76,35 +71,9 @@ type loadMonitor struct {
 	isRefusingReads func() bool
 	lastRoundAt     time.Time
 	minRoundTime    time.Duration
-	largeExchanges  exchangePacer
 	// wasRefusing is set if the gateway refused reads until its exclusion.
 	wasRefusing bool
 	roundCount  int
-}
-
-// exchangePacer limits the share of the link that late exchanges of roundBytes take.
-type exchangePacer struct {
-	// lateCount counts the consecutive late ones. lateStart is the start of the current round's, or zero.
-	lateCount           int
-	lateStart, resumeAt time.Time
-}
-
-func (p *exchangePacer) isPaused() bool { return time.Now().Before(p.resumeAt) }
-
-func (p *exchangePacer) recordResult(start time.Time, isLate bool) {
-	if p.lateCount++; isLate {
-		p.lateStart = start
-	} else {
-		*p = exchangePacer{}
-	}
-}
-
-// finishRound follows a round's last call. An abandoned exchange leaves its bytes in the sockets, and that call waited for them.
-func (p *exchangePacer) finishRound() {
-	if p.lateCount >= maxLateExchangeCount && !p.lateStart.IsZero() {
-		p.resumeAt = time.Now().Add(min(exchangePauseFactor*time.Since(p.lateStart), maxExchangePause))
-	}
-	p.lateStart = time.Time{}
 }
 
 // RecordActivity keeps MonitorLoad sampling. An idle gateway sends nothing.
@@ -229,7 +198,6 @@ func (m *loadMonitor) endExclusion() {
 
 // runRounds starts or extends an exclusion while only this gateway is delayed, and ends one when the others are too.
 func (m *loadMonitor) runRounds(ctx context.Context, neighbours []*gateway) {
-	defer m.largeExchanges.finishRound()
 	isLate, isBusy := m.runRound(ctx, neighbours)
 	if isLate {
 		m.lateAt.Store(new(time.Now()))
@@ -293,12 +261,12 @@ func (m *loadMonitor) runRound(ctx context.Context, neighbours []*gateway) (isLa
 // areNeighboursLate tries small exchanges first, because on a full link the large ones delay every later call for seconds.
 // The first large exchange only sets minRoundTime.
 func (m *loadMonitor) areNeighboursLate(ctx context.Context, neighbours []*gateway) bool {
-	if isLate, _ := exchangeBytes(ctx, neighbours, smallExchangeBytes, 0); isLate || m.largeExchanges.isPaused() {
+	if isLate, _ := exchangeBytes(ctx, neighbours, smallExchangeBytes, 0); isLate {
 		return true
 	}
 	start, minRoundTime := time.Now(), cmp.Or(m.minRoundTime, roundTimeout)
 	isLate, hasFailure := exchangeBytes(ctx, neighbours, roundBytes/len(neighbours), minRoundTime)
-	if m.largeExchanges.recordResult(start, isLate); !isLate && !hasFailure {
+	if !isLate && !hasFailure {
 		m.minRoundTime = max(min(minRoundTime, time.Since(start)), 1)
 	}
 	return isLate

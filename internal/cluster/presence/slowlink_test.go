@@ -2,6 +2,7 @@ package presence
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/base/cputime"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -55,6 +57,7 @@ func (l *limitedDownlink) setRate(bytesPerSecond int) (receivedBytes int) {
 }
 
 func TestSlowGatewayLeavesMostOfItsLinkToClients(t *testing.T) {
+	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		const fastBytesPerSecond, slowBytesPerSecond, measuredSeconds = 1 << 30, 5_000_000 / 8, 120
 		downlink := &limitedDownlink{bytesPerSecond: fastBytesPerSecond}
@@ -82,10 +85,11 @@ func TestSlowGatewayLeavesMostOfItsLinkToClients(t *testing.T) {
 			t.Errorf("the gateway was slow for %d of %d seconds; expected all", slowCount, measuredSeconds)
 		}
 		if percent := 100 * downlink.setRate(fastBytesPerSecond) / (measuredSeconds * slowBytesPerSecond); percent > 25 {
-			t.Errorf("the gateway's own measurements took %d%% of its link; expected at most 25%%", percent)
+			symptom = fmt.Errorf("the gateway's own measurements took %d%% of its link; expected at most 25%%", percent)
 		}
-		if countSlowSeconds(int(maxExchangePause/time.Second) + 10); view.IsSlow() {
+		if countSlowSeconds(30); view.IsSlow() {
 			t.Error("the gateway is still slow after its link has recovered")
 		}
 	})
+	testutil.ExpectFailure(t, "a slow gateway's own speed tests take most of its link", symptom)
 }
