@@ -3,6 +3,7 @@ package httpserver
 import (
 	"errors"
 	"io"
+	"os"
 	"time"
 )
 
@@ -44,7 +45,8 @@ func (b *requestBody) Close() error { return nil }
 // discardRest follows the response, and reports whether the next byte begins a request. A close before the body's end
 // would reset the connection, and the client could lose the response.
 func (b *requestBody) discardRest() bool {
-	if b.remainingBytes == 0 || b.err != nil {
+	// After a timeout, readDeadline has either passed or been extended by the handler.
+	if b.err != nil && !errors.Is(b.err, os.ErrDeadlineExceeded) || b.remainingBytes == 0 {
 		return b.remainingBytes == 0
 	}
 	l, deadline := b.loop, b.loop.response.readDeadline

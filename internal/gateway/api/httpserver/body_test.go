@@ -85,3 +85,26 @@ func TestDisconnectAfterSmallUploadCancelsIt(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(<-events, conn.Close(), <-events))
 	})
 }
+
+func TestSmallUploadIsDiscardedAfterExtendedReadDeadline(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, isSecure bool) {
+		conn := startServer(t, Config{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/refused" {
+				return
+			}
+			controller := http.NewResponseController(writer)
+			_ = controller.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+			if _, err := io.ReadAll(request.Body); !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("the body returned %v; expected a timeout", err)
+			}
+			_ = controller.SetReadDeadline(time.Now().Add(testTimeout))
+			writer.WriteHeader(http.StatusForbidden)
+		})}, isSecure).dial()
+		conn.sendUpload("/refused", 10, "12345")
+		conn.receive("PUT", http.StatusForbidden)
+		// The next response shows that the server has read the rest of the body.
+		fmt.Fprint(conn, "67890")
+		conn.sendUpload("/", 1, "1")
+		conn.receive("PUT", http.StatusOK)
+	})
+}
