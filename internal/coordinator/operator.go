@@ -17,6 +17,7 @@ func (c *coordinator) registerOperatorMethods(mux *link.Mux) {
 	wire.BeginExport.Handle(mux, c.beginExport)
 	wire.ReadExport.HandleWithPayload(mux, c.readExport)
 	wire.RenewExport.Handle(mux, c.renewExport)
+	wire.CloseExport.Handle(mux, c.closeExport)
 	wire.ReleaseExport.Handle(mux, c.releaseExport)
 	c.registerRestoreMethods(mux)
 	c.registerVerificationMethods(mux)
@@ -76,6 +77,14 @@ func (c *coordinator) renewExport(_ context.Context, request *wire.ReadExportReq
 	group, err := c.findGroup(request.GroupId)
 	if err == nil {
 		group.RenewExport(request.ExportId)
+	}
+	return &wire.Empty{}, err
+}
+
+func (c *coordinator) closeExport(_ context.Context, request *wire.ReadExportRequest) (*wire.Empty, error) {
+	group, err := c.findGroup(request.GroupId)
+	if err == nil {
+		group.CloseExport(request.ExportId)
 	}
 	return &wire.Empty{}, err
 }

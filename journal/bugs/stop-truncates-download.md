@@ -12,7 +12,7 @@ timeout did the same without a signal. Over HTTP/1.0, a backup that failed ended
 | HTTP/2 | The socket closed 1 s after GOAWAY, so the client's next WINDOW_UPDATE drew a reset. | A PING follows the last response. The socket closes after its acknowledgement, or when a client at the minimum rate would have read everything. |
 | HAProxy | The ports closed, its checks were refused, and `shutdown-sessions` ended the streams. | Every HTTP/1 connection closes through one function, which keeps a half-closed duplicate of the socket until the response has arrived. A stop drains the connections before it closes the ports. That replaces its count of running handlers. |
 | Another gateway | The proxy took the exited gateway for silent, although it waited only for its own client. | Only time in a read of the body counts as silence. The download page is also streamed now, instead of being buffered. |
-| HTTP/1.0 | A response without a length ends with its connection, and an abort closed that in order. | While such a handler runs, any end of the connection is a reset, even that of the process. HAProxy hides a reset, so a backup now [has a length](backup-without-length.md). |
+| HTTP/1.0 | A response without a length ends with its connection, and an abort closed that in order. | While such a handler runs, any end of the connection is a reset, even that of the process. HAProxy hides a reset, so a backup now [needs HTTP/1.1 or a client that verifies it](backup-without-length.md). |
 
 **Rejected.** Waiting for every client's close makes each stop take two minutes beside an idle Python client, which never reads its socket. An empty send queue alone is not enough, because
 a proxy's kernel acknowledges megabytes that the proxy has not read. So only a connection with `X-Forwarded-For` waits for the close. Refusing HTTP/1.0 would break backups through nginx's defaults.

@@ -43,7 +43,11 @@ func (s *Session) WriteBackup(ctx context.Context, output io.Writer) (BackupSumm
 	for groupID, export := range exports {
 		header.Ancestries[uint32(groupID)] = export.Ancestry
 	}
-	return writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error { return s.exportGroups(ctx, exports, write) })
+	summary, err := writeBackup(output, s.ClusterFile.Key, header, func(write func(*wire.StateChunk) error) error { return s.exportGroups(ctx, exports, write) })
+	if err != nil {
+		s.closeExports(ctx, exports)
+	}
+	return summary, err
 }
 
 // exportGroups reads the root group, and then several shards at a time. It calls write concurrently.

@@ -5,13 +5,17 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// maxViewAttempts bounds the repetitions after an election or a slow coordinator. Each leaves its exports open for a while.
+// maxViewAttempts bounds the repetitions after an election or a slow coordinator.
 const maxViewAttempts = 4
+
+// exportCloseTimeout bounds the delay that an unreachable coordinator adds to the failure of a backup.
+const exportCloseTimeout = 2 * time.Second
 
 // fixViews begins an export of each group. Together the views have no change without the changes that caused it.
 func (s *Session) fixViews(ctx context.Context, groupCount int) (exports []*wire.BeginExportResponse, err error) {
@@ -55,7 +59,23 @@ func (s *Session) tryFixViews(ctx context.Context, groupCount int) ([]*wire.Begi
 		}
 		return nil
 	})
-	return exports, cmp.Or(beginErr, releaseErr)
+	if err := cmp.Or(beginErr, releaseErr); err != nil {
+		s.closeExports(ctx, exports)
+		return nil, err
+	}
+	return exports, nil
+}
+
+// closeExports ends the exports that are not nil, even after ctx is cancelled. One that it misses ends at its idle timeout.
+func (s *Session) closeExports(ctx context.Context, exports []*wire.BeginExportResponse) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), exportCloseTimeout)
+	defer cancel()
+	_ = callEachGroup(len(exports), func(groupID uint32) (err error) {
+		if export := exports[groupID]; export != nil {
+			_, err = wire.CloseExport.Call(ctx, s.getExporter(groupID, export), &wire.ReadExportRequest{GroupId: groupID, ExportId: export.ExportId})
+		}
+		return err
+	})
 }
 
 // getExporter returns a caller for the coordinator that has a group's export.

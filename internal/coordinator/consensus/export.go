@@ -43,6 +43,7 @@ type openExport struct {
 	results chan exportResult
 	// idleTimer ends the export. Each chunk and each renewal resets it.
 	idleTimer *time.Timer
+	cancel    context.CancelFunc
 }
 
 // exportTable has the open exports by ID.
@@ -84,9 +85,10 @@ func (g *Group) BeginLocalExport(ctx context.Context) (Export, error) {
 		if g.exports.byID == nil {
 			g.exports.byID = map[uint64]*openExport{}
 		}
-		export := &openExport{make(chan exportResult), time.NewTimer(exportIdleTimeout)}
+		exportContext, cancel := context.WithCancel(g.ctx)
+		export := &openExport{make(chan exportResult), time.NewTimer(exportIdleTimeout), cancel}
 		g.exports.byID[exportID] = export
-		r.goroutines.Go(func() { g.runExport(exportID, iterator, export) })
+		r.goroutines.Go(func() { g.runExport(exportContext, exportID, iterator, export) })
 		return nil
 	})
 	if err != nil {
@@ -117,10 +119,11 @@ func (g *Group) ReadLog(ctx context.Context, afterIndex uint64) ([]*logstorepb.E
 }
 
 // runExport reads one chunk ahead of the caller.
-func (g *Group) runExport(exportID uint64, iterator *pebbleutil.Iterator, export *openExport) {
+func (g *Group) runExport(ctx context.Context, exportID uint64, iterator *pebbleutil.Iterator, export *openExport) {
 	defer func() {
 		_ = iterator.Close() // readSnapshotPayload has returned any iterator error
 		close(export.results)
+		export.cancel()
 		g.exports.mutex.Lock()
 		defer g.exports.mutex.Unlock()
 		delete(g.exports.byID, exportID)
@@ -133,7 +136,7 @@ func (g *Group) runExport(exportID uint64, iterator *pebbleutil.Iterator, export
 			export.idleTimer.Reset(exportIdleTimeout)
 		case <-export.idleTimer.C:
 			return
-		case <-g.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -158,6 +161,13 @@ func (g *Group) ReadExport(ctx context.Context, exportID uint64) (Chunk, error) 
 func (g *Group) RenewExport(exportID uint64) {
 	if export := g.findExport(exportID); export != nil {
 		export.idleTimer.Reset(exportIdleTimeout)
+	}
+}
+
+// CloseExport ends an export before its last chunk.
+func (g *Group) CloseExport(exportID uint64) {
+	if export := g.findExport(exportID); export != nil {
+		export.cancel()
 	}
 }
 

@@ -5,7 +5,9 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"testing"
 
@@ -91,4 +93,30 @@ func TestBackupsDuringMovesHaveOneNameOfEachObject(t *testing.T) {
 	}
 	stop()
 	c.Require(moves.Wait())
+}
+
+// cancellingWriter cancels a backup at its first write, which fails.
+type cancellingWriter struct{ cancel context.CancelFunc }
+
+var errOutputFailed = errors.New("the output has failed")
+
+func (w cancellingWriter) Write([]byte) (int, error) {
+	w.cancel()
+	return 0, errOutputFailed
+}
+
+func TestFailedBackupsCloseTheirExports(t *testing.T) {
+	const backupCount = 40 // A group has at most 16 open exports.
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	clusterFile, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
+	c.Require(err)
+	session := operator.NewSession(clusterFile, clustertest.WaitTimeout, slog.New(slog.DiscardHandler))
+	defer session.Close()
+	for index := range backupCount {
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := session.WriteBackup(ctx, cancellingWriter{cancel})
+		if cancel(); !errors.Is(err, errOutputFailed) {
+			t.Fatalf("backup %d returned %v; expected %v", index, err, errOutputFailed)
+		}
+	}
 }

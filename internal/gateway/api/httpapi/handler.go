@@ -38,8 +38,6 @@ type Config struct {
 	Keyring *auth.Keyring
 	// OpenSession may be nil. logger receives the progress of the session's job.
 	OpenSession func(logger *slog.Logger) OperatorSession
-	// SpoolDirectory holds the backups for clients of HTTP/1.0. The default is that of temporary files.
-	SpoolDirectory string
 	// CheckHealth returns the error of /healthz, or nil.
 	CheckHealth func() error
 	// IsSlow, which may be nil, reports whether clients and load balancers should use other gateways.

@@ -11,8 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -81,13 +79,11 @@ func convertJobError(err error) error {
 	}
 }
 
-// jobStream is a response that starts with its first write, and ends once its credential is invalid.
+// jobStream is a response of unknown length. It starts with its first write, and ends once its credential is invalid.
 type jobStream struct {
 	handler     *Handler
 	current     exchange
 	contentType string
-	// length is 0 if it is unknown.
-	length int64
 	// writer is nil until the response has started.
 	writer *httpbody.Writer
 }
@@ -100,9 +96,6 @@ func (s *jobStream) Write(data []byte) (int, error) {
 		header := s.current.writer.Header()
 		header.Set("Content-Type", s.contentType)
 		header.Set("X-Accel-Buffering", "no")
-		if s.length > 0 {
-			header.Set("Content-Length", strconv.FormatInt(s.length, 10))
-		}
 		s.writer = s.handler.newBodyWriter(s.current)
 	}
 	defer s.writer.ClearDeadline()
@@ -110,15 +103,24 @@ func (s *jobStream) Write(data []byte) (int, error) {
 	return count, cmp.Or(err, http.NewResponseController(s.current.writer).Flush())
 }
 
+// canDetectTruncation reports whether the sender of request can distinguish an aborted backup from a complete one. HTTP/1.0
+// has no chunks, and a proxy can hide a reset. Package client verifies the backup's checksum; in every release, its request
+// has Go's User-Agent and an idempotency key.
+func canDetectTruncation(request *http.Request) bool {
+	return request.ProtoAtLeast(1, 1) || strings.HasPrefix(request.UserAgent(), "Go-http-client/") && request.Header.Get("Idempotency-Key") != ""
+}
+
 func (h *Handler) serveBackup(current exchange) (int, error) {
+	if !canDetectTruncation(current.request) {
+		return 0, newRequestError("over HTTP/1.0, a truncated backup would look complete; use 'holdfast backup', or HTTP/1.1 (in nginx, set 'proxy_http_version 1.1')")
+	}
 	session, stream := h.config.OpenSession(h.config.Logger), &jobStream{handler: h, current: current, contentType: "application/octet-stream"}
 	defer session.Close()
 	auth.GetActor(current.ctx).LogIntent(h.config.Logger, "backup")
-	var err error
-	if current.request.ProtoAtLeast(1, 1) {
-		err = writeBackup(current.ctx, session, stream)
-	} else {
-		err = h.sendSpooledBackup(session, stream)
+	buffered := bufio.NewWriterSize(stream, backupBufferBytes)
+	_, err := session.WriteBackup(current.ctx, buffered)
+	if err == nil {
+		err = buffered.Flush()
 	}
 	auth.GetActor(current.ctx).LogChange(h.config.Logger, "backup", err)
 	if err == nil || stream.writer == nil {
@@ -126,35 +128,6 @@ func (h *Handler) serveBackup(current exchange) (int, error) {
 	}
 	h.config.Logger.Warn("a backup ended early", "request_id", current.requestID, "error", err)
 	panic(http.ErrAbortHandler) // A response that ended normally would pass for a whole backup.
-}
-
-func writeBackup(ctx context.Context, session OperatorSession, output io.Writer) error {
-	buffered := bufio.NewWriterSize(output, backupBufferBytes)
-	if _, err := session.WriteBackup(ctx, buffered); err != nil {
-		return err
-	}
-	return buffered.Flush()
-}
-
-// sendSpooledBackup finishes the backup first, to send its length. In HTTP/1.0, nothing else shows a truncation through every proxy.
-func (h *Handler) sendSpooledBackup(session OperatorSession, stream *jobStream) error {
-	spool, err := os.CreateTemp(h.config.SpoolDirectory, "backup-")
-	if err != nil {
-		return fmt.Errorf("spool the backup for HTTP/1.0: %w", err)
-	}
-	defer spool.Close()
-	// A crash leaves no file, except where an open one cannot be removed.
-	if os.Remove(spool.Name()) != nil {
-		defer func() { _, _ = spool.Close(), os.Remove(spool.Name()) }()
-	}
-	if err := writeBackup(stream.current.ctx, session, spool); err != nil {
-		return err
-	}
-	if stream.length, err = spool.Seek(0, io.SeekCurrent); err != nil {
-		return err
-	}
-	_, err = io.Copy(stream, io.NewSectionReader(spool, 0, stream.length))
-	return err
 }
 
 // eventWriter sends the lines of a check's response. It is safe for concurrent use.
