@@ -2,6 +2,7 @@ package namechanges
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -197,4 +198,45 @@ func TestChangeOfSilentClientKeepsImmediateUpload(t *testing.T) {
 		symptom = fmt.Errorf("the earlier delete has status %d, and removed the upload", status)
 	}
 	testutil.ExpectIntermittentFailure(t, "a silent client's late change undoes a write that began within 10 ms of its request", symptom)
+}
+
+// sendPipelinedUploads leaves uploads of one key in a paused gateway's socket for minSilence, and returns the first refusal, or "".
+func (c testCluster) sendPipelinedUploads(uploadCount int) (refusal string) {
+	c.T.Helper()
+	c.WaitForAnswer(1, http.MethodPut, makeObjectPath("other"), makeContent()) // The gateway has started completely.
+	paused := c.ListNodes(localcluster.RoleGateway)[1]
+	c.ApplyToNodes(c.PauseNode, paused)
+	conn, err := (&net.Dialer{}).DialContext(c.T.Context(), "tcp", strings.TrimPrefix(c.Manifest().Gateways[1], "http://"))
+	c.Require(err)
+	defer conn.Close()
+	for index := range uploadCount {
+		_, err = fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 4\r\n\r\n%04d", makeObjectPath("photo"), c.Manifest().Token, index)
+		c.Require(err)
+	}
+	time.Sleep(minSilence)
+	c.ApplyToNodes(c.ResumeNode, paused)
+	c.Require(conn.SetDeadline(time.Now().Add(clustertest.WaitTimeout)))
+	for reader := bufio.NewReader(conn); uploadCount > 0; uploadCount-- {
+		response, err := http.ReadResponse(reader, nil)
+		c.Require(err)
+		body, err := io.ReadAll(response.Body)
+		if c.Require(errors.Join(err, response.Body.Close())); response.StatusCode != http.StatusOK {
+			return fmt.Sprintf("status %d: %s", response.StatusCode, body)
+		}
+	}
+	return ""
+}
+
+func TestPipelinedUploadsOfOneKeyAllSucceed(t *testing.T) {
+	c := startCluster(t)
+	var symptom error
+	c.WaitUntil(func() error {
+		if refusal := c.sendPipelinedUploads(12); strings.Contains(refusal, longSilenceReason) {
+			symptom = errors.New(refusal)
+		} else if refusal != "" {
+			return errors.New(refusal)
+		}
+		return nil
+	})
+	testutil.ExpectFailure(t, "pipelined uploads of one key overtake each other", symptom)
 }
