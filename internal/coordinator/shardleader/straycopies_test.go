@@ -52,3 +52,27 @@ func TestTakedownRemovesUnrecordedCopies(t *testing.T) {
 		s.requireReadable(3, lost[1])
 	})
 }
+
+// A gateway of the fourth release sends a client's takedown with a deadline, and without is_requested.
+func TestTakedownAtEarlierGatewayAfterLossRemovesCopies(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		s.uploadFiles(1, smallFileSize)
+		backup := s.saveShard()
+		files := s.uploadFiles(1, smallFileSize)
+		s.acceptLoss(backup)
+		time.Sleep(time.Minute)
+		leader := s.leader.Load()
+		for _, file := range append(files, s.uploadFiles(1, smallFileSize)...) {
+			names, err := leader.GetNames(s.t.Context(), &wire.GetNamesRequest{})
+			s.require(err)
+			deadline := names.LeaderTime
+			deadline.ElapsedMs += time.Minute.Milliseconds()
+			takedown := &wire.Takedown{FileId: file.id, Number: 1, Stage: wire.Takedown_STAGE_STARTED, FileShard: s.group.shard.GetMeta().Shard}
+			response, err := leader.SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: file.id, Command: &wire.SetTakedown{Takedown: takedown}, Deadline: deadline})
+			s.require(err)
+			if time.Sleep(time.Minute); !response.Record.Takedown.IsBlocking() || len(s.listDiskCopies(file)) > 0 {
+				s.t.Errorf("the takedown has %v, and peers %v have copies; expected a block and no copy", response.Record.Takedown.Stage, s.listDiskCopies(file))
+			}
+		}
+	})
+}

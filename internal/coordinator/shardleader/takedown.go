@@ -62,6 +62,10 @@ func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTa
 
 // commitTakedown also removes the first names, which for most files are all.
 func (s *takedownService) commitTakedown(ctx context.Context, request *wire.SyncTakedownRequest) error {
+	// A gateway of an earlier release marks a client's request only by its deadline.
+	if request.Deadline != nil && request.Command.Takedown.IsBlocking() {
+		request.Command.IsRequested = true
+	}
 	if err := cmp.Or(s.nameService.term.checkDeadline(request.Deadline), s.checkInheritedTakedown(request)); err != nil {
 		return err
 	}
@@ -75,10 +79,10 @@ func (s *takedownService) commitTakedown(ctx context.Context, request *wire.Sync
 }
 
 // checkInheritedTakedown refuses a takedown that the file's shard has lost while its catalog version would delete the unrecorded
-// copies too. A gateway of an earlier release marks a client's request only by its deadline.
+// copies too.
 func (s *takedownService) checkInheritedTakedown(request *wire.SyncTakedownRequest) error {
 	meta, next := s.Shard.GetMeta(), request.Command.Takedown
-	if meta.CatalogVersion >= wire.CatalogVersion5 || meta.History.GetRollbackTimeMs() == 0 || request.Deadline != nil || request.Command.IsRequested ||
+	if meta.CatalogVersion >= wire.CatalogVersion5 || meta.History.GetRollbackTimeMs() == 0 || request.Command.IsRequested ||
 		!next.IsBlocking() || next.FileShard != meta.Shard {
 		return nil
 	}
