@@ -39,3 +39,16 @@ The oracle excused a removal only if the peer still hid its copies. It now also 
 The cause is from the run's events, which do not show the probe. The seed then passed 75 reruns with the old oracle, and 80 without [the tokens for deleted content](bugs/removal-in-flight-justified-removal.md#the-removal-of-deleted-content), so no run shows that the change prevents the failure.
 
 A second model read that change and `5e1975ea`, and accepted both. The oracle already excused a peer that denies its copies, but tested that when the request arrived, not when it was decided. The exemption is wider by those 20 s, for a file that this peer has denied.
+
+## Later changes
+
+A third model, which wrote none of them, read the changes to existing tests in `7b8594fb`, `842df309`, `8decf2f5` and `09e7de21`. Its own change, which moves part of `interruptCopy` into a helper, had no second reader.
+
+| Test | Change | Was the old one wrong? | Verdict |
+| --- | --- | --- | --- |
+| `shardleader` `TestTakedownRemovesUnrecordedCopies` | Its command has `is_requested`. | Partly: it lacked the deadline of a client's request. | **It had lost the request of an earlier gateway**, which [had broken](bugs/earlier-gateway-takedown-was-lifted.md). That is fixed, and has a test. |
+| `e2e/recovery` `TestTakedownThatOnlyOtherShardsKeptIsResumed` | Both files must get 404, instead of one anything but 200. The wait for the listing also repeats after an error status. | No | Stricter. The assertions on copies and on `recover` are unchanged. |
+| `catalog` two tests of a repeated takedown | A field's new name | No | As strict |
+| `e2e/recovery` `TestDeleteByHashFollowsNamesAfterMixedLoss`, `TestAdviceForDanglingVersionKeepsItsObject` | The same set-up in a helper; a failure's message | No | No effect on an assertion |
+| `lab/check` planted `DuplicateDeleteRemovesLaterUpload` | It follows the lookup's line. | No | As strict: the same call gets the same replacement. It was not run for this reading. |
+| `e2e/recovery` four tests in `abandoned_test.go` | They wait for a later ballot before another restore. | No: the halt that they met is [a bug](bugs/consecutive-restores-halt.md). | The assertions are unchanged, but **the wait avoids that bug**. It now has an expected failure. |

@@ -9,4 +9,4 @@ The delete of a hash that has no record still gets 503 until the recovery ends, 
 
 **Cost.** One field in the protocol, which an earlier coordinator ignores.
 
-**Test.** `TestDeleteByHashOfRetainedVersionSucceedsBeforeRecoveryEnds`.
+**Test.** `TestDeleteByHashOfRetainedVersionSucceedsBeforeRecoveryEnds`. `TestRetryOfInterruptedDeleteByHashSucceedsBeforeRecoveryEnds` is the expected failure of the retry. It sends the decision and the purge itself, and kills no gateway.

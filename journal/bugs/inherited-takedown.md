@@ -20,8 +20,18 @@
 **Rejected.** Starting again within the loss's own command: the higher number would override a lift that another shard has kept. An ordinary bound: gateways keep it, so a file recovered after the lift would be unreadable in every outage.
 
 **Tests.** `TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest`, `TestInheritedTakedownKeepsUploadSinceLoss`, `TestRevocableTombstoneEndsWithLoadThatOmitsIt`, and in `e2e/recovery`: `TestTakedownThatOnlyOtherShardsKeptIsResumed`, `TestRestoredTakedownHidesLaterUploadInOutage`, `TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss` and `TestRecoverAdoptsNoFileThatAnotherShardBlocks`. The last also passes without the fix, because it cannot make `recover` precede the gateways.
+`TestRecoverRestoresTakedownThatNoLeaderResumes` fails without the step of `recover`. The three unit tests each failed with their part of the rule disabled.
 
 **Cost.** After a loss, each takedown costs a few commands in every shard, and each load of tombstones reads the shard's takedowns. A takedown whose lift was lost blocks until it is lifted again. For up to ten minutes after that lift, a gateway serves a copy from before the loss only with the catalog's answer.
 Below catalog version 5, a file's shard refuses a takedown that it has lost, so that and `recover` wait for the upgrade.
 
-**What remains.** A takedown that no shard has kept must be repeated, like any change of the lost time. Until its resumption, seconds after the loss, the older shards accept the content, and the takedown then deletes the inherited generation with its new names too. Nothing resumes a finished takedown for a shard that alone has had a loss and lacks it, until its receipt is read.
+## What remains
+
+A takedown that no shard has kept must be repeated, like any change of the lost time.
+
+**An upload before the resumption.** For seconds after the loss, the older shards accept the content. If the upload reuses the inherited generation, the takedown deletes that with its new names (`TestInheritedTakedownKeepsUploadOfInheritedGeneration`).
+Extending the lift to a reused generation was rejected by argument, and not built. The file's shard sees only a commit or a new reference, which a copy, a move, and a write that its name's shard then refuses also send.
+Any of those would lift the takedown, and leave the content readable under its earlier references. A fix would have the shards refuse uploads until they have compared their takedowns.
+
+**A shard that alone has had a loss.** The other shards mark nothing, so no leader resumes a finished takedown that it lacks. `recover` at first skipped those too, and adopted the file. It now spreads every takedown whose latest state any shard lacks, at no further read.
+Until then, or until the receipt is read, the shard serves the content (`TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover`). Both tests commit shard 0's record directly, after a loss of all shards. No run has made only one shard lose its history.

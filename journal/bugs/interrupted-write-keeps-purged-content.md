@@ -26,3 +26,4 @@ It does not use the delete's call, which waits for every gateway's lease. An ove
 
 The background release of an expired version, or of an aborted upload's parts, aborts nothing. It cannot tell those references from that of a cancelled write, whose release would abort the client's retry.
 An interrupted write then keeps its content for its own hour, as it does if the content never had a name.
+`TestExpiryOfVersionDeletesContentOfInterruptedCopy` and `TestMultipartAbortDeletesContentOfInterruptedPart` are the expected failures. Both also require that the sweep deletes the content.

@@ -10,15 +10,19 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// restoreTakedowns gives every shard the latest state of each unfinished takedown. The gateways do the same, but it must precede the
-// adoption of a file, which a takedown would otherwise delete as the generation that it covers.
+// restoreTakedowns gives every shard the latest state of each takedown. The gateways resume only the unfinished ones, and this must
+// precede the adoption of a file, which a takedown would otherwise delete as the generation that it covers.
 func (r *recovery) restoreTakedowns(ctx context.Context) error {
 	latest, isUnfinished := map[string]*wire.Takedown{}, map[string]bool{}
+	currentShardCounts := map[string]uint32{}
 	for shard := range r.shardCount {
 		err := r.scanTakedowns(ctx, shard, func(record *wire.TakedownRecord) {
 			fileID := string(record.Takedown.FileId)
 			if record.Takedown.Follows(latest[fileID]) {
-				latest[fileID] = record.Takedown
+				latest[fileID], currentShardCounts[fileID] = record.Takedown, 0
+			}
+			if !latest[fileID].Follows(record.Takedown) {
+				currentShardCounts[fileID]++
 			}
 			isUnfinished[fileID] = isUnfinished[fileID] || record.NeedsGateway
 		})
@@ -27,7 +31,7 @@ func (r *recovery) restoreTakedowns(ctx context.Context) error {
 		}
 	}
 	for fileID, takedown := range latest {
-		if !isUnfinished[fileID] {
+		if !isUnfinished[fileID] && currentShardCounts[fileID] == r.shardCount {
 			continue
 		}
 		if err := r.replicateTakedown(ctx, takedown); err != nil {

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -241,4 +243,24 @@ func TestInheritedTakedownKeepsUploadSinceLoss(t *testing.T) {
 	if record := shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE); record.Takedown.IsBlocking() || !shard.GetVolume(file.VolumeId).Live.Contains(file.Generation) {
 		t.Errorf("the record is {%v}; expected a lift that keeps the upload", record)
 	}
+}
+
+// Only another shard has kept the takedown, and the upload precedes its resumption.
+func TestInheritedTakedownKeepsUploadOfInheritedGeneration(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.raiseVersion(wire.CatalogVersion5)
+	inherited := shard.upload(makeFileID(1), 1, "")
+	shard.restore(time.Now())
+	commit := &catalogpb.CommitUpload{FileId: makeFileID(1), VolumeId: inherited.VolumeId, Generation: inherited.Generation}
+	for _, holder := range shard.GetVolume(inherited.VolumeId).Holders {
+		commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
+	}
+	requireSuccess(t, shard.execute(commit).Err)
+	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
+	var symptom error
+	if !shard.GetVolume(inherited.VolumeId).Live.Contains(inherited.Generation) {
+		symptom = errors.New("the generation that an upload has acknowledged since the loss is deleted")
+	}
+	testutil.ExpectFailure(t, "a resumed takedown deletes an upload that has reused the inherited generation", symptom)
 }

@@ -5,29 +5,38 @@ package namechanges
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
-// interruptCopy stands for a gateway that is killed after it has added a copy's reference, and before it commits the name.
-func (c testCluster) interruptCopy(source client.Name, key string) {
+// interruptWrite stands for a gateway that is killed after it has added a write's reference, and before it commits the name.
+func (c testCluster) interruptWrite(write func(context.Context, *names.Store) (*names.Object, error)) {
 	ctx, cancel := context.WithCancel(c.T.Context())
 	defer cancel()
 	cluster := &interceptingCluster{Cluster: c.Client(), matches: isNameChange, isPartitioned: true, intercept: func(func() (link.Response, error)) (link.Response, error) {
 		cancel()
 		return link.Response{}, errPartitioned
 	}}
-	if _, err := c.openStore(cluster).Copy(ctx, names.Name(source), names.Name{Bucket: bucket, Key: key}, names.CopyOptions{}); err == nil || !cluster.hasIntercepted.Load() {
-		c.T.Fatalf("the copy returned %v; expected a failure at the commit of its name", err)
+	if _, err := write(ctx, c.openStore(cluster)); err == nil || !cluster.hasIntercepted.Load() {
+		c.T.Fatalf("the write returned %v; expected a failure at the commit of its name", err)
 	}
+}
+
+func (c testCluster) interruptCopy(source client.Name, key string) {
+	c.interruptWrite(func(ctx context.Context, store *names.Store) (*names.Object, error) {
+		return store.Copy(ctx, names.Name(source), names.Name{Bucket: bucket, Key: key}, names.CopyOptions{})
+	})
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(key), nil)
 }
 
@@ -58,6 +67,48 @@ func TestOverwriteWithoutRetentionDeletesContentOfInterruptedCopy(t *testing.T) 
 	c.requireContent(makeObjectPath("other"), content)
 	c.putObject("other", makeContent())
 	c.waitForDeletion(content)
+}
+
+// checkDeletionBeforeSweep returns an error if content outlasts the release of its last name. It requires the later sweep to delete it.
+func (c testCluster) checkDeletionBeforeSweep(content []byte) (symptom error) {
+	c.T.Helper()
+	store, earlierCutoff := c.openStore(c.Client()), time.Now().Add(-time.Hour)
+	c.Require(store.Sweep(c.T.Context(), earlierCutoff, earlierCutoff)) // It only removes the released references.
+	if status := c.WaitForAnswer(0, http.MethodHead, makeFilePath(content), nil).StatusCode; status != http.StatusNotFound {
+		symptom = fmt.Errorf("a file without a name has status %d; expected 404", status)
+	}
+	c.Require(store.Sweep(c.T.Context(), time.Now(), earlierCutoff))
+	c.waitForDeletion(content)
+	return symptom
+}
+
+func TestExpiryOfVersionDeletesContentOfInterruptedCopy(t *testing.T) {
+	c, content := startClusterWithRetention(t, time.Millisecond), makeContent()
+	c.interruptCopy(c.putObject("source", content).Name, "copy")
+	c.deleteObject("source")
+	store := c.openStore(c.Client())
+	c.WaitUntil(func() error {
+		versionCount, err := store.CountFileVersions(t.Context(), sha256.Sum256(content))
+		if versionCount > 0 {
+			err = fmt.Errorf("the file has %d versions; expected 0", versionCount)
+		}
+		return err
+	})
+	testutil.ExpectFailure(t, "an interrupted write keeps the content of an expired version for an hour", c.checkDeletionBeforeSweep(content))
+}
+
+func TestMultipartAbortDeletesContentOfInterruptedPart(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	store, sourceName := c.openStore(c.Client()), c.putObject("source", content).Name
+	source, err := store.Stat(t.Context(), names.Name(sourceName))
+	c.Require(err)
+	name, uploadID := names.Name{Bucket: bucket, Key: "video"}, *c.prepareUpload(c.NewS3Client(0), "video", content).id
+	c.Require(c.API.PurgeObject(t.Context(), sourceName))
+	c.interruptWrite(func(ctx context.Context, store *names.Store) (*names.Object, error) {
+		return store.PutSlice(ctx, name, uploadID, 2, names.SliceObject(source, 0, source.Size))
+	})
+	c.Require(store.AbortUpload(t.Context(), name, uploadID))
+	testutil.ExpectFailure(t, "an interrupted write keeps the content of an aborted upload's part for an hour", c.checkDeletionBeforeSweep(content))
 }
 
 func TestSlowCopyBesidePurgeNamesNoDeletedFile(t *testing.T) {

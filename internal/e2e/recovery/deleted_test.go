@@ -5,15 +5,19 @@ package recovery
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // beginOutage stops the coordinators, and starts a holder of deleted. It returns once that peer alone serves kept.
@@ -219,4 +223,57 @@ func TestRecoverAdoptsNoFileThatAnotherShardBlocks(t *testing.T) {
 	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RemovedCopies != 0 {
 		t.Errorf("recover reported %+v; expected 1 blocked file and no removal", report)
 	}
+}
+
+// commitFinishedTakedown gives shard 0 the record that it has of a finished takedown if only shard 1, which has file, has had a loss.
+// No leader resumes that record.
+func (c testCluster) commitFinishedTakedown(file clustertest.File) {
+	c.T.Helper()
+	fileID, err := hex.DecodeString(file.FileID)
+	c.Require(err)
+	hash, nowMs := sha256.Sum256(file.Content), time.Now().UnixMilli()
+	request := &wire.SyncTakedownRequest{BlockedFileId: fileID, Command: &wire.SetTakedown{Takedown: &wire.Takedown{
+		FileId: fileID, Sha256: hash[:], FileShard: 1, Number: 1, Stage: wire.Takedown_STAGE_COMPLETE,
+		Reason: "Disputed", Start: &wire.TakedownRequest{TimeMs: nowMs}, CompletedMs: nowMs,
+	}}}
+	c.WaitUntil(func() error {
+		_, err := wire.SyncTakedown.Call(c.T.Context(), c.Client().GetLeader(wire.GetShardGroup(0)), request)
+		return err
+	})
+}
+
+func TestRecoverRestoresTakedownThatNoLeaderResumes(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	recorded, forgotten := c.makeFile(1), c.makeFile(1)
+	c.uploadToAll(recorded.Content)
+	c.loseChangesOfShard(func() { c.uploadToAll(forgotten.Content) })
+	c.commitFinishedTakedown(recorded)
+	c.commitFinishedTakedown(forgotten)
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RecoveredFiles != 0 {
+		t.Errorf("recover reported %+v; expected 1 blocked file and no recovered file", report)
+	}
+	c.waitForCompleteTakedowns(2)
+	for _, file := range []clustertest.File{recorded, forgotten} {
+		c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
+	}
+	c.WaitForDiskCopies(recorded, 0)
+}
+
+func TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover(t *testing.T) {
+	// observationPeriod outlasts the delay of a leader's first resumption.
+	const observationPeriod = 5 * time.Second
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	file, _ := c.uploadToAll(c.makeFile(1).Content)
+	c.loseChangesOfShard(func() {})
+	c.commitFinishedTakedown(file)
+	time.Sleep(observationPeriod)
+	var symptom error
+	if c.WaitForAnswer(0, http.MethodGet, getFilePath(file), nil).StatusCode == http.StatusOK {
+		symptom = fmt.Errorf("content whose takedown is complete in shard 0 has status 200 after %v; expected 404", observationPeriod)
+	}
+	c.WaitForAnswer(0, http.MethodGet, getFilePath(file)+"/takedown", nil)
+	c.waitForCompleteTakedowns(1)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
+	testutil.ExpectFailure(t, "a shard that alone had a loss lacks a finished takedown until recover or a read of its receipt", symptom)
 }

@@ -3,14 +3,18 @@
 package recovery
 
 import (
+	"encoding/hex"
+	"errors"
 	"net/http"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 func startClusterWithRetention(t *testing.T) testCluster {
@@ -31,6 +35,42 @@ func TestDeleteByHashOfRetainedVersionSucceedsBeforeRecoveryEnds(t *testing.T) {
 	c.deleteByHash(file)
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 	c.WaitForDiskCopies(file, 0)
+}
+
+// The test takes the steps of a gateway that crashes after the purge: the decision, and the purge of the only version.
+func TestRetryOfInterruptedDeleteByHashSucceedsBeforeRecoveryEnds(t *testing.T) {
+	c := startClusterWithRetention(t)
+	c.loseChangesOfShard(func() {})
+	file, leader := c.makeFile(1), c.Client().GetLeader(wire.GetShardGroup(1))
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("a"), file.Content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("a"), nil)
+	fileID, err := hex.DecodeString(file.FileID)
+	c.Require(err)
+	c.WaitUntil(func() error {
+		current, err := wire.InspectDelete.Call(t.Context(), leader, &wire.InspectDeleteRequest{Shard: 1, FileId: fileID})
+		if err != nil {
+			return err
+		}
+		decision := &wire.NameCommand{Command: &wire.NameCommand_BeginFileDelete{BeginFileDelete: &wire.BeginFileDelete{
+			FileId: fileID, VolumeId: current.VolumeId, Generation: current.Generation, ReferenceVersion: current.ReferenceVersion, OperationMs: time.Now().UnixMilli(),
+		}}}
+		result, err := wire.ApplyName.Call(t.Context(), leader, &wire.ApplyNameRequest{Shard: 1, Command: decision})
+		if err == nil && result.Status != wire.NameResult_STATUS_OK {
+			err = errors.New("the decision has " + result.Status.String())
+		}
+		return err
+	})
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("a")+"?purge=true", nil)
+	c.WaitForDiskCopies(file, 0)
+
+	response, err := c.SendRequest(0, http.MethodDelete, getFilePath(file), nil)
+	var symptom error
+	if c.Require(err); response.StatusCode == http.StatusServiceUnavailable {
+		symptom = errors.New("the retry has status 503: " + string(response.Body))
+	}
+	c.requireRecovery(0, "--finish")
+	c.deleteByHash(file)
+	testutil.ExpectFailure(t, "the retry of a delete by hash whose gateway crashed after the purge gets 503 until the recovery ends", symptom)
 }
 
 func TestAdviceForDanglingVersionKeepsItsObject(t *testing.T) {
