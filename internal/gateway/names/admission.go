@@ -2,7 +2,7 @@ package names
 
 import "context"
 
-// CheckAdmission changes nothing, and fails if the content was taken down. It returns the bytes that a write of it to name would add to the bucket,
+// CheckAdmission changes no name, and fails if the content was taken down. It returns the bytes that a write of it to name would add to the bucket,
 // and those that its quota has left. Both are zero and nil without a quota.
 func (s *Store) CheckAdmission(ctx context.Context, name Name, sha256 [32]byte, size int64) (growthBytes int64, freeBytes *int64, err error) {
 	shard, err := s.findShard(ctx, name)
@@ -19,6 +19,6 @@ func (s *Store) CheckAdmission(ctx context.Context, name Name, sha256 [32]byte, 
 		return 0, nil, err
 	}
 	// A name that has the content keeps its object.
-	growthBytes, _, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})})
+	growthBytes, _, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})}, remainingBytes)
 	return growthBytes, &remainingBytes, err
 }

@@ -108,8 +108,8 @@ func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID stri
 }
 
 // estimateGrowth returns the bytes that write would add now. Its shard computes them again when it commits the write, for which
-// it needs the result of lockCharge for lastShare.
-func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite) (growthBytes int64, lastShare *wire.ChargeShare, err error) {
+// it needs the result of lockCharge for lastShare. If write fits freeBytes only by ending a charge, it aborts that charge's unnamed shares.
+func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes int64) (growthBytes int64, lastShare *wire.ChargeShare, err error) {
 	change := proto.CloneOf(write.change)
 	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
 	// Such a write keeps the existing object, or is refused for its condition.
@@ -120,6 +120,13 @@ func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWr
 		change.RetentionMs = new(s.getDirectory().GetRetention(change.Bucket).Milliseconds())
 	}
 	if *change.RetentionMs == 0 && !change.KeepsVersion(existing) {
+		sharedGrowthBytes, maxBytes := change.ComputeGrowth(existing), max(freeBytes, 0)
+		change.LastShareReference = existing.Share.GetReference()
+		if sharedGrowthBytes > maxBytes && change.ComputeGrowth(existing) <= maxBytes {
+			if err := s.removeOtherUnnamedShares(ctx, existing.Share); err != nil {
+				return 0, nil, err
+			}
+		}
 		lastShare, err = s.findLastShare(ctx, existing.Share)
 		change.LastShareReference = lastShare.GetReference()
 	}
@@ -152,7 +159,7 @@ func (s *Store) findQuota(write objectWrite) *int64 {
 	return s.getDirectory().GetQuota(write.change.Bucket)
 }
 
-// checkFit fails if write does not fit its bucket's quota now. It changes nothing, and reserves nothing.
+// checkFit fails if write does not fit its bucket's quota now. It changes no name, and reserves nothing.
 func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) error {
 	quotaBytes := s.findQuota(write)
 	if quotaBytes == nil || endsEqualBytes(write.change) {
@@ -168,7 +175,7 @@ func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) e
 
 // checkGrowth fails if write would now add more than freeBytes. lastShare is that of estimateGrowth.
 func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) (lastShare *wire.ChargeShare, err error) {
-	growthBytes, lastShare, err := s.estimateGrowth(ctx, shard, write)
+	growthBytes, lastShare, err := s.estimateGrowth(ctx, shard, write, freeBytes)
 	if err == nil && growthBytes > max(freeBytes, 0) {
 		err = newQuotaError(write.change.Bucket, growthBytes, freeBytes, quotaBytes)
 	}

@@ -140,6 +140,21 @@ func (s *Store) findLastShare(ctx context.Context, share *wire.ChargeShare) (*wi
 	return share, nil
 }
 
+// removeOtherUnnamedShares removes the other shares of the charge of share, up to the first that is in use. They belong to moves and
+// undeletes that were refused or interrupted, or that start again.
+func (s *Store) removeOtherUnnamedShares(ctx context.Context, share *wire.ChargeShare) error {
+	shares, err := s.listShares(ctx, share.GetChargeId(), MaxListEntries)
+	for _, entry := range shares {
+		if bytes.Equal(entry.Reference, share.Reference) {
+			continue
+		}
+		if isRemoved, err := s.removeIfUnnamed(ctx, entry); !isRemoved {
+			return err
+		}
+	}
+	return err
+}
+
 // removeShares frees the space of the charges whose last version a command has ended. result may be nil. After a failure, the
 // background release and the sweep do that.
 func (s *Store) removeShares(ctx context.Context, result *wire.NameResult) {

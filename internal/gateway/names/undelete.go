@@ -215,7 +215,7 @@ func (s *Store) needsRestoredShare(write objectWrite, selected selection) bool {
 	return !write.needsNoSpace && !write.change.Restored.GetIsConsumed() && s.needsShare(write.change.Bucket, selected.version)
 }
 
-// checkUndeleteFit changes nothing, and fails if the quota would refuse write now.
+// checkUndeleteFit changes no name, and fails if the quota would refuse write now.
 func (s *Store) checkUndeleteFit(ctx context.Context, shard *shard, write objectWrite, selected selection) error {
 	if s.needsRestoredShare(write, selected) {
 		if isCharged, err := s.isCharged(ctx, Name{write.change.Bucket, write.change.Key}, selected.version); isCharged || err != nil {
