@@ -58,6 +58,41 @@ holdfast-lab reference --members 200 --files 2000 --gateways 4 --duration 60s --
 
 This does not show that the cause is gone. A failure in one run of five would spare seven runs with a probability of 21%, and these runs had their disks in memory.
 
+### Fourteen more seeds
+
+`b7445b89` and the later `64a4497e` ran that command alternately, each in its own lab, with a new seed for each run. They missed none of 222,747 reads, refused none of 878 uploads, and had no violation.
+A run took 133 to 149 s. Seeds 715 and 716 were planned, but not started for lack of time.
+
+| Seed | Commit | Reads | Misses | Unfinished | Gateways' CPU seconds | MB in time for each gateway CPU second | Photos, p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 701 | `b7445b89` | 15,527 | 0 | 7 | 95 | 187 | 82; 1,060 |
+| 702 | `64a4497e` | 15,501 | 0 | 5 | 98 | 193 | 68; 800 |
+| 703 | `b7445b89` | 16,751 | 0 | 1 | 100 | 194 | 77; 812 |
+| 704 | `64a4497e` | 15,765 | 0 | 2 | 92 | 201 | 83; 877 |
+| 705 | `b7445b89` | 15,826 | 0 | 7 | 96 | 195 | 79; 911 |
+| 706 | `64a4497e` | 15,602 | 0 | 7 | 99 | 195 | 100; 963 |
+| 707 | `b7445b89` | 15,986 | 0 | 1 | 97 | 201 | 79; 760 |
+| 708 | `64a4497e` | 16,631 | 0 | 2 | 98 | 201 | 73; 812 |
+| 709 | `b7445b89` | 16,113 | 0 | 3 | 103 | 193 | 103; 915 |
+| 710 | `64a4497e` | 16,471 | 0 | 4 | 110 | 180 | 81; 911 |
+| 711 | `b7445b89` | 16,431 | 0 | 6 | 104 | 184 | 99; 1,196 |
+| 712 | `64a4497e` | 15,004 | 0 | 6 | 92 | 195 | 80; 827 |
+| 713 | `b7445b89` | 15,176 | 0 | 2 | 101 | 179 | 87; 924 |
+| 714 | `64a4497e` | 15,963 | 0 | 8 | 97 | 194 | 109; 946 |
+
+On seeds 701 and 706, gateway 3 failed one health check as `unavailable` without a fault. The cause was not examined.
+
+| Median (range) | `b7445b89` | `64a4497e` |
+| --- | --- | --- |
+| MB in time for each gateway CPU second | 193 (179 to 201) | 195 (180 to 201) |
+| Photos, p50, ms | 82 (77 to 103) | 81 (68 to 109) |
+| Photos, p99, ms | 915 (760 to 1,196) | 877 (800 to 963) |
+
+Each median of `64a4497e` lies within the range of `b7445b89`, so the fixes between them show no cost. The two ran different seeds, so a cost of a few percent could go unseen.
+
+With [seeds 301 to 303](admission-by-queue.md), 24 further seeds have now missed no read, of the 30 that were set for closing the issue. A failure in one run of five would spare 24 runs with a probability of 0.5%, and one in twenty with 29%.
+The cause is still unknown, and these runs also had their disks in memory.
+
 ## One gateway beyond its CPU capacity
 
 One run of each load at `ce3c4440`, with a script that is not in this repository. It starts 16 peers and one gateway on one core, finds the capacity, and offers each multiple for 20 s, with at most 7,500 requests in flight.
