@@ -11,7 +11,7 @@ import (
 )
 
 // restoreTakedowns gives every shard the latest state of each takedown. The gateways resume only the unfinished ones, and this must
-// precede the adoption of a file, which a takedown would otherwise delete as the generation that it covers.
+// precede the adoption of a file, which would otherwise end its takedown as lifted.
 func (r *recovery) restoreTakedowns(ctx context.Context) error {
 	latest, isUnfinished := map[string]*wire.Takedown{}, map[string]bool{}
 	currentShardCounts := map[string]uint32{}

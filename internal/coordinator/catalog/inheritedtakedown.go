@@ -2,7 +2,8 @@ package catalog
 
 // A takedown from before an accepted loss is inherited. Any shard may have its latest surviving state, and the lost history may
 // have lifted it and stored the content again. So every shard resumes it, and one that blocks starts again in the file's shard.
-// It then hides every generation, but deletes only the one that the shard has inherited too, until a client requests it again.
+// It hides the unrecorded copies, but deletes no stored file until a client requests it again: an upload of known content leaves no
+// trace that distinguishes it from the generation that the takedown covered. It ends as lifted if that shard has the file.
 
 import (
 	"errors"
@@ -44,10 +45,10 @@ func (t *shardTransaction) isInheritedTakedown(record *wire.TakedownRecord, next
 }
 
 // restartTakedown returns the state that follows an inherited takedown: its start under the next number, or its lift if the shard
-// has committed a generation since the loss, which the takedown does not cover.
+// has the file and no client has requested the takedown.
 func (t *shardTransaction) restartTakedown(inherited *wire.Takedown, isRequested bool) *wire.Takedown {
 	next, file := proto.CloneOf(inherited), t.readFile(inherited.FileId)
-	if !isRequested && file.State == catalogpb.FileRecord_STATE_COMMITTED && !t.getVolume(file.VolumeId).Inherited.Contains(file.Generation) {
+	if !isRequested && file.State == catalogpb.FileRecord_STATE_COMMITTED {
 		next.Stage, next.Lift = wire.Takedown_STAGE_LIFTED, &wire.TakedownRequest{TimeMs: t.meta.History.RollbackTimeMs}
 	} else {
 		next.Number, next.Stage, next.CompletedMs = next.Number+1, wire.Takedown_STAGE_STARTED, 0
@@ -55,7 +56,13 @@ func (t *shardTransaction) restartTakedown(inherited *wire.Takedown, isRequested
 	return next
 }
 
+// isLiftedByLoss reports whether restartTakedown, rather than a client, has lifted takedown.
+func (t *shardTransaction) isLiftedByLoss(takedown *wire.Takedown) bool {
+	return !takedown.IsBlocking() && proto.Equal(takedown.Lift, &wire.TakedownRequest{TimeMs: t.meta.History.RollbackTimeMs})
+}
+
 // deleteRecordedGeneration is deleteBlockedFile without the record of a client's delete, which would cover the unrecorded copies.
+// The file is not committed, so at most a pending upload ends.
 func (t *shardTransaction) deleteRecordedGeneration(record *wire.TakedownRecord) {
 	key, bound := makeIDKey(prefixHashDelete, record.Takedown.FileId), &catalogpb.HashDeleteRecord{}
 	hadBound := t.read(key, bound)

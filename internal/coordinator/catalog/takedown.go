@@ -94,11 +94,17 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	previous, isFileShard := record.Takedown, next.FileShard == t.meta.Shard
 	followsLoss := isFileShard && t.hasCatalogVersion5() && t.meta.History.GetRollbackTimeMs() != 0
 	if previous.Follows(next) {
-		// A resumption can overtake a client's request, which must still delete the unrecorded copies.
-		if !followsLoss || !command.IsRequested || !previous.IsBlocking() {
+		// A resumption can overtake a client's request, which must still delete the file and its unrecorded copies.
+		switch {
+		case !followsLoss || !command.IsRequested:
+			return nil
+		case previous.IsBlocking():
+			next = previous
+		case t.isLiftedByLoss(previous):
+			next = t.restartTakedown(previous, true)
+		default:
 			return nil
 		}
-		next = previous
 	}
 	if followsLoss && next.IsBlocking() && t.isInheritedTakedown(record, next, command.IsRequested) {
 		next = t.restartTakedown(next, command.IsRequested)
