@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -39,6 +41,24 @@ func TestOnlyOriginsThatMayLackDeletesAreReported(t *testing.T) {
 			t.Errorf("%s: MayLackDeletes is %v; expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+func TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported(t *testing.T) {
+	descendant, restored := openHistoryShard(t), openHistoryShard(t)
+	defer descendant.close()
+	defer restored.close()
+	for _, s := range []*historyShard{descendant, restored} {
+		s.uploadAndDelete(1, 0)
+	}
+	descendant.restoreAndBeginTerm()
+	descendant.restoreAndBeginTerm()
+	restored.now = descendant.now.Add(time.Hour)
+	restored.restoreAndBeginTerm()
+	var symptom error
+	if MayLackDeletes(GetLossOrigin(descendant.GetMeta()), restored.GetMeta()) {
+		symptom = errors.New("MayLackDeletes is true for a history that has every delete of the backup")
+	}
+	testutil.ExpectFailure(t, "a restore undoes its backup's deletes after two restores that descend from it", symptom)
 }
 
 func TestReopeningUndoesOnlyDeletesFromBeforeLoss(t *testing.T) {

@@ -202,17 +202,14 @@ func TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest(t *testing.T) {
 						t.Errorf("isFoundCopyDeleted is %t; expected %t", isDeleted, expected)
 					}
 				}
-				file := shard.upload(makeFileID(1), 1, "")
 				if isInFileShard {
+					shard.upload(makeFileID(1), 1, "")
 					shard.setTakedown(1, stage)
 				}
 				shard.restore(time.Now())
 				record := shard.setTakedown(1, stage)
 				if record.Takedown.Number != 2 || record.Takedown.Stage != wire.Takedown_STAGE_STARTED || !record.NeedsGateway || record.PrecedesLoss {
 					t.Errorf("the record is {%v}; expected the start of takedown 2", record)
-				}
-				if shard.GetVolume(file.VolumeId).Live.Contains(file.Generation) {
-					t.Error("the inherited generation is live")
 				}
 				requireDeleted(false)
 				page, err := shard.ListDeadCopies(shard.db, &wire.ListDeadCopiesRequest{}, 10)

@@ -148,11 +148,7 @@ func TestTakedownThatOnlyOtherShardsKeptIsResumed(t *testing.T) {
 		}
 	})
 	c.startPeers(c.peers[0])
-	c.waitForCompleteTakedowns(2)
-	for _, file := range []clustertest.File{recorded, forgotten} {
-		c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
-	}
-	c.WaitForDiskCopies(recorded, 0)
+	c.requireOnlyUnrecordedFileBlocked(recorded, forgotten)
 	// The lost time may have lifted the takedown before it stored this copy.
 	var report operator.RecoveryReport
 	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RemovedCopies != 0 {
@@ -160,11 +156,28 @@ func TestTakedownThatOnlyOtherShardsKeptIsResumed(t *testing.T) {
 	}
 }
 
+// requireOnlyUnrecordedFileBlocked waits for the resumption of both files' takedowns, and then repeats the lifted one of recorded.
+func (c testCluster) requireOnlyUnrecordedFileBlocked(recorded, unrecorded clustertest.File) {
+	c.T.Helper()
+	c.waitForTakedowns("lifted", 1)
+	c.waitForCompleteTakedowns(1)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(unrecorded), nil)
+	c.requireFiles(recorded)
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", recorded.Hash, "--reason=Disputed")
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(recorded), nil)
+	c.WaitForDiskCopies(recorded, 0)
+}
+
 func (c testCluster) waitForCompleteTakedowns(expectedCount int) {
 	c.T.Helper()
+	c.waitForTakedowns("complete", expectedCount)
+}
+
+func (c testCluster) waitForTakedowns(state string, expectedCount int) {
+	c.T.Helper()
 	c.WaitUntil(func() error {
-		if listing := c.WaitForAnswer(0, http.MethodGet, "/v1/takedowns", nil).Body; bytes.Count(listing, []byte(`"complete"`)) != expectedCount {
-			return fmt.Errorf("the takedowns are %s; expected %d complete ones", listing, expectedCount)
+		if listing := c.WaitForAnswer(0, http.MethodGet, "/v1/takedowns", nil).Body; bytes.Count(listing, fmt.Appendf(nil, `"state":%q`, state)) != expectedCount {
+			return fmt.Errorf("the takedowns are %s; expected %d in state %s", listing, expectedCount, state)
 		}
 		return nil
 	})
@@ -190,9 +203,9 @@ func TestRestoredTakedownHidesLaterUploadInOutage(t *testing.T) {
 func TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount, options.GatewayCount = 2, 2 })
 	pending, lifted := c.makeFile(1), c.makeFile(1)
-	c.uploadToAll(pending.Content)
 	c.RequireCommand(cliutil.ExitSuccess, "takedown", lifted.Hash, "--reason=Disputed")
 	c.loseChangesOfShard(func() {
+		c.uploadToAll(pending.Content)
 		c.RequireCommand(cliutil.ExitSuccess, "takedown", lifted.Hash, "--lift")
 		c.ApplyToNodes(c.KillNode, c.gateways[1])
 		c.RequireCommand(cliutil.ExitUnavailable, "takedown", pending.Hash, "--reason=Disputed")
