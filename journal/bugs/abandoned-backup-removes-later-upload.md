@@ -30,3 +30,6 @@ The shard's leader restarts once. A position grows by at most 28 bytes, and the 
 The rule needs a position of the other history, which its leader stored on eight online peers. A leader waits for most of 32 peers, or for 6 seconds after the first answer.
 If none of those has such a position, removals begin, and a later witness saves only the copies that remain (`TestAbandonedBackupKeepsCopyWithoutLaterPosition`, an expected failure).
 Positions of earlier releases have no origin. Without a witness, the case cannot be told from an ordinary restore, so only a longer delay of every restore's removals would narrow it.
+
+A position names only its history's last loss. A model tester restored a backup, a later backup of that history, and the first again. The peers' history then counted as one that may lack the first backup's deletes,
+so `recover` recorded 10 of 10 deleted files (`TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported`, an expected failure). Nothing is lost. No fix was built: it needs the whole chain of origins in each position.

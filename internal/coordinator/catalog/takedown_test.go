@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -254,10 +252,5 @@ func TestInheritedTakedownKeepsUploadOfInheritedGeneration(t *testing.T) {
 		commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
 	}
 	requireSuccess(t, shard.execute(commit).Err)
-	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
-	var symptom error
-	if !shard.GetVolume(inherited.VolumeId).Live.Contains(inherited.Generation) {
-		symptom = errors.New("the generation that an upload has acknowledged since the loss is deleted")
-	}
-	testutil.ExpectFailure(t, "a resumed takedown deletes an upload that has reused the inherited generation", symptom)
+	shard.requireLiftedWithFile(shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE), inherited)
 }

@@ -266,19 +266,15 @@ func TestRecoverRestoresTakedownThatNoLeaderResumes(t *testing.T) {
 	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RecoveredFiles != 0 {
 		t.Errorf("recover reported %+v; expected 1 blocked file and no recovered file", report)
 	}
-	c.waitForCompleteTakedowns(2)
-	for _, file := range []clustertest.File{recorded, forgotten} {
-		c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
-	}
-	c.WaitForDiskCopies(recorded, 0)
+	c.requireOnlyUnrecordedFileBlocked(recorded, forgotten)
 }
 
 func TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover(t *testing.T) {
 	// observationPeriod outlasts the delay of a leader's first resumption.
 	const observationPeriod = 5 * time.Second
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
-	file, _ := c.uploadToAll(c.makeFile(1).Content)
-	c.loseChangesOfShard(func() {})
+	file := c.makeFile(1)
+	c.loseChangesOfShard(func() { c.uploadToAll(file.Content) })
 	c.commitFinishedTakedown(file)
 	time.Sleep(observationPeriod)
 	var symptom error
