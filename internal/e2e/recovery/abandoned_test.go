@@ -96,6 +96,37 @@ func TestRepeatedRestoreOfOneBackupKeepsItsDeletes(t *testing.T) {
 	c.WaitForDiskCopies(file, 0)
 }
 
+// Every history here descends from the first backup, but a position names only the last step of its history.
+func TestRestoreAfterTwoDescendantsKeepsItsDeletes(t *testing.T) {
+	c := startCluster(t, nil)
+	file, _ := c.uploadNewFile()
+	c.ApplyToNodes(c.KillNode, c.peers[1])
+	c.deleteByHash(file)
+	firstPath := c.TakeBackup()
+	restoreBackup := func(path string) {
+		c.loseServers(path)
+		c.waitForPosition(0)
+		c.waitForLaterLossBallot()
+	}
+	restoreBackup(firstPath)
+	restoreBackup(c.TakeBackup())
+	restoreBackup(firstPath)
+	c.startPeers(c.peers[1])
+	var symptom error
+	c.WaitUntil(func() error {
+		c.RunCommand("recover", "--cluster-file", c.Manifest().ClusterFile)
+		if len(c.ListDiskCopies(file)) == 0 {
+			return nil
+		}
+		if code := c.WaitForAnswer(0, http.MethodHead, getFilePath(file), nil).StatusCode; code != http.StatusOK {
+			return fmt.Errorf("a copy remains, and the file has status %d; expected its removal or its return", code)
+		}
+		symptom = errors.New("the deleted file has status 200")
+		return nil
+	})
+	testutil.ExpectFailure(t, "a restore after two descendants of its backup undoes the backup's pending deletes", symptom)
+}
+
 // The only online peer was offline throughout the history that acknowledged the file again.
 func TestAbandonedBackupKeepsCopyWithoutLaterPosition(t *testing.T) {
 	c := startCluster(t, nil)

@@ -30,6 +30,16 @@ func TestPassedProbeEndsSilence(t *testing.T) {
 	}
 }
 
+// The kernel sends the first probe probeInterval after the latest data, and its answer needs the timer's delay and a round trip.
+func TestProbeLeavesHalfASecondForItsAnswer(t *testing.T) {
+	for _, idleTime := range []time.Duration{0, maxKernelTick, silenceMargin, probeInterval} {
+		duration, err := (socketState{idleTime: idleTime}).computeProbeDuration(time.Hour)
+		if answerTime := duration - (probeInterval - idleTime); err != nil || answerTime < 500*time.Millisecond {
+			t.Errorf("after an idleTime of %v, the answer has %v, with error %v; expected at least 500ms", idleTime, answerTime, err)
+		}
+	}
+}
+
 // A shard refuses a silence that began before its records, so an unbounded one would fail every upload that takes hours.
 func TestSilenceOfLongUploadIsUnderOneHour(t *testing.T) {
 	if duration := (socketState{idleTime: 3 * time.Hour}).computeSilence(); duration <= unresponsiveTimeout || duration >= time.Hour {

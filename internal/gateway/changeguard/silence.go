@@ -18,6 +18,8 @@ const (
 	maxKernelTick = 10 * time.Millisecond
 	// probeInterval is the least that Linux allows between keepalive probes.
 	probeInterval = time.Second
+	// minAnswerTime covers the delay of the kernel's timer, and the round trip of a probe.
+	minAnswerTime = 500 * time.Millisecond
 	// maxProbeTime bounds the wait. A client that has been silent for longer must repeat its request.
 	maxProbeTime = 10 * time.Second
 	// A client that passes CheckClient has waited within maxSilence: that exceeds unresponsiveTimeout plus the time for which
@@ -101,5 +103,6 @@ func (s socketState) computeProbeDuration(probeAge time.Duration) (time.Duration
 	if min(s.idleTime, probeAge)+probeInterval > maxProbeTime {
 		return 0, fmt.Errorf("the client has been silent for over %v", maxProbeTime-probeInterval)
 	}
-	return min(s.idleTime+probeInterval, maxProbeTime), nil
+	// The first probe leaves probeInterval after the latest data.
+	return min(max(probeInterval+s.idleTime, probeInterval-s.idleTime+minAnswerTime), maxProbeTime), nil
 }
