@@ -56,12 +56,16 @@ func (t *shardTransaction) purgeRecords(command *catalogpb.PurgeRecords) {
 	for _, generation := range generations {
 		fileID := t.readManifestEntry(volume.ID, generation).FileId
 		// Only a peer assigned an adopted generation, so its entry stays to tell the file from another that has the generation.
-		isAdopted := t.hasCatalogVersion4() && volume.Inherited.Contains(generation) && t.read(makeIDKey(prefixRecovered, fileID), &wire.Empty{})
-		if file := t.readFile(fileID); file.VolumeId == volume.ID && file.Generation == generation && !t.isNeededByRecovery(file) {
+		// The record of the adoption ends with the file's record, so it proves nothing once the file has had another generation.
+		file := t.readFile(fileID)
+		isLatest := file.VolumeId == volume.ID && file.Generation == generation
+		mayBeAdopted := t.hasCatalogVersion4() && volume.Inherited.Contains(generation) &&
+			(t.hasCatalogVersion5() && !isLatest || t.read(makeIDKey(prefixRecovered, fileID), &wire.Empty{}))
+		if isLatest && !t.isNeededByRecovery(file) {
 			t.remove(makeFileKey(fileID))
 			t.forgetRecoveredHash(fileID)
 		}
-		if !isAdopted {
+		if !mayBeAdopted {
 			t.remove(makeKey(prefixManifest, volume.ID, generation))
 		}
 	}
