@@ -52,3 +52,8 @@ A third model, which wrote none of them, read the changes to existing tests in `
 | `e2e/recovery` `TestDeleteByHashFollowsNamesAfterMixedLoss`, `TestAdviceForDanglingVersionKeepsItsObject` | The same set-up in a helper; a failure's message | No | No effect on an assertion |
 | `lab/check` planted `DuplicateDeleteRemovesLaterUpload` | It follows the lookup's line. | No | As strict: the same call gets the same replacement. It was not run for this reading. |
 | `e2e/recovery` four tests in `abandoned_test.go` | They wait for a later ballot before another restore. | No: the halt that they met is [a bug](bugs/consecutive-restores-halt.md). | The assertions are unchanged, but **the wait avoids that bug**. It now has an expected failure. |
+
+## A wait in the test of striping
+
+`TestLargeReadStripesAcrossHolders` read from five holders instead of six or more: in about 1 of 60 runs before `314fcd41`, and 1 of 10 after it. It waited until the leader had eight copies on record, but the gateway's location index fetches changes only twice a second.
+The test now also waits for that index, in a cluster of one shard. Its limits are unchanged. The product is not changed: a read within half a second of a copy's report prefers the other holders.

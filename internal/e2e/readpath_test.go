@@ -164,12 +164,21 @@ func TestPartitionedCacheSurvivesOwnerAndHonoursDeletes(t *testing.T) {
 
 func TestLargeReadStripesAcrossHolders(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) {
+		options.Settings.ShardCount = 1
 		for _, peer := range options.Peers {
 			peer.Spec.UplinkBytesPerSecond = 20_000_000 / 8
 		}
 	})
 	file := c.UploadOnce(clustertest.MakeContent(16 << 20))
 	c.WaitForHolders(file, "online", 8)
+	// The gateway's location index follows the leader with a delay. It has all holders once it has a later file of the shard.
+	c.UploadOnce(clustertest.MakeContent(1))
+	c.WaitUntil(func() error {
+		if fileCount := c.sumGatewayCounter("holdfast_gateway_indexed_files"); fileCount != 2 {
+			return fmt.Errorf("the location index has %v files; expected 2", fileCount)
+		}
+		return nil
+	})
 	startedAt := time.Now()
 	c.Require(c.CheckRead(file))
 	elapsed := time.Since(startedAt)
