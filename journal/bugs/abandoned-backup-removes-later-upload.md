@@ -32,7 +32,4 @@ If none of those has such a position, removals begin, and a later witness saves 
 Positions of earlier releases have no origin. Without a witness, the case cannot be told from an ordinary restore, so only a longer delay of every restore's removals would narrow it.
 
 A position names only its history's last loss. A model tester restored a backup, a later backup of that history, and the first again. The peers' history then counted as one that may lack the first backup's deletes,
-so `recover` recorded 10 of 10 deleted files (`TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported`, an expected failure). Nothing is lost. No fix was built: it needs the whole chain of origins in each position.
-
-A model tester found that the rule also fires without an abandoned backup. A position names only the last step of its history, so after two restores that descend from a backup, that backup looks passed over.
-Its pending removals are then reopened, and `recover` brings those files back (`TestRestoreAfterTwoDescendantsKeepsItsDeletes`, an expected failure). The rule stays, because the loss was worse. No fix was tried; a position would need its history's whole lineage.
+so `recover` recorded 10 of 10 deleted files (`TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported` and `TestRestoreAfterTwoDescendantsKeepsItsDeletes`, both expected failures). Nothing is lost, so the rule stays. No fix was built: it needs the whole chain of origins in each position.
