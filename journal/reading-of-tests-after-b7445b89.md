@@ -57,3 +57,14 @@ A third model, which wrote none of them, read the changes to existing tests in `
 
 `TestLargeReadStripesAcrossHolders` read from five holders instead of six or more: in about 1 of 60 runs before `314fcd41`, and 1 of 10 after it. It waited until the leader had eight copies on record, but the gateway's location index fetches changes only twice a second.
 The test now also waits for that index, in a cluster of one shard. Its limits are unchanged. The product is not changed: a read within half a second of a copy's report prefers the other holders.
+A model tester who did not write it agreed that the old wait was wrong. Why `314fcd41` made the failure more frequent is not known.
+
+## The takedowns that end as lifted
+
+The same tester read the tests that `a04b379d` changed.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `TestInheritedTakedownKeepsUploadOfInheritedGeneration` | It was an expected failure. | Stricter |
+| `TestRecoverRestoresTakedownThatNoLeaderResumes` | No | **Weaker.** It required the block, and now requires that the recorded file is served until the takedown is repeated. That is the fix's cost, and `TestInheritedTakedownBlocksRecordedFile` keeps the old requirement as an expected failure. |
+| `TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover` | No | Narrower: it uses an unrecorded file. |

@@ -38,3 +38,6 @@ and the other shards remove the names that followed the lift (`TestRenumberedTak
 
 **A shard that alone has had a loss.** The other shards mark nothing, so no leader resumes a finished takedown that it lacks. `recover` at first skipped those too, and adopted the file. It now spreads every takedown whose latest state any shard lacks, at no further read.
 Until then, or until the receipt is read, the shard serves the content (`TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover`). Both tests commit shard 0's record directly, after a loss of all shards. No run has made only one shard lose its history.
+
+**A repetition at a gateway of the fourth release.** That gateway sends it like a resumption, so an upgraded leader lifts the takedown of a recorded file, and keeps an unrecorded one's copies. A model tester showed both on real processes; `f7709667` alone removes everything.
+No fix was tried (`TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies`). The leader could refuse an earlier gateway's command instead of lifting.

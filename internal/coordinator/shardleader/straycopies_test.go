@@ -1,10 +1,12 @@
 package shardleader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -75,4 +77,29 @@ func TestTakedownAtEarlierGatewayAfterLossRemovesCopies(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A gateway of the fourth release repeats a takedown that any shard has with neither a deadline nor is_requested, like a resumption.
+func TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies(t *testing.T) {
+	for name, isRecorded := range map[string]bool{"recorded file": true, "unrecorded file": false} {
+		t.Run(name, func(t *testing.T) {
+			var symptom error
+			runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+				file := s.uploadFiles(1, smallFileSize)[0]
+				backup := s.saveShard()
+				if !isRecorded {
+					file = s.uploadFiles(1, smallFileSize)[0]
+				}
+				s.acceptLoss(backup)
+				time.Sleep(time.Minute)
+				takedown := &wire.Takedown{FileId: file.id, Number: 1, Stage: wire.Takedown_STAGE_COMPLETE, FileShard: s.group.shard.GetMeta().Shard}
+				response, err := s.leader.Load().SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: file.id, Command: &wire.SetTakedown{Takedown: takedown}})
+				s.require(err)
+				if time.Sleep(time.Minute); !response.Record.Takedown.IsBlocking() || len(s.listDiskCopies(file)) > 0 {
+					symptom = fmt.Errorf("the takedown has %v, and peers %v have copies; expected a block and no copy", response.Record.Takedown.Stage, s.listDiskCopies(file))
+				}
+			})
+			testutil.ExpectFailure(t, "a takedown that is repeated at an earlier gateway after a loss removes nothing", symptom)
+		})
+	}
 }
