@@ -16,7 +16,7 @@ import (
 const prefixHashDelete = 'k' // file ID -> HashDeleteRecord
 
 // recordClientDelete keeps recovery from bringing back a file that was deleted by hash. The removal of its last name
-// says nothing about the references of a lost history.
+// says nothing about the references of a lost history, unless a delete by hash is purging that name.
 func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference, file *catalogpb.FileRecord) {
 	file.Acknowledgement = max(file.Acknowledgement, t.getFinalAcknowledgement())
 	if len(command.Reference) == 0 {
@@ -25,7 +25,7 @@ func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference
 	switch history, key := t.meta.History, makeIDKey(prefixHashDelete, command.FileId); {
 	case history == nil:
 		file.DeletedEpoch = t.meta.Epoch
-	case len(command.Reference) > 0:
+	case len(command.Reference) > 0 && file.DeleteBegunMs == 0:
 	case history.RollbackTimeMs != 0 && t.hasCatalogVersion3():
 		t.write(key, &catalogpb.HashDeleteRecord{RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId, GenerationBase: t.meta.GenerationBase})
 	case history.MayLackFiles:

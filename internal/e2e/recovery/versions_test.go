@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -63,14 +62,8 @@ func TestRetryOfInterruptedDeleteByHashSucceedsBeforeRecoveryEnds(t *testing.T) 
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("a")+"?purge=true", nil)
 	c.WaitForDiskCopies(file, 0)
 
-	response, err := c.SendRequest(0, http.MethodDelete, getFilePath(file), nil)
-	var symptom error
-	if c.Require(err); response.StatusCode == http.StatusServiceUnavailable {
-		symptom = errors.New("the retry has status 503: " + string(response.Body))
-	}
-	c.requireRecovery(0, "--finish")
 	c.deleteByHash(file)
-	testutil.ExpectFailure(t, "the retry of a delete by hash whose gateway crashed after the purge gets 503 until the recovery ends", symptom)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 }
 
 func TestAdviceForDanglingVersionKeepsItsObject(t *testing.T) {
