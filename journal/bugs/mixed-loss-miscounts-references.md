@@ -16,7 +16,7 @@
 | --- | --- |
 | Delete by hash | The gateway asks the name index, even for a file that its shard does not know. Without a name, it adds the missing references of retained versions, so that they are purged. Each earlier reference that no name uses is refused and released in one command of its name's shard. |
 | Purge, expiry, overwrite and sweep, of a file from before the loss or a recovered one | Unchanged: the file is pinned. |
-| The same, of a file that was uploaded since | `recover` records each dangling name's reference in the file's shard, and the file's next commit takes it over. |
+| The same, of a file that was uploaded since | `recover` records each dangling name's reference in the file's shard, and the file's next commit takes it over. Until the recovery ends, the gateway also [asks the name index](#a-purge-before-recover). |
 
 **Rejected, by argument.** Refusing deletes until `recover` has run leaves the second and third symptoms. Asking the name index at every removal of a last reference costs each overwrite a call to every shard, for good.
 Pinning every later upload would end purges.
@@ -25,4 +25,19 @@ Pinning every later upload would end purges.
 
 **Cost.** After a loss, a delete by hash needs every shard and three more calls to each, and a new file's commit one more seek.
 
-**What remains.** If a dangling name's content is uploaded under another name and purged before the first `recover`, the name dangles again: `TestUploadBeforeRecoverGivesDanglingNameItsReference` is an expected failure. Copies from the lost time are not affected, and `recover` still records them.
+## A purge before recover
+
+A model developer's test showed the third symptom without a run of `recover`, which had then recorded no reference.
+
+**Fix.** While the file's shard is in a recovery, a gateway asks every shard for one remaining name of a file before it removes any reference of it, and adds that name's reference if the file lacks it.
+One name is enough, because the removal of its reference finds the next. This also covers a `recover --forget-lost` that is interrupted before its scan of the names.
+
+| Rejected, by argument | Why |
+| --- | --- |
+| Pin each file whose last name ends before `recover`. | Every ordinary purge in that time would leave its content readable for good. |
+| `restore` scans the names before it prints its credential. | It misses `--trust-disk`, and an interrupted scan would need a second accepted loss. |
+
+**Tests.** `TestUploadBeforeRecoverGivesDanglingNameItsReference` and `TestPurgeBeforeRecoverKeepsContentOfDanglingVersion` fail without the fix.
+
+**Cost.** Until `recover --finish`, each removal of references calls every shard, so a purge gets 503 while any is down. At other times, a gateway that removes references reads the shard's recovery status, at most
+once in 250 ms for each concurrent removal. Two concurrent purges of names from before the loss can leave their content, as they always do for a file from before the loss. Gateways of earlier releases do not ask.

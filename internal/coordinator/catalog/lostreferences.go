@@ -6,6 +6,7 @@ package catalog
 //   - A delete by hash asks the name index, and corrects the references first.
 //   - A file from before the loss is pinned, so the removal of its last reference does not delete it.
 //   - A file that is uploaded later gets the references of the names that holdfast recover has found without it.
+//   - Until the recovery ends, a gateway asks the name index before it removes a reference, and adds those that it finds.
 
 import (
 	"slices"
@@ -52,6 +53,35 @@ func ListReferencesBefore(reader pebble.Reader, fileID []byte, timeMs int64) ([]
 	return listKeySuffixes(reader, makeReferenceKey(fileID, nil), func(reference []byte, index int) bool {
 		return index < maxListedReferences && len(reference) == wire.ReferenceSize && wire.GetReferenceTime(reference) < timeMs
 	})
+}
+
+// listNamedReferences implements wire.FindNamesResponse.References.
+func listNamedReferences(reader pebble.Reader, fileIDs [][]byte) (entries []*wire.FileReference, err error) {
+	for _, fileID := range fileIDs {
+		reference, err := findNamedReference(reader, fileID)
+		if err != nil {
+			return nil, err
+		}
+		if len(reference) > 0 {
+			entries = append(entries, &wire.FileReference{FileId: fileID, Reference: reference})
+		}
+	}
+	return entries, nil
+}
+
+// findNamedReference returns the reference of a file's first object or part, or else of its first retained version, or nil.
+func findNamedReference(reader pebble.Reader, fileID []byte) ([]byte, error) {
+	names, err := ListFileNames(reader, fileID, 1)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) > 0 {
+		record := &wire.ObjectRecord{}
+		_, err := readRecord(reader, names[0].MakeRecordKey(), record)
+		return record.Reference, err
+	}
+	references, err := listKeySuffixes(reader, wire.MakeFileKey(wire.NameTable_NAME_TABLE_FILE_VERSIONS, fileID), func(_ []byte, index int) bool { return index == 0 })
+	return slices.Concat(references...), err
 }
 
 func checkFileReferences(fileID []byte, references ...[]byte) error {

@@ -144,6 +144,10 @@ func FindNames(reader pebble.Reader, request *wire.FindNamesRequest) (*wire.Find
 		return nil, err
 	}
 	response, byteCount := &wire.FindNamesResponse{Files: map[uint32]*wire.FoundNames{}, IsTruncated: !state.IsComplete}, 0
+	if request.ListsReferences {
+		response.References, err = listNamedReferences(reader, request.FileIds)
+		return response, err
+	}
 	for index, fileID := range request.FileIds {
 		limit := wire.MaxFoundNames
 		if byteCount >= maxScanBytes {

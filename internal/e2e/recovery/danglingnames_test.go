@@ -42,20 +42,46 @@ func TestRecoverRemovesFormerNameOfPurgedContentAfterSecondLoss(t *testing.T) {
 func TestUploadBeforeRecoverGivesDanglingNameItsReference(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
 	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	purged, overwritten, otherPath := c.makeFile(0), c.makeFile(0), getObjectPath("other")
+	purgedPaths := []string{getObjectPath(c.makeKey("first", 1)), getObjectPath(c.makeKey("second", 1))}
+	overwrittenPath := getObjectPath(c.makeKey("third", 1))
+	contentByPath := map[string][]byte{purgedPaths[0]: purged.Content, purgedPaths[1]: purged.Content, overwrittenPath: overwritten.Content}
+	for path, content := range contentByPath {
+		c.RequireStatus(http.StatusOK, http.MethodPut, path, content)
+	}
+	c.loseChangesOfShard(func() {
+		for path := range contentByPath {
+			c.RequireStatus(http.StatusNoContent, http.MethodDelete, path, nil)
+		}
+		c.WaitForDiskCopies(purged, 0)
+		c.WaitForDiskCopies(overwritten, 0)
+	})
+	c.RequireStatus(http.StatusOK, http.MethodPut, otherPath, overwritten.Content)
+	c.RequireStatus(http.StatusOK, http.MethodPut, otherPath, purged.Content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, otherPath+"?purge=true", nil)
+	c.sweepReferences()
+	for path, content := range contentByPath {
+		c.requireContent(path, content)
+	}
+
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, purgedPaths[0]+"?purge=true", nil)
+	c.requireContent(purgedPaths[1], purged.Content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, purgedPaths[1]+"?purge=true", nil)
+	c.WaitForDiskCopies(purged, 0)
+}
+
+func TestPurgeBeforeRecoverKeepsContentOfDanglingVersion(t *testing.T) {
+	c := startClusterWithRetention(t)
 	file, path := c.makeFile(0), getObjectPath(c.makeKey("kept", 1))
 	c.RequireStatus(http.StatusOK, http.MethodPut, path, file.Content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, path, nil)
 	c.loseChangesOfShard(func() {
-		c.RequireStatus(http.StatusNoContent, http.MethodDelete, path, nil)
+		c.RequireStatus(http.StatusNoContent, http.MethodDelete, path+"?purge=true", nil)
 		c.WaitForDiskCopies(file, 0)
 	})
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("other"), file.Content)
-	c.requireContent(path, file.Content)
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("other")+"?purge=true", nil)
-	c.sweepReferences()
-
-	response, symptom := c.SendRequest(0, http.MethodGet, path, nil)
-	if c.Require(symptom); response.StatusCode != http.StatusOK {
-		symptom = fmt.Errorf("the name has status %d after the purge of another; expected 200", response.StatusCode)
-	}
-	testutil.ExpectIntermittentFailure(t, "before recover, the purge of one name deletes the content of another", symptom)
+	c.requireFiles(file)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, path+"?purge=true", nil)
+	c.WaitForDiskCopies(file, 0)
 }

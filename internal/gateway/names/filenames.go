@@ -54,9 +54,13 @@ func (s *shard) checkIndexState(result readResult) error {
 	state := &wire.NameIndexState{}
 	_, err := result.decodeInto(state)
 	if err == nil && !state.IsComplete {
-		err = fmt.Errorf("%w: shard %d is still indexing the names that an earlier release stored", gateway.ErrUnavailable, s.index)
+		err = s.newIndexingError()
 	}
 	return err
+}
+
+func (s *shard) newIndexingError() error {
+	return fmt.Errorf("%w: shard %d is still indexing the names that an earlier release stored", gateway.ErrUnavailable, s.index)
 }
 
 // ListFileNames iterates over the objects and parts that have a file's content, by name, and then over the retained

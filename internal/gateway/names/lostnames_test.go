@@ -42,7 +42,7 @@ func TestSweepPinsFileOfLostNameBeforeItRemovesReference(t *testing.T) {
 		return &wire.NameResult{References: request.Command.GetAbortReferences().GetReferences()}, nil
 	})
 	only := &shard{leader: mux}
-	store := &Store{}
+	store := &Store{config: Config{Cluster: &mockCluster{}}}
 	store.shards.Store(&[]*shard{only})
 	err := store.removeLeakedReferences(t.Context(), only, time.Now())
 	if expected := []string{"pin [lost]", "remove 2"}; err != nil || !slices.Equal(calls, expected) {

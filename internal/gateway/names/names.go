@@ -39,6 +39,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -190,6 +191,8 @@ type shard struct {
 	// releases lets the requests of all gateways share one release of references.
 	releases batch.Batcher[struct{}, error]
 	bulk     *bulkSlots
+	// completeHistory is valid while the shard is known to be in no recovery.
+	completeHistory syncutil.Lease
 }
 
 func (s *Store) listShards(ctx context.Context) ([]*shard, error) {

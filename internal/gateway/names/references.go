@@ -32,6 +32,9 @@ func (s *Store) removeReferences(ctx context.Context, entries []*wire.FileRefere
 func (s *Store) removeUnnamedReferences(ctx context.Context, released *wire.FileReference, batch []*wire.FileReference) error {
 	fileShard := s.getFileShard(released)
 	removeReference := func(reference []byte) (*wire.DeleteFileResponse, error) {
+		if err := s.addLostReferences(ctx, fileShard, []*wire.FileReference{released}); err != nil {
+			return nil, err
+		}
 		return callShard(ctx, fileShard, wire.DeleteFile, &wire.DeleteFileRequest{Shard: fileShard.index, FileId: released.FileId, Reference: reference})
 	}
 	response, err := removeReference(released.Reference)
@@ -57,7 +60,7 @@ func (s *Store) removeOverwrittenReference(ctx context.Context, entry *wire.File
 	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
 	defer cancel()
 	command := &wire.SettleReferences{Removed: []*wire.FileReference{entry}, ListsRemaining: s.hasCatalogVersion5()}
-	result, _ := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: command}})
+	result, _ := s.settleReferences(ctx, s.getFileShard(entry), command)
 	s.removeLeadingUnnamed(ctx, result.GetReferences())
 }
 
@@ -81,7 +84,7 @@ func (s *Store) removeIfUnnamed(ctx context.Context, entry *wire.FileReference) 
 	if len(aborted) == 0 {
 		return false, err
 	}
-	err = fileShard.settleReferences(ctx, &wire.SettleReferences{Removed: aborted})
+	_, err = s.settleReferences(ctx, fileShard, &wire.SettleReferences{Removed: aborted})
 	return err == nil, err
 }
 

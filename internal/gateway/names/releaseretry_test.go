@@ -63,7 +63,7 @@ func TestReleaseCommitsConcurrentlyAndOutlastsItsRequest(t *testing.T) {
 			isForgotten.CompareAndSwap(false, len(request.Command.GetSettleReferences().Forgotten) == 256)
 			return &wire.NameResult{}, nil
 		})
-		store := &Store{ctx: t.Context(), config: Config{Logger: slog.New(slog.DiscardHandler)}}
+		store := &Store{ctx: t.Context(), config: Config{Cluster: &mockCluster{}, Logger: slog.New(slog.DiscardHandler)}}
 		var shards []*shard
 		for range shardCount {
 			shards = append(shards, &shard{leader: mux, released: make(chan struct{}, 1)})

@@ -163,9 +163,11 @@ func (s *shard) readReferences(ctx context.Context, table wire.NameTable) (entri
 	return entries, page.GetIsTruncated(), err
 }
 
-func (s *shard) settleReferences(ctx context.Context, command *wire.SettleReferences) error {
-	_, err := s.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: command}})
-	return err
+func (s *Store) settleReferences(ctx context.Context, shard *shard, command *wire.SettleReferences) (*wire.NameResult, error) {
+	if err := s.addLostReferences(ctx, shard, command.Removed); err != nil {
+		return nil, err
+	}
+	return shard.applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_SettleReferences{SettleReferences: command}})
 }
 
 // releaseReferences removes from their files the references that nameShard has released.
@@ -182,7 +184,7 @@ func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
 		var commits sync.WaitGroup
 		for fileShard, group := range groups {
 			commits.Go(func() {
-				settleErr := fileShard.settleReferences(ctx, &wire.SettleReferences{Removed: group})
+				_, settleErr := s.settleReferences(ctx, fileShard, &wire.SettleReferences{Removed: group})
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err = errors.Join(err, settleErr); settleErr == nil {
@@ -192,7 +194,8 @@ func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
 		}
 		commits.Wait()
 		if len(removed) > 0 {
-			err = errors.Join(err, nameShard.settleReferences(ctx, &wire.SettleReferences{Forgotten: removed}))
+			_, settleErr := s.settleReferences(ctx, nameShard, &wire.SettleReferences{Forgotten: removed})
+			err = errors.Join(err, settleErr)
 		}
 		if err != nil || !hasMore {
 			return err
@@ -223,7 +226,7 @@ func (s *Store) removeLeakedReferences(ctx context.Context, fileShard *shard, cu
 			}
 			command.Removed = append(command.Removed, aborted...)
 		}
-		if err := fileShard.settleReferences(ctx, command); err != nil {
+		if _, err := s.settleReferences(ctx, fileShard, command); err != nil {
 			return err
 		}
 	}

@@ -192,7 +192,7 @@ func (s *Store) removeReplacedReferences(ctx context.Context, entries []*wire.Fi
 	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
 	defer cancel()
 	for _, entry := range entries {
-		_ = s.getFileShard(entry).settleReferences(ctx, &wire.SettleReferences{Removed: []*wire.FileReference{entry}})
+		_, _ = s.settleReferences(ctx, s.getFileShard(entry), &wire.SettleReferences{Removed: []*wire.FileReference{entry}})
 	}
 }
 

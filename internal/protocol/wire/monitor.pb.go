@@ -637,11 +637,13 @@ func (x *FileAtRisk) GetPeerIds() []uint64 {
 
 // FindNamesRequest finds a shard's objects of some files.
 type FindNamesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	FileIds       [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileIds [][]byte               `protobuf:"bytes,2,rep,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	// True asks for references instead of files. It needs catalog version 5.
+	ListsReferences bool `protobuf:"varint,780,opt,name=lists_references,json=listsReferences,proto3" json:"lists_references,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FindNamesRequest) Reset() {
@@ -688,12 +690,21 @@ func (x *FindNamesRequest) GetFileIds() [][]byte {
 	return nil
 }
 
+func (x *FindNamesRequest) GetListsReferences() bool {
+	if x != nil {
+		return x.ListsReferences
+	}
+	return false
+}
+
 type FindNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By index in file_ids. A file without a name in the shard is absent.
 	Files map[uint32]*FoundNames `protobuf:"bytes,260,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// True while the shard's index does not cover all its objects.
-	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	IsTruncated bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// One reference for each file that has an object, a part or a retained version in the shard.
+	References    []*FileReference `protobuf:"bytes,780,rep,name=references,proto3" json:"references,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +751,13 @@ func (x *FindNamesResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *FindNamesResponse) GetReferences() []*FileReference {
+	if x != nil {
+		return x.References
+	}
+	return nil
 }
 
 type FoundNames struct {
@@ -1054,7 +1072,7 @@ var File_wire_monitor_proto protoreflect.FileDescriptor
 
 const file_wire_monitor_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/monitor.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"7\n" +
+	"\x12wire/monitor.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x10wire/shard.proto\"7\n" +
 	"\x14PeerTablePageRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\rR\n" +
 	"startIndex\"x\n" +
@@ -1113,13 +1131,17 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\n" +
 	"FileAtRisk\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x19\n" +
-	"\bpeer_ids\x18\x02 \x03(\x06R\apeerIds\"C\n" +
+	"\bpeer_ids\x18\x02 \x03(\x06R\apeerIds\"o\n" +
 	"\x10FindNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
-	"\bfile_ids\x18\x02 \x03(\fR\afileIds\"\xd5\x01\n" +
+	"\bfile_ids\x18\x02 \x03(\fR\afileIds\x12*\n" +
+	"\x10lists_references\x18\x8c\x06 \x01(\bR\x0flistsReferences\"\x94\x02\n" +
 	"\x11FindNamesResponse\x12B\n" +
 	"\x05files\x18\x84\x02 \x03(\v2+.holdfast.wire.FindNamesResponse.FilesEntryR\x05files\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x1aS\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12=\n" +
+	"\n" +
+	"references\x18\x8c\x06 \x03(\v2\x1c.holdfast.wire.FileReferenceR\n" +
+	"references\x1aS\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
@@ -1192,6 +1214,7 @@ var file_wire_monitor_proto_goTypes = []any{
 	nil,                          // 19: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
 	(*PeerSpec)(nil),             // 20: holdfast.wire.PeerSpec
 	(*ShardStatus)(nil),          // 21: holdfast.wire.ShardStatus
+	(*FileReference)(nil),        // 22: holdfast.wire.FileReference
 }
 var file_wire_monitor_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.PeerTablePage.rows:type_name -> holdfast.wire.PeerTableRow
@@ -1203,14 +1226,15 @@ var file_wire_monitor_proto_depIdxs = []int32{
 	17, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
 	8,  // 7: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
 	18, // 8: holdfast.wire.FindNamesResponse.files:type_name -> holdfast.wire.FindNamesResponse.FilesEntry
-	13, // 9: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
-	19, // 10: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
-	11, // 11: holdfast.wire.FindNamesResponse.FilesEntry.value:type_name -> holdfast.wire.FoundNames
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	22, // 9: holdfast.wire.FindNamesResponse.references:type_name -> holdfast.wire.FileReference
+	13, // 10: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
+	19, // 11: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	11, // 12: holdfast.wire.FindNamesResponse.FilesEntry.value:type_name -> holdfast.wire.FoundNames
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_monitor_proto_init() }
@@ -1218,6 +1242,7 @@ func file_wire_monitor_proto_init() {
 	if File_wire_monitor_proto != nil {
 		return
 	}
+	file_wire_names_proto_init()
 	file_wire_peer_proto_init()
 	file_wire_shard_proto_init()
 	type x struct{}
