@@ -33,6 +33,25 @@ func TestDestinationThatMissedItsDiscardGetsItAtItsReturn(t *testing.T) {
 	})
 }
 
+func TestTakedownListsOfflineDestinationOfInterruptedRepair(t *testing.T) {
+	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		volume := s.group.shard.GetVolume(file.volumeID)
+		peerID := s.listPeers(func(peer *mockPeer) bool { return volume.FindPeer(peer.id) == nil })[0]
+		s.setOnline(false, peerID)
+		// The peer has missed the discard of a placement that has ended.
+		s.editPeers(func(peer *mockPeer) { peer.getPack(file.volumeID).staged[volume.LastPlacement] = volume.Live }, peerID)
+		takedown := &wire.Takedown{FileId: file.id, Number: 1, Stage: wire.Takedown_STAGE_STARTED, FileShard: s.group.shard.GetMeta().Shard}
+		response, err := s.leader.Load().SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: file.id, Command: &wire.SetTakedown{Takedown: takedown, IsRequested: true}})
+		s.require(err)
+		var symptom error
+		if !response.MayHaveUnrecordedHolders && !slices.ContainsFunc(response.PendingCopies, func(pending *wire.Copy) bool { return pending.PeerId == peerID }) {
+			symptom = fmt.Errorf("the pending copies %v omit peer %d", response.PendingCopies, peerID)
+		}
+		testutil.ExpectFailure(s.t, "a takedown's receipt omits the destination of an interrupted repair", symptom)
+	})
+}
+
 func TestTakedownRemovesUnrecordedCopies(t *testing.T) {
 	runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
 		s.uploadFiles(1, smallFileSize)

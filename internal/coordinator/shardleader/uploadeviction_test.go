@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -117,6 +118,20 @@ func TestUploadEvictsNoUnreadableCopyBesideSingleReadableOne(t *testing.T) {
 		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:2]}
 		_, _ = s.leader.Load().BeginUpload(s.t.Context(), request) // The upload may be refused.
 		s.requireDiskCopies(file, holders...)
+	})
+}
+
+func TestUploadAtCopyLimitSucceedsBesideSingleReadableCopy(t *testing.T) {
+	runSimulation(t, layout{24, 12, 3, 0}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holders := s.listDiskCopies(file)
+		s.editPeers(func(peer *mockPeer) { peer.readCode = link.CodeInternal }, holders[:2]...)
+		request := &wire.BeginUploadRequest{FileId: file.id, SealedSize: smallFileSize, FailedPeerIds: holders[:2]}
+		_, err := s.leader.Load().BeginUpload(s.t.Context(), request)
+		if code := link.GetCode(err); code != link.CodeOK && code != link.CodeUnavailable {
+			s.t.Fatalf("the upload failed with %v (%v); expected success or %v", err, code, link.CodeUnavailable)
+		}
+		testutil.ExpectFailure(s.t, "an upload at the copy limit is refused beside a single readable copy", err)
 	})
 }
 

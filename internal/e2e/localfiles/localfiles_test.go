@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
@@ -157,6 +158,22 @@ func TestDryRunNeedsNoWritePermission(t *testing.T) {
 		return nil
 	})
 	c.RequireCommand(cliutil.ExitSuccess, "put", "--dry-run", "--token", credential.Token, c.directory, "family/")
+}
+
+func TestDryRunFailsForUnnamedFileThatWasTakenDown(t *testing.T) {
+	const content = "blocked"
+	c := startCluster(t)
+	c.writeFile("file", content)
+	path := filepath.Join(c.directory, "file")
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", c.Upload([]byte(content)).Hash, "--reason", "test")
+	c.RequireCommand(cliutil.ExitDenied, "put", path)
+	var symptom error
+	if result := c.RunCommand("put", "--dry-run", path); result.ExitCode == cliutil.ExitSuccess {
+		symptom = errors.New("the dry run exits with 0")
+	} else if result.ExitCode != cliutil.ExitDenied {
+		t.Fatalf("the dry run has the exit code %v; expected %v: %s", result.ExitCode, cliutil.ExitDenied, result.Log)
+	}
+	testutil.ExpectFailure(t, "a dry run promises an upload that is refused", symptom)
 }
 
 // waitForExit ends the test unless a started command ends by itself.

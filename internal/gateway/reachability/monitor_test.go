@@ -2,6 +2,7 @@ package reachability
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -151,28 +153,47 @@ func TestSomeGatewayAlwaysStays(t *testing.T) {
 }
 
 // The gateway loses all other servers, and none of its remaining peers forwards its question.
+// startMonitorBeforeCut runs a gateway that loses all other servers at cutAt, and keeps peerCount of its 100 peers.
+func startMonitorBeforeCut(t *testing.T, peerCount int64) (m *Monitor, cutAt time.Time) {
+	cutAt = time.Now().Add(time.Minute)
+	selectCount := func(before, after int64) int64 {
+		if time.Now().Before(cutAt) {
+			return before
+		}
+		return after
+	}
+	directory := &wire.Directory{Settings: &wire.Settings{ShardCount: testShardCount}, GatewayAddresses: []string{"0", "1"}}
+	m = NewMonitor(Config{
+		Address: "1", GetDirectory: func() *wire.Directory { return directory }, GetGateway: func(string) link.Caller { return silentCaller },
+		IsReady: func() bool { return true }, CountShards: func() int64 { return selectCount(testShardCount, 0) },
+		CountPeers: func() int64 { return selectCount(100, peerCount) }, CountUnreachableGateways: func() int { return int(selectCount(0, 1)) },
+		ListLocalPeers: func() []uint64 { return []uint64{1, 2, 3} }, GetPeer: func(uint64) link.Caller { return link.NewMux() },
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { m.Run(t.Context()) })
+	return m, cutAt
+}
+
+// The other gateway still serves, but no peer reaches it.
+func TestCutOffGatewayWithQuarterOfPeersReportsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, cutAt := startMonitorBeforeCut(t, 25)
+		time.Sleep(time.Until(cutAt.Add(10 * time.Minute)))
+		var symptom error
+		if !m.IsIsolated() && m.GetDeficit() == DeficitNone {
+			symptom = errors.New("the gateway is healthy 10 minutes after the cut")
+		}
+		testutil.ExpectFailure(t, "a cut-off gateway with many peers stays healthy", symptom)
+	})
+}
+
 func TestGatewayThatReachesOnlyPeersReportsIt(t *testing.T) {
 	// With a quarter of the peers, it may be the last of eight gateways, and can still serve most files.
 	for peerCount, expected := range map[int64]bool{0: true, 3: true, 25: false} {
 		synctest.Test(t, func(t *testing.T) {
-			cutAt := time.Now().Add(time.Minute)
-			selectCount := func(before, after int64) int64 {
-				if time.Now().Before(cutAt) {
-					return before
-				}
-				return after
-			}
-			directory := &wire.Directory{Settings: &wire.Settings{ShardCount: testShardCount}, GatewayAddresses: []string{"0", "1"}}
-			m := NewMonitor(Config{
-				Address: "1", GetDirectory: func() *wire.Directory { return directory }, GetGateway: func(string) link.Caller { return silentCaller },
-				IsReady: func() bool { return true }, CountShards: func() int64 { return selectCount(testShardCount, 0) },
-				CountPeers: func() int64 { return selectCount(100, peerCount) }, CountUnreachableGateways: func() int { return int(selectCount(0, 1)) },
-				ListLocalPeers: func() []uint64 { return []uint64{1, 2, 3} }, GetPeer: func(uint64) link.Caller { return link.NewMux() },
-				Logger: slog.New(slog.DiscardHandler),
-			})
-			var running sync.WaitGroup
-			t.Cleanup(running.Wait)
-			running.Go(func() { m.Run(t.Context()) })
+			m, cutAt := startMonitorBeforeCut(t, peerCount)
 			for _, delay := range []time.Duration{-time.Second, time.Second, 10 * time.Minute} {
 				time.Sleep(time.Until(cutAt.Add(delay)))
 				if isUnhealthy := m.IsIsolated() || m.GetDeficit() != DeficitNone; isUnhealthy != (expected && delay > 0) {

@@ -198,13 +198,16 @@ func (f *fixture) expectCode(err error, expected link.Code) {
 	}
 }
 
+func (f *fixture) listGenerations() (generations seqset.Set) {
+	for _, volume := range f.ListInventory(0) {
+		generations = generations.Union(seqset.Set(volume.Generations))
+	}
+	return generations
+}
+
 func (f *fixture) expectInventory(generations ...uint64) {
 	f.t.Helper()
-	var actual seqset.Set
-	for _, volume := range f.ListInventory(0) {
-		actual = actual.Union(seqset.Set(volume.Generations))
-	}
-	if expected := seqset.Of(generations...); actual != expected {
+	if actual, expected := f.listGenerations(), seqset.Of(generations...); actual != expected {
 		f.t.Fatalf("inventory is %x; expected %x (%v)", actual, expected, generations)
 	}
 	for _, p := range f.listPacks() {

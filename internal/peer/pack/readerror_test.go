@@ -1,10 +1,12 @@
 package pack
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -46,6 +48,25 @@ func TestSuccessfulReadEndsMarkAfterLongReadError(t *testing.T) {
 		f.expectFiles(file)
 		time.Sleep(2 * maintenanceInterval)
 		f.expectInventory(1, 2)
+	})
+}
+
+func TestUnreadCopyReturnsSoonAfterLongReadError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, file := newRunningFixture(t), makeFile(1, 1, 9000)
+		f.storeFiles(makeFile(2, 2, 9000), file)
+		f.setBadSector(f.getDataOffset(file))
+		f.expectCode(f.verifyFile(file), link.CodeUnavailable)
+		time.Sleep(7 * time.Minute)
+		f.setBadSector(-1)
+		time.Sleep(time.Minute)
+		var symptom error
+		if !f.listGenerations().Contains(1) {
+			symptom = errors.New("the inventory lacks generation 1 a minute after its read errors ended")
+		}
+		time.Sleep(21 * time.Minute)
+		f.expectInventory(1, 2)
+		testutil.ExpectFailure(t, "an intact copy stays uncounted after a long read error", symptom)
 	})
 }
 
