@@ -11,3 +11,4 @@
 **Cost.** If all other servers and over 94% of the peers are really gone, the pool is empty, although the last gateway could serve some files.
 
 **What no rule can fix.** With more peers and no relay, the gateway observes exactly what the last survivor of an outage does, and that one must stay.
+`TestCutOffGatewayWithQuarterOfPeersReportsIt` shows that case as an expected failure.

@@ -11,3 +11,5 @@
 **Tests.** `TestSuccessfulReadEndsMarkAfterLongReadError`.
 
 **Cost.** None for intact copies.
+
+**What remains.** The wait of an unread copy is an expected failure, `TestUnreadCopyReturnsSoonAfterLongReadError`. No shorter interval was tried.

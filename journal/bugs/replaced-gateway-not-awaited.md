@@ -11,3 +11,5 @@ A request for a confirmation names the awaited resources, so a replacement that 
 **Test.** `TestReplacedGatewayIsAwaitedUnlessSuccessorHasItsResources`, `TestDeleteAwaitsGatewayThatWasReplacedAtItsAddress` and `TestResourcesFollowDirectoryAndListener`.
 
 **Cost.** After a crash, a gateway that returns with both a new disk and a new kernel or container needs `gateways remove --confirm-stopped`.
+
+**What remains.** `TestGatewayThatIsReplacedOnCloneOfItsDiskIsAwaited` is an expected failure. A clone on another machine registers exactly what the same machine does after a reboot: the same directory, and a new listener. Awaiting both would keep deletes pending after every crash of a host.

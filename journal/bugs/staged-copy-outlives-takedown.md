@@ -9,3 +9,5 @@
 **Test.** `TestDestinationThatMissedItsDiscardGetsItAtItsReturn` and `TestStagedPlacementIsListedUntilDiscarded`.
 
 **Cost.** One field in the inventory.
+
+**What remains.** The receipt's omission is an expected failure, `TestTakedownListsOfflineDestinationOfInterruptedRepair`. The catalog has no record of an ended placement, and none was added.

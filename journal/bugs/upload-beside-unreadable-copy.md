@@ -12,3 +12,5 @@ Beside a single readable copy an upload still evicts nothing, because the failur
 **Tests.** `TestUploadReplacesUnreadableCopyAtCopyLimit` and `TestUploadEvictsOnlyUnreadableCopyBesideEmptySlot`, which replace tests of the refusal, and `TestRemovalRewritesPackWithUnreadableHeader`.
 
 **Cost.** If such an upload fails, the file has lost a copy whose error might have passed. Its slot is then free for a repair.
+
+**What remains.** The refusal beside a single readable copy is an expected failure, `TestUploadAtCopyLimitSucceedsBesideSingleReadableCopy`. An eviction there could lose the file, and a write without one would exceed the limit.
