@@ -4,7 +4,7 @@
 memory tables used up, and `fsck --names` and `recover` at 23,000 names/s, which is 2.4 hours for the archive. The targets were `restore` in 30 minutes,
 `fsck --names` in 10, and on a shard of 12 million files 80% of an empty shard's upload rate, with a failover within 2 s.
 
-The final figures are [below](#commands-and-final-results). Unless a figure here says otherwise, it is from 20 cores that eight developers shared, at a load average of 50 to 300, so compare CPU seconds.
+The final figures are [below](#commands-and-final-results). Unless a figure here says otherwise, it is from 20 cores that other jobs shared, at a load average of 50 to 300, so compare CPU seconds.
 
 ## Generating names
 

@@ -98,8 +98,8 @@ Commit `ddcd745`, requests/s on 8 cores, three runs.
 ## Peak rates of the first two releases
 
 ```sh
-micromamba create -p ./rivals -c conda-forge seaweedfs minio-server
-PATH=$PWD/rivals/bin:$PATH tools/compare-rivals.sh --duration 2s --warmup 300ms --small-files 2000 --large-files 64
+# weed and minio are on PATH.
+tools/compare-rivals.sh --duration 2s --warmup 300ms --small-files 2000 --large-files 64
 ```
 
 The script runs `holdfast-lab throughput`. All of a system's processes share 8 cores of a 32-vCPU AMD EPYC virtual machine, and the

@@ -23,7 +23,7 @@ Any change sends a run along another path, so differences of a few tenths of a p
 
 ## The year
 
-The eight populations first ran on the new seeds 31 to 33, with all of the round's changes to placement and repair (`7bfbbe91`). The expected loss is at most 70 ppm in any run, and no file was lost.
+The eight populations first ran on the new seeds 31 to 33, with all of the changes to placement and repair (`7bfbbe91`). The expected loss is at most 70 ppm in any run, and no file was lost.
 One run of `heavy-tailed` repaired 7% more than Carbonite, and the other populations' runs all less. Carbonite ran on the slightly earlier `c89e9ed7`.
 
 [Performance](../docs/performance.md#durability-and-repair) has the later run of both policies on seeds 71 to 73, at `6f20bb88`, which took 51 CPU-minutes. No file was lost or had over 12 counted copies.

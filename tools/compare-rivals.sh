@@ -1,6 +1,6 @@
 #!/bin/sh
 # Measures Holdfast, SeaweedFS and MinIO on the same cores, and the roofline of an uncached read. Needs Linux, and
-# weed and minio on PATH (conda-forge: seaweedfs, minio-server). Arguments go to "holdfast-lab throughput".
+# weed and minio on PATH. Arguments go to "holdfast-lab throughput".
 set -eu
 cd "$(dirname "$0")/.."
 server_cpus=${SERVER_CPUS:-0-7}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times changes of many names on a local cluster: the recursive commands, and uploads and deletes through rclone against MinIO.
 
-Needs Linux. The rclone case needs rclone and minio on PATH (conda-forge: minio-server). Every result is checked by a listing.
+Needs Linux. The rclone case needs rclone and minio on PATH. Every result is checked by a listing.
 """
 import argparse
 import contextlib

@@ -16,4 +16,6 @@
 
 **Still open.** In a private window of Chromium, a real archive of 2.5 GB now stops at 2.1 GB with the right message. A small one that follows fails in the same way until a reload, although the page drops its blobs: nothing lets it free one. The message says to reload. A worker that holds the blobs and is then terminated was not tried.
 
-**Test.** `outcomes`, `stale`, `renamed`, `downloads`, `keyboard` and `zip64` of `TestFileBrowser`. The full storage and the absent holders are simulated in the page. Opening a file costs three more requests, one of which scans up to 1,000 history records.
+**Test.** `outcomes`, `stale`, `renamed`, `downloads`, `keyboard` and `zip64` of `TestFileBrowser`. The full storage and the absent holders are simulated in the page.
+
+**Cost.** Opening a file costs three more requests, one of which scans up to 1,000 history records.

@@ -8,4 +8,6 @@
 
 **Fix.** A bare name stays in its directory. The page marks public buckets and directories, and asks before a move gives any private key a public name, also from a private prefix inside the moved directory. It asks before a rename merges directories. Moving into the directory instead would have nested the rest of an interrupted rename. Every element of a moved key takes the stored spelling, unless the source has both.
 
-**Test.** `publishing` and `targets` of `TestFileBrowser`. Each listing costs one more request. A move into a directory that has keys costs up to three lookups for each name with an accent.
+**Test.** `publishing` and `targets` of `TestFileBrowser`.
+
+**Cost.** Each listing costs one more request. A move into a directory that has keys costs up to three lookups for each name with an accent.

@@ -8,4 +8,6 @@
 
 **Fix.** Only the first file of a name is sent, in either normalization. Replace asks if it is final. A dropped directory keeps its empty ones. A browser's directory chooser does not reveal them, so there the job can only say so.
 
-**Test.** `replacing`, `video` and `camera` of `TestFileBrowser`. Replace costs one more request.
+**Test.** `replacing`, `video` and `camera` of `TestFileBrowser`.
+
+**Cost.** Replace costs one more request.

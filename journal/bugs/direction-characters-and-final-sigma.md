@@ -8,4 +8,6 @@
 
 **Fix.** All pages escape Unicode's `Bidi_Control`, and show a name from left to right. Patterns are folded to upper case first.
 
-**Test.** `direction` of `TestFileBrowser`, and `TestPatternMatchesLastElements`. No cost.
+**Test.** `direction` of `TestFileBrowser`, and `TestPatternMatchesLastElements`.
+
+**Cost.** None.

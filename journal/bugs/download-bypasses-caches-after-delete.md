@@ -1,6 +1,6 @@
 # A download of content that was stored again bypassed the caches
 
-**Found by** a tester (a model), as a regression of `50b6a7f`. After a delete and a second upload of 64 MiB, each of three gateways fetched the whole file, and again after a restart.
+**Found by** a model tester, as a regression of `50b6a7f`. After a delete and a second upload of 64 MiB, each of three gateways fetched the whole file, and again after a restart.
 
 **Cause.** `describeFile` evaluated the tombstone's restriction once for the whole response.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The dry runs of `put`, `cp` and `mv` ask the gateway about each write, and add up the growth. That of `undelete` checks each key's fit by itself. `remaining` is absent until the listing has ended, and `unknown` counts the interrupted changes.
 
-**Test.** `testDryRun` in `internal/e2e/collections`, and `TestInterruptedSequenceReportsWhatIsUnknown`. A dry run costs one more request for each file that it would write.
+**Test.** `testDryRun` in `internal/e2e/collections`, and `TestInterruptedSequenceReportsWhatIsUnknown`.
+
+**Cost.** A dry run costs one more request for each file that it would write.
 
 **What remains.** A dry run checks neither the size limit, nor the takedown of a file without a name (`TestDryRunFailsForUnnamedFileThatWasTakenDown`, an expected failure). No fix was tried for those.

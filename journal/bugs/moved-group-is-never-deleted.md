@@ -1,6 +1,6 @@
 # A log store never deleted a group that had moved
 
-**Found by** the store's author, and listed as a known issue.
+**Found by** the model that wrote the store, and listed as a known issue.
 
 **Symptom.** The first gateways of a growing archive kept a copy of every shard for ever, including the names that were deleted later.
 

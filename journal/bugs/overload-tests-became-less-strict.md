@@ -14,7 +14,7 @@ The cases of a link now report its delay to the controller, which no longer infe
 
 The first of them showed [a regression](silent-holders-delay-503.md).
 
-A tester also found that no test failed if `putObject` of the name cache ignored an expired lease. `TestLookupThatOutlastsItsLeaseIsConfirmed` does.
+A model tester also found that no test failed if `putObject` of the name cache ignored an expired lease. `TestLookupThatOutlastsItsLeaseIsConfirmed` does.
 
 ## A second review
 

@@ -8,4 +8,6 @@
 
 **Fix.** The page shows both states, and offers to stay. It reports a directory that has no peer. A peer declares its leave in its spec; the dashboard counts no capacity for it, and shows it as `left` once it is offline without copies. A peer of an earlier release declares nothing.
 
-**Test.** `TestPagePausesMovesAndShowsProblems`, `TestNewUserJoinsUpdatesAndLeaves` and `TestLeavingPeersAddNoCapacity`. The spec has one more field.
+**Test.** `TestPagePausesMovesAndShowsProblems`, `TestNewUserJoinsUpdatesAndLeaves` and `TestLeavingPeersAddNoCapacity`.
+
+**Cost.** The spec has one more field.

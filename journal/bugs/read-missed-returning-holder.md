@@ -1,6 +1,6 @@
 # A read missed an expired holder that had just returned (partly fixed)
 
-**Found by** a developer, from the limit on searches.
+**Found by** a model developer, from the limit on searches.
 
 **Symptom.** A file's only reachable copy was on an expired peer. In a large cluster, reads got 503 from that peer's return until the shard's leader had recorded it.
 

@@ -16,7 +16,7 @@ The peers' reported used bytes as the sign of a wipe: gateways publish them in s
 
 **Cost.** See [the safety rules](../repair-safety-rules.md). `TestSurvivalFollowsHowAbsencesEnded` now has its departures on day 8 instead of 2, so that all peers have one tenure.
 
-**A test that was wrong.** `TestTrafficCapsLowerTheOnlineUplink` failed after these changes, and its volumes went from 256 to 32 MiB. A second developer checked that. With the earlier volumes, the test measured chance:
+**A test that was wrong.** `TestTrafficCapsLowerTheOnlineUplink` failed after these changes, and its volumes went from 256 to 32 MiB. A second model checked that. With the earlier volumes, the test measured chance:
 an online peer without a volume serves no reads and keeps its whole uplink, and such peers made up most of the result.
 
 | Online uplink with reads, as a share of that without | Before the changes | After |

@@ -12,6 +12,8 @@ The command checks the read quorum without that rule first, so on real processes
 
 **Test.** `TestDestroyedStoreCountsOnlyBesideVoters`. A [later fix](cold-start-trusts-stale-store-answers.md) changed the seed's schedule.
 
+**Cost.** Such a restore waits instead of continuing, so the operator must accept a loss.
+
 **Tried and undone.** A first version ignored the confirmation in every rule of a restore, which then awaited destroyed stores that the log does not name (seeds 6007133, 8007916 and three more).
 Ignoring `--confirm-current` in a restore too follows by the same argument. Then 2 of 7,000 seeds (5001013, 5300896) never converge, because the simulation cannot accept a loss.
 No seed lost an entry through that rule, the command refuses empty stores first, and the confirmation lasts for 5 s.

@@ -1,6 +1,6 @@
 # A search of a large cluster ended before it had asked the holder
 
-**Found by** a developer, from the limit on a gateway's searches. `TestSearchFindsOnlyHolderInLargeCluster` showed it as an expected failure.
+**Found by** a model developer, from the limit on a gateway's searches. `TestSearchFindsOnlyHolderInLargeCluster` showed it as an expected failure.
 
 **Symptom.** While neither the catalog nor a location index answered, a read got 503 although its holder was online.
 

@@ -8,4 +8,6 @@
 
 **Fix.** It now does for the aws CLI. Refusing every client would break rclone 1.60: a second `rclone touch -t` with the same time sends exactly the stored headers. A move that changes a header cannot be told from a wanted copy, and its delete is retained as usual.
 
-**Test.** `TestCopyOntoItsSourceNeedsAChange`. A repeated `aws s3 cp` that sets the same headers now fails, as it already did for large objects.
+**Test.** `TestCopyOntoItsSourceNeedsAChange`.
+
+**Cost.** A repeated `aws s3 cp` that sets the same headers now fails, as it already did for large objects.

@@ -1,6 +1,6 @@
 # A tombstone that was evicted at startup left its segments
 
-**Found by** a tester (a model), as a lead. Only a simulation with a constructed tombstone file showed it: the disk cache served a deleted file that a rolled-back catalog confirmed.
+**Found by** a model tester, as a lead. Only a simulation with a constructed tombstone file showed it: the disk cache served a deleted file that a rolled-back catalog confirmed.
 
 **Cause.** `loadFile` evicted revoked tombstones of generation 0 before `onEviction` was set. Setting the callback earlier is insufficient: `Disk.DropFile` misses the segments that `Disk.Run` has yet to scan. The eviction after a shard's first load had that gap too.
 

@@ -1,6 +1,6 @@
 # Repeated uploads got 503 after a holder's disk was writable again
 
-**Found by** a model tester of this round's fixes. With three peers, an upload failed on a read-only holder. After a remount, uploads of that file got 503 for 19 and 26 s more.
+**Found by** a model tester of earlier fixes. With three peers, an upload failed on a read-only holder. After a remount, uploads of that file got 503 for 19 and 26 s more.
 It was a regression of the [replacement of read-only holders](read-only-holder-refused-uploads.md).
 
 **Cause.** The leader omitted the holder until it had delivered the mark, after a backoff. The peer also probed its disk only every 30 s.

@@ -1,6 +1,6 @@
 # The delete of a wrong shard's file was undone by the correcting restore
 
-**Found by** a model tester of this round's fixes. After `restore --no-backup` with 1 shard instead of 2, a file was uploaded again and deleted with 204.
+**Found by** a model tester of earlier fixes. After `restore --no-backup` with 1 shard instead of 2, a file was uploaded again and deleted with 204.
 After a restore with 2 shards, `recover` recorded it, and it answered 200. Every peer was online throughout.
 
 **Cause.** The delete removed only the second upload's copies. Those in the other shard's volume got no removal order, and the second restore lost the delete's record.
